@@ -141,7 +141,7 @@ public final class Inference {
         new Assessment(
             evidence,
             score >= ASSESSMENT_SCORE
-                ? new AlarmGate(candidate, observation).testCauses(slowPorts)
+                ? AlarmGate.testCauses(candidate, observation, slowPorts)
                 : List.of());
     assessments.add(assessment);
     if (candidate.alarm == null
@@ -201,14 +201,14 @@ public final class Inference {
   }
 
   private void retainOrDismiss(Candidate candidate) {
-    AlarmGate gate = new AlarmGate(candidate, observation);
+    VariationTests variation = new VariationTests(candidate, observation);
     int age = observation.baselines().getAge(candidate.link);
-    double minEvidence = age < AlarmGate.MATURE_AGE ? FREEZE_EVIDENCE : FREEZE_EVIDENCE / 2;
+    double minEvidence = age < VariationTests.MATURE_AGE ? FREEZE_EVIDENCE : FREEZE_EVIDENCE / 2;
     boolean hasChanged =
         (age >= MIN_FROZEN_AGE
-                && !gate.isHostDrift()
-                && gate.computeChangeEvidence() >= minEvidence)
-            || (gate.isStartUpFault() && candidate.getScore() >= ASSESSMENT_SCORE);
+                && !variation.isHostDrift()
+                && variation.computeChangeEvidence() >= minEvidence)
+            || (variation.isStartUpFault() && candidate.getScore() >= ASSESSMENT_SCORE);
     if (candidate.alarm != null
         || ((hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
             && ++candidate.frozenWindowCount <= MAX_FROZEN_WINDOWS)) {
