@@ -1,8 +1,11 @@
 package io.waveline.cli;
 
-import io.waveline.evaluation.Case;
+import io.waveline.common.InvalidInputException;
+import io.waveline.evaluation.ErrorKind;
 import io.waveline.evaluation.Evaluation;
 import io.waveline.evaluation.RunResult;
+import io.waveline.evaluation.RunSpec;
+import io.waveline.evaluation.report.Changes;
 import io.waveline.evaluation.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,7 +32,7 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "CASES",
       defaultValue = "faults",
       description =
-          "Suites (faults, life-cycle, exporters, events, coverage, large, full-size, full-size-events), their cases, or scenario files. Default: faults.")
+          "Suites (faults, life-cycle, exporters, events, coverage, large, full-size, full-size-events), their cases, or scenario files; CASE:SEED is one run. Default: faults.")
   private List<String> selectors;
 
   @Option(names = "--output", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")
@@ -72,11 +76,36 @@ final class EvaluateCommand implements Callable<Integer> {
           "Runs nothing: CASES are output directories of earlier evaluations, reported together.")
   private boolean isMerge;
 
+  @Option(
+      names = "--against",
+      paramLabel = "DIR",
+      description =
+          "The output of an earlier evaluation: reuses its oracle's results, and prints what changed.")
+  private @Nullable Path earlierDirectory;
+
+  @Option(
+      names = "--failed",
+      paramLabel = "KIND",
+      split = ",",
+      description =
+          "In place of --seeds, repeats the runs that had such an error in --against: miss, slow, false_alarm, life_cycle, coverage.")
+  private List<ErrorKind> errorKinds = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Report report = new Report(isMerge ? readResults() : runCases());
+    if (!errorKinds.isEmpty() && earlierDirectory == null) {
+      throw new InvalidInputException("--failed needs --against");
+    }
+    List<RunResult> earlierRuns =
+        earlierDirectory == null ? List.of() : Evaluation.readResults(earlierDirectory);
+    List<RunResult> runs = isMerge ? readResults() : runCases(earlierRuns);
+    Report report = new Report(runs);
     report.writeFiles(outputDirectory);
-    spec.commandLine().getOut().append(report.formatText()).flush();
+    spec.commandLine()
+        .getOut()
+        .append(report.formatText())
+        .append(earlierDirectory == null ? "" : "\n" + new Changes(earlierRuns, runs).formatText())
+        .flush();
     return 0;
   }
 
@@ -88,16 +117,16 @@ final class EvaluateCommand implements Callable<Integer> {
     return results;
   }
 
-  private List<RunResult> runCases() throws IOException, InterruptedException {
-    List<Case> cases = new ArrayList<>();
-    for (String selector : selectors) {
-      cases.addAll(Case.resolve(selector));
-    }
+  private List<RunResult> runCases(List<RunResult> earlierRuns)
+      throws IOException, InterruptedException {
+    List<RunSpec> specs =
+        errorKinds.isEmpty()
+            ? RunSpec.resolve(selectors, firstSeedIndex, seedCount)
+            : RunSpec.selectFailed(selectors, earlierRuns, errorKinds);
     Evaluation.Options options =
-        new Evaluation.Options(
-            firstSeedIndex, seedCount, threadCount, threadsPerRun, hasBaselines, overrides);
+        new Evaluation.Options(threadCount, threadsPerRun, hasBaselines, overrides);
     try (ProgressDisplay progress = new ProgressDisplay("evaluate")) {
-      return new Evaluation(options, outputDirectory).runCases(cases, progress);
+      return new Evaluation(options, outputDirectory).runCases(specs, earlierRuns, progress);
     }
   }
 }

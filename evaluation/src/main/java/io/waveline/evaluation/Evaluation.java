@@ -3,6 +3,7 @@ package io.waveline.evaluation;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
+import io.waveline.simulator.scenario.Scenario;
 import io.waveline.simulator.scenario.ScenarioLoader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -36,15 +38,10 @@ public final class Evaluation {
    * @param overrides scenario keys, as for {@link ScenarioLoader#load}
    */
   public record Options(
-      long firstSeedIndex,
-      int seedCount,
-      int threadCount,
-      int threadsPerRun,
-      boolean hasBaselines,
-      Map<String, String> overrides) {
+      int threadCount, int threadsPerRun, boolean hasBaselines, Map<String, String> overrides) {
     public Options {
-      if (seedCount < 1 || threadsPerRun < 1 || threadCount < 1) {
-        throw new InvalidInputException("the numbers of seeds and threads must be at least 1");
+      if (threadsPerRun < 1 || threadCount < 1) {
+        throw new InvalidInputException("the number of threads must be at least 1");
       }
     }
   }
@@ -55,10 +52,16 @@ public final class Evaluation {
   }
 
   /**
-   * Replaces the directory's earlier results. {@code progress} receives the fraction that is done.
+   * Replaces the directory's earlier results.
+   *
+   * @param earlierRuns results from which a run with the same records takes the oracle's
+   *     conclusions
+   * @param progress receives the fraction that is done
    */
-  public List<RunResult> runCases(List<Case> cases, DoubleConsumer progress)
+  public List<RunResult> runCases(
+      List<RunSpec> specs, List<RunResult> earlierRuns, DoubleConsumer progress)
       throws IOException, InterruptedException {
+    List<Case> cases = specs.stream().map(RunSpec::source).distinct().toList();
     for (Case entry : cases) {
       ScenarioLoader.parse(entry.name(), entry.content(), 0, options.overrides());
     }
@@ -71,17 +74,16 @@ public final class Evaluation {
     DoubleConsumer runProgress =
         share -> {
           finishedRuns.add(share);
-          progress.accept(finishedRuns.sum() / cases.size() / options.seedCount());
+          progress.accept(Math.min(1, finishedRuns.sum() / specs.size()));
         };
     try (ExecutorService executor =
         Executors.newFixedThreadPool(
             Math.max(1, options.threadCount() / options.threadsPerRun()))) {
       List<Future<RunResult>> futures = new ArrayList<>();
-      for (int index = 0; index < options.seedCount(); index++) {
-        for (Case entry : cases) {
-          long seed = entry.getSeed(options.firstSeedIndex() + index);
-          futures.add(executor.submit(() -> runCase(entry, seed, runProgress)));
-        }
+      for (RunSpec spec : specs) {
+        RunResult earlier = findReusableResult(spec, earlierRuns);
+        futures.add(
+            executor.submit(() -> runCase(spec.source(), spec.seed(), earlier, runProgress)));
       }
       List<RunResult> results = new ArrayList<>();
       for (Future<RunResult> future : futures) {
@@ -116,14 +118,33 @@ public final class Evaluation {
     return results;
   }
 
-  private RunResult runCase(Case entry, long seed, DoubleConsumer progress) throws IOException {
+  private @Nullable RunResult findReusableResult(RunSpec spec, List<RunResult> earlierRuns) {
+    return earlierRuns.stream()
+        .filter(run -> run.seed() == spec.seed() && run.name().equals(spec.source().name()))
+        .filter(
+            run ->
+                run.faults().stream()
+                    .noneMatch(fault -> fault.faultClass() == RunResult.FaultClass.UNCLASSIFIED))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private RunResult runCase(
+      Case entry, long seed, @Nullable RunResult earlier, DoubleConsumer progress)
+      throws IOException {
     Run run;
     try {
-      run =
-          new Run(
-              ScenarioLoader.parse(entry.name(), entry.content(), seed, options.overrides()),
-              options);
+      Scenario scenario =
+          ScenarioLoader.parse(entry.name(), entry.content(), seed, options.overrides());
+      // The records of a closed loop depend on the detector.
+      RunResult reused =
+          options.hasBaselines() || scenario.routing().drainOnAlarmS() > 0 ? null : earlier;
+      run = new Run(scenario, options, reused);
       run.execute(progress);
+      if (reused != null && !run.hasSameInput(reused)) {
+        run = new Run(scenario, options, null);
+        run.execute(_ -> {});
+      }
     } catch (RuntimeException failure) {
       throw new IllegalStateException(
           "run failed: " + formatCommand(getScenarioFile(entry.name()), seed), failure);

@@ -54,6 +54,7 @@ final class Run {
   private final GroundTruth truth;
   private final AlarmLog alarmLog;
   private final int threadCount;
+  private final @Nullable RunResult earlier;
   private final @Nullable ReferenceMethods references;
   private final List<TruthRecorder> recorders = new ArrayList<>();
   private final List<WindowLine> windows = new ArrayList<>();
@@ -62,7 +63,12 @@ final class Run {
   private final Map<Long, Double> peakScores = new TreeMap<>();
   private long elapsedNs;
 
-  Run(Scenario scenario, Evaluation.Options options) throws IOException {
+  /**
+   * With {@code earlier}, a result of the same run, the oracle's conclusions are copied from it.
+   */
+  Run(Scenario scenario, Evaluation.Options options, @Nullable RunResult earlier)
+      throws IOException {
+    this.earlier = earlier;
     simulation = new Simulation(scenario);
     truth = new GroundTruth(simulation);
     alarmLog = new AlarmLog(simulation, truth);
@@ -72,7 +78,7 @@ final class Run {
     boolean needsReferences =
         options.hasBaselines() ? hasEvents : !simulation.getFaults().isEmpty();
     references =
-        threadCount == 1 && needsReferences
+        threadCount == 1 && needsReferences && earlier == null
             ? new ReferenceMethods(simulation, options.hasBaselines())
             : null;
   }
@@ -108,6 +114,18 @@ final class Run {
     elapsedNs = System.nanoTime() - startNs;
   }
 
+  /** Returns whether {@code other} had the records and faults of this run, which has ended. */
+  boolean hasSameInput(RunResult other) {
+    return other.recordCount() == getRecordCount()
+        && other.faults().stream()
+            .map(RunResult.Fault::hurtFlows)
+            .toList()
+            .equals(
+                IntStream.range(0, simulation.getFaults().size())
+                    .mapToObj(recorders.getFirst()::getHurtFlowCount)
+                    .toList());
+  }
+
   /** Returns the drains of the closed loop as scenario events. */
   List<Map<String, Object>> getDrainEvents() {
     return alarmLog.drains.stream()
@@ -127,7 +145,7 @@ final class Run {
 
   RunResult createResult(Case source, String command) {
     Scenario scenario = simulation.getScenario();
-    long recordCount = windows.stream().mapToLong(WindowLine::recordCount).sum();
+    long recordCount = getRecordCount();
     Map<String, Integer> eventCounts = new TreeMap<>();
     simulation.getOtherEvents().stream()
         .filter(event -> event.getStartMs() < simulation.getEndMs())
@@ -145,15 +163,21 @@ final class Run {
         elapsedNs / 1e9,
         IntStream.range(0, simulation.getFaults().size()).mapToObj(this::judgeFault).toList(),
         alarmLog.findFalseAlarms(),
-        oracleTimesMs.entrySet().stream()
-            .filter(entry -> truth.isFalseAlarm(entry.getKey(), entry.getValue()))
-            .map(entry -> alarmLog.describeFalseAlarm(entry.getKey(), entry.getValue()))
-            .toList(),
+        earlier != null
+            ? earlier.oracleFalseAlarms()
+            : oracleTimesMs.entrySet().stream()
+                .filter(entry -> truth.isFalseAlarm(entry.getKey(), entry.getValue()))
+                .map(entry -> alarmLog.describeFalseAlarm(entry.getKey(), entry.getValue()))
+                .toList(),
         eventCounts,
         alarmLog.judgeBehavior(),
         judgeCoverage(),
         List.copyOf(peakScores.values()),
         baselines);
+  }
+
+  private long getRecordCount() {
+    return windows.stream().mapToLong(WindowLine::recordCount).sum();
   }
 
   private DatagramSource openSource() {
@@ -220,6 +244,9 @@ final class Run {
     long onsetMs = truth.getOnsetMs(fault);
     Long oracleMs = oracleTimesMs.get(fault.link());
     Double oracleS = oracleMs == null || oracleMs <= onsetMs ? null : (oracleMs - onsetMs) / 1000.0;
+    if (earlier != null) {
+      oracleS = earlier.faults().get(index).oracleS();
+    }
     int hurtFlows = recorders.getFirst().getHurtFlowCount(index);
     LinkLoads loads = simulation.getTraffic().getLoads();
     double load = loads.getLoad(2 * fault.link()) + loads.getLoad(2 * fault.link() + 1);
@@ -249,7 +276,7 @@ final class Run {
     if (fault.tier() == Event.Tier.HOST && fault.getStartMs() <= simulation.getStartMs()) {
       return FaultClass.HOST_AT_START;
     }
-    if (references == null) {
+    if (references == null && earlier == null) {
       return FaultClass.UNCLASSIFIED;
     }
     if (oracleS == null || oracleS > MARGINAL_ORACLE_S) {

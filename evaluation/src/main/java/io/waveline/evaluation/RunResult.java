@@ -33,6 +33,13 @@ public record RunResult(
     Map<String, Sweep> baselines) {
   public static final int FORMAT_VERSION = 1;
   public static final int DEADLINE_S = 120;
+  private static final double SLOW_CLEAR_S = 25;
+
+  /** Returns the selector of this run, see {@link RunSpec#resolve}. */
+  @JsonIgnore
+  public String getId() {
+    return name + ":" + seed;
+  }
 
   /** The drawn parameters by which results are grouped. */
   public record Setup(
@@ -83,6 +90,19 @@ public record RunResult(
     @JsonIgnore
     public boolean isNamedInTime() {
       return namedS != null && namedS <= DEADLINE_S;
+    }
+
+    @JsonIgnore
+    public boolean isMissed() {
+      return !isNamedInTime() && isPromised() && faultClass != FaultClass.BEYOND_ORACLE;
+    }
+
+    @JsonIgnore
+    public boolean isSlow() {
+      return faultClass == FaultClass.CLEAR
+          && namedS != null
+          && namedS > SLOW_CLEAR_S
+          && isNamedInTime();
     }
 
     @JsonIgnore

@@ -3,6 +3,7 @@ package io.waveline.evaluation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.Json;
 import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.evaluation.RunResult.FaultClass;
 import io.waveline.evaluation.report.Report;
@@ -11,11 +12,13 @@ import io.waveline.simulator.scenario.ScenarioLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A seeded subset of the evaluation, on fabrics small enough for a test. */
 class EvaluationTest {
@@ -111,6 +114,24 @@ class EvaluationTest {
         .isEqualTo(run.faults().getFirst().link());
   }
 
+  @Test
+  void oracleResultsAreReusedOnlyForTheSameRecords() throws Exception {
+    String yaml =
+        "duration_s: 70\nexport: {records_per_host_second: 5}\nevents: [{type: loss, start_s: 5, loss_rate: %s, target: {tier: rack}}]";
+    RunResult first = evaluate(1, false, yaml.formatted(0.08)).getFirst();
+    ObjectNode tree = Json.MAPPER.valueToTree(first);
+    tree.withObject("/faults/0").put("oracle_s", 111.0);
+    List<RunResult> earlierRuns = List.of(Json.MAPPER.treeToValue(tree, RunResult.class));
+
+    Fault same =
+        evaluate(1, false, yaml.formatted(0.08), earlierRuns).getFirst().faults().getFirst();
+    Fault other =
+        evaluate(1, false, yaml.formatted(0.1), earlierRuns).getFirst().faults().getFirst();
+
+    assertThat(same.faultClass()).isEqualTo(FaultClass.BEYOND_ORACLE);
+    assertThat(other.oracleS()).isLessThan(60);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"faults", "life-cycle", "exporters", "events", "coverage"})
   void everyBuiltInCaseIsValid(String suite) throws Exception {
@@ -125,9 +146,20 @@ class EvaluationTest {
 
   private List<RunResult> evaluate(int seedCount, boolean hasBaselines, String yaml)
       throws Exception {
-    return new Evaluation(
-            new Evaluation.Options(1, seedCount, 2, 1, hasBaselines, Map.of()), directory)
-        .runCases(List.of(new Case("test", "test", (FABRIC + yaml).getBytes(UTF_8))), _ -> {});
+    return evaluate(seedCount, hasBaselines, yaml, List.of());
+  }
+
+  private List<RunResult> evaluate(
+      int seedCount, boolean hasBaselines, String yaml, List<RunResult> earlierRuns)
+      throws Exception {
+    Case source = new Case("test", "test", (FABRIC + yaml).getBytes(UTF_8));
+    return new Evaluation(new Evaluation.Options(2, 1, hasBaselines, Map.of()), directory)
+        .runCases(
+            IntStream.rangeClosed(1, seedCount)
+                .mapToObj(index -> new RunSpec(source, source.getSeed(index)))
+                .toList(),
+            earlierRuns,
+            _ -> {});
   }
 
   private static void assertNoFalseAlarm(List<RunResult> runs) {

@@ -3,6 +3,7 @@ package io.waveline.evaluation.report;
 import static io.waveline.evaluation.report.Table.formatNumber;
 
 import io.waveline.common.Json;
+import io.waveline.evaluation.ErrorKind;
 import io.waveline.evaluation.RunResult;
 import io.waveline.evaluation.RunResult.Behavior;
 import io.waveline.evaluation.RunResult.Coverage;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables, plots and list of errors of a set of runs. */
 public final class Report {
-  private static final double SLOW_CLEAR_S = 25;
-
   private final List<RunResult> runs;
   private final BaselineComparison comparison;
 
@@ -262,22 +261,12 @@ public final class Report {
   private static String formatErrors(RunResult run) {
     List<String> lines = new ArrayList<>();
     for (Fault fault : run.faults()) {
-      boolean isMissed =
-          !fault.isNamedInTime()
-              && fault.isPromised()
-              && fault.faultClass() != FaultClass.BEYOND_ORACLE;
-      boolean isSlow =
-          fault.faultClass() == FaultClass.CLEAR && getSeconds(fault.namedS()) > SLOW_CLEAR_S;
-      if (isMissed || isSlow) {
+      if (fault.isMissed() || fault.isSlow()) {
         lines.add(
-            "%s: %s %s on %s %s from %.0f s, %d of %d flows hurt, named %s, oracle %s%s"
+            "%s: %s, %d of %d flows hurt, named %s, oracle %s%s"
                 .formatted(
-                    isMissed ? "MISS" : "slow",
-                    formatClass(fault.faultClass()),
-                    fault.kind(),
-                    fault.tier(),
-                    fault.link(),
-                    fault.startS(),
+                    fault.isMissed() ? "MISS" : "slow",
+                    formatFault(fault),
                     fault.hurtFlows(),
                     fault.flowCount(),
                     formatNumber("%.0f s", getSeconds(fault.namedS())),
@@ -287,29 +276,33 @@ public final class Report {
                     fault.isSuspected() ? ", a suspect" : ""));
       }
     }
-    run.falseAlarms()
-        .forEach(
-            alarm ->
-                lines.add(
-                    "FALSE ALARM: %s %s at %.0f s, near %s"
-                        .formatted(
-                            alarm.tier(), alarm.link(), alarm.timeS(), alarm.nearbyEvents())));
-    Behavior behavior = run.behavior();
-    if (behavior.prematureCloses()
-                + behavior.repeatedAlarms()
-                + behavior.staleAlarms()
-                + behavior.unrepairedReturnsMissed()
-                + behavior.switchAlarms()
-            > 0
-        || behavior.switchFailuresFound() < behavior.switchFailures()) {
-      lines.add("life cycle: " + Json.MAPPER.writeValueAsString(behavior));
+    run.falseAlarms().forEach(alarm -> lines.add(formatFalseAlarm(alarm)));
+    if (ErrorKind.LIFE_CYCLE.occursIn(run)) {
+      lines.add("life cycle: " + Json.MAPPER.writeValueAsString(run.behavior()));
     }
     return lines.isEmpty()
         ? ""
         : "- `"
+            + run.getId()
+            + "`, `"
             + run.command()
             + "`\n"
             + lines.stream().map(line -> "  - " + line + "\n").collect(Collectors.joining());
+  }
+
+  static String formatFault(Fault fault) {
+    return "%s %s on %s %s from %.0f s"
+        .formatted(
+            formatClass(fault.faultClass()),
+            fault.kind(),
+            fault.tier(),
+            fault.link(),
+            fault.startS());
+  }
+
+  static String formatFalseAlarm(RunResult.FalseAlarm alarm) {
+    return "FALSE ALARM: %s %s at %.0f s, near %s"
+        .formatted(alarm.tier(), alarm.link(), alarm.timeS(), alarm.nearbyEvents());
   }
 
   private Map<String, List<RunResult>> groupRuns(Function<RunResult, String> key) {
@@ -325,7 +318,7 @@ public final class Report {
     return seconds == null ? Double.POSITIVE_INFINITY : seconds;
   }
 
-  private static String formatQuantile(
+  static String formatQuantile(
       List<Fault> faults, Function<Fault, @Nullable Double> time, double quantile) {
     double[] seconds =
         faults.stream().mapToDouble(fault -> getSeconds(time.apply(fault))).sorted().toArray();
@@ -334,7 +327,7 @@ public final class Report {
         : formatNumber("%.1f", seconds[(int) Math.ceil(quantile * seconds.length) - 1]);
   }
 
-  private static String formatRecall(List<Fault> faults) {
+  static String formatRecall(List<Fault> faults) {
     long namedCount = faults.stream().filter(Fault::isNamedInTime).count();
     return faults.isEmpty()
         ? ""

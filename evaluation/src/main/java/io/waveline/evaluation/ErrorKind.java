@@ -1,0 +1,31 @@
+package io.waveline.evaluation;
+
+import io.waveline.evaluation.RunResult.Behavior;
+import io.waveline.evaluation.RunResult.Fault;
+
+/** The ways in which a run can miss a target. */
+public enum ErrorKind {
+  MISS,
+  SLOW,
+  FALSE_ALARM,
+  LIFE_CYCLE,
+  COVERAGE;
+
+  public boolean occursIn(RunResult run) {
+    Behavior behavior = run.behavior();
+    return switch (this) {
+      case MISS -> run.faults().stream().anyMatch(Fault::isMissed);
+      case SLOW -> run.faults().stream().anyMatch(Fault::isSlow);
+      case FALSE_ALARM -> !run.falseAlarms().isEmpty();
+      case LIFE_CYCLE ->
+          behavior.prematureCloses()
+                      + behavior.repeatedAlarms()
+                      + behavior.staleAlarms()
+                      + behavior.unrepairedReturnsMissed()
+                      + behavior.switchAlarms()
+                  > 0
+              || behavior.switchFailuresFound() < behavior.switchFailures();
+      case COVERAGE -> run.coverage().beyondToleranceCount() > 0;
+    };
+  }
+}
