@@ -107,7 +107,7 @@ final class NodeObserver {
       if (result.path("computed_digest").equals(window.path("digest"))) {
         history.verifiedCount.incrementAndGet();
       } else if (result.has("computed_digest")
-          || result.path("status").asString("").equals("MISMATCH")) {
+          || result.path("status").asString("").equals("mismatch")) {
         history.eventLog.recordViolation("P2", node + " recomputed " + window + " as " + result);
       } else {
         history.eventLog.recordEvent(node + " could not verify: " + result);

@@ -3,6 +3,7 @@ package io.waveline.runtime;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -53,6 +54,13 @@ public interface EventLoop extends Executor {
         _ -> onSuccess.run(),
         onFailure);
   }
+
+  /**
+   * Passes the milliseconds that a fixed computation of under a millisecond took to {@code
+   * onDurationMs}. It does not queue behind offloaded work, so it measures the machine's speed and
+   * not this process's load.
+   */
+  void probeCompute(LongConsumer onDurationMs);
 
   /** Returns how many {@link #offload} work items can run at once. */
   int getComputeThreadCount();

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.waveline.runtime.security.Credentials;
 import java.io.IOException;
@@ -17,14 +18,19 @@ import org.jspecify.annotations.Nullable;
 /** TCP on the event loop's thread, with mutual TLS when there are credentials. */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures reach NettyConnection as events.
 final class NettyNetwork implements Network {
+  /** A node that starts a thousand handshakes at once on one core needs this long for the last. */
+  private static final long TLS_HANDSHAKE_TIMEOUT_MS = 60_000;
+
   private final EventLoopGroup group;
   private final SystemEventLoop loop;
   private final @Nullable Credentials credentials;
+  private final @Nullable SslContext clientTls;
 
   NettyNetwork(EventLoopGroup group, SystemEventLoop loop, @Nullable Credentials credentials) {
     this.group = group;
     this.loop = loop;
     this.credentials = credentials;
+    this.clientTls = credentials == null ? null : credentials.createTransportContext(true);
   }
 
   @Override
@@ -55,7 +61,7 @@ final class NettyNetwork implements Network {
   }
 
   @Override
-  public Connection connect(Endpoint endpoint, Connection.Handler handler) {
+  public Connection connect(Endpoint endpoint, int timeoutMs, Connection.Handler handler) {
     NettyConnection connection = new NettyConnection(loop, endpoint.toString(), handler);
     loop.offloadLookup(
         endpoint::toSocketAddress,
@@ -63,7 +69,7 @@ final class NettyNetwork implements Network {
           if (address.isUnresolved()) {
             connection.fail("cannot resolve host " + endpoint.host());
           } else if (connection.isOpen()) {
-            connectChannel(address, connection);
+            connectChannel(address, timeoutMs, connection);
           }
         });
     return connection;
@@ -71,6 +77,7 @@ final class NettyNetwork implements Network {
 
   private Channel createServerChannel(
       Right requiredRight, Function<Connection, Connection.Handler> acceptor) {
+    SslContext serverTls = credentials == null ? null : credentials.createTransportContext(false);
     return new ServerBootstrap()
         .group(group)
         .channel(Transport.getServerChannelType())
@@ -84,7 +91,7 @@ final class NettyNetwork implements Network {
                 initializeChannel(
                     channel,
                     new NettyConnection(loop, remoteAddress, requiredRight, acceptor),
-                    false);
+                    serverTls);
               }
             })
         .register()
@@ -92,18 +99,19 @@ final class NettyNetwork implements Network {
         .channel();
   }
 
-  private void connectChannel(InetSocketAddress address, NettyConnection connection) {
+  private void connectChannel(
+      InetSocketAddress address, int timeoutMs, NettyConnection connection) {
     new Bootstrap()
         .group(group)
         .channel(Transport.getChannelType())
         .disableResolver()
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Connection.CONNECT_TIMEOUT_MS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMs)
         .option(ChannelOption.SO_KEEPALIVE, true)
         .handler(
             new ChannelInitializer<>() {
               @Override
               protected void initChannel(Channel channel) {
-                initializeChannel(channel, connection, true);
+                initializeChannel(channel, connection, clientTls);
               }
             })
         .connect(address)
@@ -115,9 +123,12 @@ final class NettyNetwork implements Network {
             });
   }
 
-  private void initializeChannel(Channel channel, NettyConnection connection, boolean isClient) {
-    if (credentials != null) {
-      channel.pipeline().addLast(new SslHandler(credentials.createEngine(isClient)));
+  private static void initializeChannel(
+      Channel channel, NettyConnection connection, @Nullable SslContext context) {
+    if (context != null) {
+      SslHandler tls = context.newHandler(channel.alloc());
+      tls.setHandshakeTimeoutMillis(TLS_HANDSHAKE_TIMEOUT_MS);
+      channel.pipeline().addLast(tls);
     }
     channel.pipeline().addLast(connection);
   }

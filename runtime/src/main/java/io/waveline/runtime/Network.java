@@ -20,7 +20,11 @@ public interface Network {
    * connection is established. A failure to connect is reported to {@link
    * Connection.Handler#onClosed}.
    */
-  Connection connect(Endpoint endpoint, Connection.Handler handler);
+  Connection connect(Endpoint endpoint, int timeoutMs, Connection.Handler handler);
+
+  default Connection connect(Endpoint endpoint, Connection.Handler handler) {
+    return connect(endpoint, Connection.CONNECT_TIMEOUT_MS, handler);
+  }
 
   /** A listening socket. */
   interface Listener {

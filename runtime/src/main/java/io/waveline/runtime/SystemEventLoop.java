@@ -13,8 +13,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.zip.Adler32;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +26,14 @@ final class SystemEventLoop implements EventLoop {
   private static final int IO_THREAD_COUNT = 8;
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int IDLE_THREAD_TIMEOUT_SECONDS = 30;
+  private static final byte[] PROBE_INPUT = new byte[256 << 10];
 
   private final ScheduledExecutorService executor;
   private final int computeThreadCount;
   private final ExecutorService computePool;
   private final ExecutorService ioPool;
   private final ExecutorService resolverPool;
+  private final ExecutorService probePool;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final long originNs = System.nanoTime();
   private volatile boolean stopped;
@@ -40,6 +44,7 @@ final class SystemEventLoop implements EventLoop {
     computePool = createPool(name + "-compute", computeThreadCount);
     ioPool = createPool(name + "-io", IO_THREAD_COUNT);
     resolverPool = createPool(name + "-resolver", RESOLVER_THREAD_COUNT);
+    probePool = createPool(name + "-probe", 1);
   }
 
   @Override
@@ -96,6 +101,18 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
+  public void probeCompute(LongConsumer onDurationMs) {
+    long startMs = getMonotonicMs();
+    offloadTo(
+        probePool,
+        () -> {
+          new Adler32().update(PROBE_INPUT);
+          return getMonotonicMs() - startMs;
+        },
+        onDurationMs::accept);
+  }
+
+  @Override
   public int getComputeThreadCount() {
     return computeThreadCount;
   }
@@ -126,6 +143,7 @@ final class SystemEventLoop implements EventLoop {
   void closePools() {
     computePool.shutdown();
     resolverPool.shutdown();
+    probePool.shutdown();
     ioPool.close();
   }
 

@@ -41,11 +41,14 @@ final class BlobTree {
 
   /** The blobs of one push, and how long a child may take to receive them. */
   private record Payload(Lease lease, Map<ContentHash, byte[]> blobs, long timeoutMs) {
-    static Payload create(Lease lease, List<byte[]> contents) {
+    static Payload create(Lease lease, List<byte[]> contents, PeerMessenger messenger) {
       Map<ContentHash, byte[]> blobs = new LinkedHashMap<>();
       contents.forEach(content -> blobs.put(ContentHash.of(content), content));
       long size = contents.stream().mapToLong(content -> content.length).sum();
-      return new Payload(lease, blobs, RECEIPT_TIMEOUT_MS + FAN_OUT * size / MIN_BYTES_PER_MS);
+      return new Payload(
+          lease,
+          blobs,
+          messenger.scaleTimeout(RECEIPT_TIMEOUT_MS) + FAN_OUT * size / MIN_BYTES_PER_MS);
     }
   }
 
@@ -63,7 +66,7 @@ final class BlobTree {
   }
 
   void replicate(List<byte[]> blobs, Lease lease, Runnable onSuccess, Consumer<String> onFailure) {
-    new Root(Payload.create(lease, blobs), onSuccess, onFailure).startRound();
+    new Root(Payload.create(lease, blobs, messenger), onSuccess, onFailure).startRound();
   }
 
   void handlePush(PeerMessage message, BinaryReader reader) {
@@ -76,7 +79,7 @@ final class BlobTree {
       checksums.add(reader.readLong());
       contents.add(reader.readBytes());
     }
-    Payload payload = Payload.create(lease, contents);
+    Payload payload = Payload.create(lease, contents, messenger);
     if (!checksums.equals(payload.blobs().keySet().stream().map(ContentHash::low).toList())) {
       throw new InvalidInputException("a pushed blob does not match its hash");
     }

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class DiskFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskFence.class);
   private static final int STARTUP_WITNESS_COUNT = 8;
+  private static final long REPORT_PERIOD_MS = 500;
   private static final long REQUEST_TIMEOUT_MS = 1_500;
   private static final long ADMISSION_TIMEOUT_MS = 4_000;
   private static final long WAIT_LOG_PERIOD_MS = 15_000;
@@ -47,6 +48,7 @@ final class DiskFence {
   private boolean admissionRequested;
   private boolean syncingRecovery;
   private long lastWaitLogMs;
+  private long nextReportMs;
 
   DiskFence(
       EventLoop loop,
@@ -61,7 +63,7 @@ final class DiskFence {
     this.store = store;
     this.raft = raft;
     this.witnesses = witnesses;
-    this.founding = new Founding(config);
+    this.founding = new Founding(config, messenger);
     this.onFounded = onFounded;
     this.lastWaitLogMs = loop.getMonotonicMs();
   }
@@ -95,9 +97,10 @@ final class DiskFence {
 
   /** Runs periodically: drives the founding of a new cluster, and logs what this node waits for. */
   void checkProgress() {
-    if (store.getStanding() == DiskStanding.INTACT) {
+    if (store.getStanding() == DiskStanding.INTACT || loop.getMonotonicMs() < nextReportMs) {
       return;
     }
+    nextReportMs = loop.getMonotonicMs() + messenger.scaleTimeout(REPORT_PERIOD_MS);
     String cause = "its disk has no complete log, and no majority of other nodes has admitted it";
     if (isCoordinating()) {
       foundClusterIfPossible();
@@ -107,10 +110,12 @@ final class DiskFence {
             .limit(STARTUP_WITNESS_COUNT)
             .forEach(id -> exchangeReports(id, () -> {}));
       }
-      cause = "a new cluster needs all members, and " + missingIds + " have not answered";
-    } else if (store.getStanding() == DiskStanding.BLANK
-        && founding.getCoordinatorId() != messenger.getLocalId()) {
-      exchangeReports(founding.getCoordinatorId(), () -> {});
+      cause = "members " + missingIds + " have not answered, which a new cluster waits for";
+    }
+    if (store.getStanding() == DiskStanding.BLANK) {
+      founding.getCoordinatorIds().stream()
+          .filter(id -> id != messenger.getLocalId())
+          .forEach(id -> exchangeReports(id, () -> {}));
     }
     if (admission == null && loop.getMonotonicMs() - lastWaitLogMs >= WAIT_LOG_PERIOD_MS) {
       lastWaitLogMs = loop.getMonotonicMs();
@@ -189,7 +194,7 @@ final class DiskFence {
     messenger.sendRequest(
         peerId,
         Channel.CONTROL,
-        ADMISSION_TIMEOUT_MS,
+        messenger.scaleTimeout(ADMISSION_TIMEOUT_MS),
         this::acceptAdmission,
         () -> admissionRequested = false,
         new byte[] {MessageType.ADMISSION});
@@ -224,7 +229,7 @@ final class DiskFence {
     messenger.sendRequest(
         peerId,
         Channel.CONTROL,
-        REQUEST_TIMEOUT_MS,
+        messenger.scaleTimeout(REQUEST_TIMEOUT_MS),
         response -> {
           acceptReport(peerId, DiskReport.readFrom(response.createReader()));
           onFinished.run();
@@ -259,14 +264,14 @@ final class DiskFence {
   private boolean isCoordinating() {
     return store.getStanding() == DiskStanding.BLANK
         && founding.isPossible()
-        && founding.getCoordinatorId() == messenger.getLocalId();
+        && founding.getCoordinatorIds().contains(messenger.getLocalId());
   }
 
   private void foundClusterIfPossible() {
     int localId = messenger.getLocalId();
     long nowMs = loop.getMonotonicMs();
     founding.recordReport(localId, createReport(localId), nowMs);
-    if (!founding.isPossible() || !founding.getMissingIds(nowMs).isEmpty()) {
+    if (!founding.isPossible() || !founding.hasEnoughReports(nowMs)) {
       return;
     }
     store.setFounderDiskIds(founding.getDiskIds());

@@ -3,6 +3,7 @@ package io.waveline.cluster.control;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.PreVoteRequest;
+import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With N voters, the delay is 500 ms x log2(1 + U x N) for a uniform U. The expected number of
  * candidates then doubles every 500 ms from one, however large N is, and the first candidate
- * silences the others long before they would all ask everybody.
+ * silences the others long before they would all ask everybody. All times are {@link
+ * PeerMessenger#scaleTimeout scaled}, because that candidate first connects to every voter.
  */
 final class ElectionScheduler {
   private static final long DOUBLING_TIME_MS = 500;
@@ -22,13 +24,16 @@ final class ElectionScheduler {
   private static final long YIELD_PERIOD_MS = 10_000;
 
   private final EventLoop loop;
+  private final PeerMessenger messenger;
   private final RaftHost raft;
   private final BooleanSupplier mayCampaign;
   private final Map<Integer, Long> lastYieldMsByCandidate = new HashMap<>();
   private EventLoop.@Nullable Timer timer;
   private int observedTerm;
 
-  ElectionScheduler(EventLoop loop, RaftHost raft, BooleanSupplier mayCampaign) {
+  ElectionScheduler(
+      EventLoop loop, PeerMessenger messenger, RaftHost raft, BooleanSupplier mayCampaign) {
+    this.messenger = messenger;
     this.loop = loop;
     this.raft = raft;
     this.mayCampaign = mayCampaign;
@@ -42,7 +47,9 @@ final class ElectionScheduler {
     observedTerm = state.term();
     if (state.leader() != null || !isEligible()) {
       cancelCampaign();
-    } else if (termChanged) {
+    } else if (termChanged || (timer == null && state.term() == 0)) {
+      // In term 0, the node that founded the cluster is campaigning.
+
       scheduleCampaign(ELECTION_TIMEOUT_MS + drawDelayMs());
     } else if (timer == null) {
       scheduleCampaign(drawDelayMs());
@@ -61,7 +68,9 @@ final class ElectionScheduler {
             ? request.getLastLogIndex() >= last.getIndex()
             : request.getLastLogTerm() > last.getTerm();
     long nowMs = loop.getMonotonicMs();
-    lastYieldMsByCandidate.values().removeIf(yieldMs -> nowMs - yieldMs >= YIELD_PERIOD_MS);
+    lastYieldMsByCandidate
+        .values()
+        .removeIf(yieldMs -> nowMs - yieldMs >= messenger.scaleTimeout(YIELD_PERIOD_MS));
     if (canWin
         && timer != null
         && lastYieldMsByCandidate.putIfAbsent(NodeId.getMemberId(request.getSender()), nowMs)
@@ -80,7 +89,7 @@ final class ElectionScheduler {
 
   private void scheduleCampaign(long delayMs) {
     cancelCampaign();
-    timer = loop.schedule(delayMs, this::campaign);
+    timer = loop.schedule(messenger.scaleTimeout(delayMs), this::campaign);
   }
 
   private void cancelCampaign() {

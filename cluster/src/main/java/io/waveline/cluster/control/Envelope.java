@@ -8,12 +8,19 @@ import io.waveline.common.BinaryWriter;
  *
  * @param echo from a leader, the latest stamp that it got from the receiver. The message is no
  *     older than that, however long it then waited in a queue.
+ * @param slow see {@link ComputeMonitor}
  * @param ready whether the sender is ready; a leader is so only with a majority
  * @param lastIndex the end of the sender's log
  * @param witnessedIndex the index that the sender knows the receiver to have synced
  */
 record Envelope(
-    Stamp stamp, Stamp echo, int coreCount, boolean ready, long lastIndex, long witnessedIndex) {
+    Stamp stamp,
+    Stamp echo,
+    int coreCount,
+    boolean slow,
+    boolean ready,
+    long lastIndex,
+    long witnessedIndex) {
   /** A process and a reading of its monotonic clock. */
   record Stamp(long incarnation, long timeMs) {
     static final Stamp NONE = new Stamp(0, 0);
@@ -33,6 +40,7 @@ record Envelope(
         Stamp.readFrom(reader),
         reader.readVarInt(),
         reader.readBoolean(),
+        reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong());
   }
@@ -42,6 +50,7 @@ record Envelope(
     echo.writeTo(writer);
     writer
         .writeVarLong(coreCount)
+        .writeBoolean(slow)
         .writeBoolean(ready)
         .writeVarLong(lastIndex)
         .writeVarLong(witnessedIndex);

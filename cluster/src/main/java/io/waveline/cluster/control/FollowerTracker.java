@@ -1,7 +1,5 @@
 package io.waveline.cluster.control;
 
-import static io.waveline.cluster.control.RaftHost.HEARTBEAT_TIMEOUT_MS;
-
 import io.microraft.impl.state.RaftState;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
@@ -10,17 +8,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A leader's view, for one term, of which members answer it. */
 final class FollowerTracker {
-  private static final long WARM_UP_MS = 2_000;
 
   private record Contact(long timeMs, Envelope envelope) {}
 
   private final EventLoop loop;
   private final RaftState state;
   private final Directory directory;
-  private final LiveMember leader;
+  private final int leaderId;
+  private final Supplier<LiveMember> leader;
+  private final long timeoutMs;
   private final long startMs;
   private final Map<Integer, Contact> contacts = new HashMap<>();
   private final BitSet disconnectedIds = new BitSet();
@@ -29,11 +29,13 @@ final class FollowerTracker {
   private long majorityContactMs;
   private boolean majorityReached;
 
-  FollowerTracker(EventLoop loop, RaftState state, Directory directory, LiveMember leader) {
+  FollowerTracker(EventLoop loop, RaftHost raft, Directory directory, Supplier<LiveMember> leader) {
     this.loop = loop;
-    this.state = state;
+    this.state = raft.getState();
     this.directory = directory;
     this.leader = leader;
+    this.leaderId = leader.get().member().id();
+    this.timeoutMs = raft.getHeartbeatTimeoutMs();
     this.startMs = loop.getMonotonicMs();
     this.majorityContactMs = startMs;
     refresh();
@@ -54,16 +56,15 @@ final class FollowerTracker {
   }
 
   boolean isMajorityLost() {
-    return state.votingMemberCount() > 1
-        && loop.getMonotonicMs() - majorityContactMs >= HEARTBEAT_TIMEOUT_MS;
+    return state.votingMemberCount() > 1 && loop.getMonotonicMs() - majorityContactMs >= timeoutMs;
   }
 
   boolean isResponsive(int memberId) {
     Contact contact = contacts.get(memberId);
-    return memberId == leader.member().id()
+    return memberId == leaderId
         || (contact != null
             && !disconnectedIds.get(memberId)
-            && loop.getMonotonicMs() - contact.timeMs() < HEARTBEAT_TIMEOUT_MS);
+            && loop.getMonotonicMs() - contact.timeMs() < timeoutMs);
   }
 
   boolean isCaughtUp(int memberId) {
@@ -83,6 +84,7 @@ final class FollowerTracker {
     if (previous == null
         || !wasResponsive
         || previous.envelope().ready() != envelope.ready()
+        || previous.envelope().slow() != envelope.slow()
         || previous.envelope().stamp().incarnation() != envelope.stamp().incarnation()) {
       refresh();
     }
@@ -97,17 +99,21 @@ final class FollowerTracker {
 
   void refresh() {
     refreshMajority();
-    boolean warmUpEnded = liveMembers.isPresent() || loop.getMonotonicMs() - startMs >= WARM_UP_MS;
+    boolean warmUpEnded =
+        liveMembers.isPresent() || loop.getMonotonicMs() - startMs >= timeoutMs * 2 / 3;
     boolean allKnown = true;
     List<LiveMember> live = new ArrayList<>();
     silentIds = new BitSet();
     for (Member member : directory.getMembers()) {
       Contact contact = contacts.get(member.id());
-      if (member.id() == leader.member().id()) {
-        live.add(new LiveMember(member, leader.incarnation(), leader.coreCount()));
+      if (member.id() == leaderId) {
+        LiveMember local = leader.get();
+        live.add(new LiveMember(member, local.incarnation(), local.coreCount(), local.slow()));
       } else if (contact != null && isCaughtUp(member.id())) {
         Envelope envelope = contact.envelope();
-        live.add(new LiveMember(member, envelope.stamp().incarnation(), envelope.coreCount()));
+        live.add(
+            new LiveMember(
+                member, envelope.stamp().incarnation(), envelope.coreCount(), envelope.slow()));
       } else {
         boolean disconnected = disconnectedIds.get(member.id());
         allKnown &= disconnected;
@@ -128,7 +134,7 @@ final class FollowerTracker {
     long[] contactTimesMs =
         state.votingMembers().stream()
             .mapToInt(NodeId::getMemberId)
-            .mapToLong(id -> id == leader.member().id() ? nowMs : getContactMs(id))
+            .mapToLong(id -> id == leaderId ? nowMs : getContactMs(id))
             .sorted()
             .toArray();
     long contactMs = contactTimesMs[contactTimesMs.length - state.leaderElectionQuorumSize()];

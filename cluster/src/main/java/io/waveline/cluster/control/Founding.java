@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import io.waveline.cluster.peer.PeerMessenger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,26 +9,40 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The evidence that a cluster is new, which the configured member with the lowest id collects. It
- * must come from every member: a majority of blank disks could also be wiped ones.
+ * The evidence that a cluster is new, which a coordinator collects. A majority of blank disks could
+ * also be wiped ones, so it must come from every member. A large cluster always has a broken
+ * machine; after a delay, a tenth of the members may therefore be missing, the first coordinator
+ * included.
  */
 final class Founding {
   private static final Logger LOGGER = LoggerFactory.getLogger(Founding.class);
   private static final long REPORT_LIFETIME_MS = 10_000;
 
+  private static final int MEMBERS_PER_MISSING_MEMBER = 10;
+  private static final long MISSING_MEMBER_DELAY_MS = 30_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
   private record UnusedDisk(long diskId, long reportMs) {}
 
   private final List<Integer> memberIds;
+  private final int localId;
+  private final int membersHash;
+  private final long reportLifetimeMs;
   private final Map<Integer, UnusedDisk> unusedDisks = new HashMap<>();
+  private long nearlyCompleteSinceMs = NEVER;
   private boolean clusterExists;
   private boolean mismatchLogged;
 
-  Founding(ControlConfig config) {
+  Founding(ControlConfig config, PeerMessenger messenger) {
     this.memberIds = config.members().stream().map(Member::id).toList();
+    this.localId = config.localMember().id();
+    this.membersHash = memberIds.hashCode();
+    this.reportLifetimeMs = messenger.scaleTimeout(REPORT_LIFETIME_MS);
   }
 
-  int getCoordinatorId() {
-    return memberIds.getFirst();
+  /** Returns the lowest id, and the next one if a member may be missing. */
+  List<Integer> getCoordinatorIds() {
+    return memberIds.subList(0, getMaxMissingCount() > 0 ? 2 : 1);
   }
 
   List<Integer> getMemberIds() {
@@ -35,7 +50,7 @@ final class Founding {
   }
 
   int getMembersHash() {
-    return memberIds.hashCode();
+    return membersHash;
   }
 
   boolean isPossible() {
@@ -58,13 +73,31 @@ final class Founding {
   }
 
   List<Integer> getMissingIds(long nowMs) {
-    unusedDisks.values().removeIf(disk -> nowMs - disk.reportMs() > REPORT_LIFETIME_MS);
+    unusedDisks.values().removeIf(disk -> nowMs - disk.reportMs() > reportLifetimeMs);
     return memberIds.stream().filter(id -> !unusedDisks.containsKey(id)).toList();
+  }
+
+  /** Returns whether this coordinator has the reports that founding takes. */
+  boolean hasEnoughReports(long nowMs) {
+    int minCount = memberIds.size() - getMaxMissingCount();
+    List<Integer> missingIds = unusedDisks.size() < minCount ? memberIds : getMissingIds(nowMs);
+    int firstId = memberIds.getFirst();
+    if (missingIds.size() > getMaxMissingCount()
+        || (localId != firstId && !missingIds.contains(firstId))) {
+      nearlyCompleteSinceMs = NEVER;
+      return false;
+    }
+    nearlyCompleteSinceMs = Math.min(nearlyCompleteSinceMs, nowMs);
+    return missingIds.isEmpty() || nowMs - nearlyCompleteSinceMs >= MISSING_MEMBER_DELAY_MS;
   }
 
   Map<Integer, Long> getDiskIds() {
     Map<Integer, Long> diskIds = new TreeMap<>();
     unusedDisks.forEach((memberId, disk) -> diskIds.put(memberId, disk.diskId()));
     return diskIds;
+  }
+
+  private int getMaxMissingCount() {
+    return memberIds.size() / MEMBERS_PER_MISSING_MEMBER;
   }
 }

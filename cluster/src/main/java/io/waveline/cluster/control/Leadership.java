@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** A leader's duties in one term: batching proposals, and making the group match the directory. */
 final class Leadership {
@@ -34,13 +35,17 @@ final class Leadership {
   private boolean waitingForSync;
 
   Leadership(
-      EventLoop loop, RaftHost raft, DurableStore store, Directory directory, LiveMember leader) {
+      EventLoop loop,
+      RaftHost raft,
+      DurableStore store,
+      Directory directory,
+      Supplier<LiveMember> leader) {
     this.loop = loop;
     this.raft = raft;
     this.state = raft.getState();
     this.store = store;
     this.directory = directory;
-    this.followers = new FollowerTracker(loop, state, directory, leader);
+    this.followers = new FollowerTracker(loop, raft, directory, leader);
     this.term = state.term();
     this.lastBatchMs = loop.getMonotonicMs();
   }

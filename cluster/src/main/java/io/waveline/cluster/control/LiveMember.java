@@ -5,5 +5,6 @@ package io.waveline.cluster.control;
  *
  * @param incarnation a random number drawn at the start of the process
  * @param coreCount the size of its compute pool
+ * @param slow whether its machine computes far too slowly for a role
  */
-public record LiveMember(Member member, long incarnation, int coreCount) {}
+public record LiveMember(Member member, long incarnation, int coreCount, boolean slow) {}

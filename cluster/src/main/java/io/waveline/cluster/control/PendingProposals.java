@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * which is what makes it apply at most once.
  */
 final class PendingProposals<R> {
-  private static final long TIMEOUT_MS = 8_000;
+  /** Before {@link io.waveline.cluster.peer.PeerMessenger#scaleTimeout}. */
+  static final long TIMEOUT_MS = 8_000;
+
   private static final int MAX_PENDING_COUNT = 1_024;
   private static final int NOT_SENT = -1;
 
@@ -41,11 +43,13 @@ final class PendingProposals<R> {
 
   private final EventLoop loop;
   private final long incarnation;
+  private final long timeoutMs;
   private final Map<Long, Pending<R>> pendingBySequence = new LinkedHashMap<>();
   private long lastSequence;
   private long lastSentSequence;
 
-  PendingProposals(EventLoop loop, long incarnation) {
+  PendingProposals(EventLoop loop, long incarnation, long timeoutMs) {
+    this.timeoutMs = timeoutMs;
     this.loop = loop;
     this.incarnation = incarnation;
   }
@@ -87,7 +91,7 @@ final class PendingProposals<R> {
     long nowMs = loop.getMonotonicMs();
     failIf(
         pending -> nowMs >= pending.deadlineMs,
-        "no majority committed the proposal within " + TIMEOUT_MS + " ms");
+        "no majority committed the proposal within " + timeoutMs + " ms");
   }
 
   void failSentBefore(int term, String reason) {
@@ -106,7 +110,7 @@ final class PendingProposals<R> {
       return;
     }
     Proposal proposal = new Proposal(kind, incarnation, ++lastSequence, lease, payload);
-    long deadlineMs = loop.getMonotonicMs() + TIMEOUT_MS;
+    long deadlineMs = loop.getMonotonicMs() + timeoutMs;
     pendingBySequence.put(
         lastSequence, new Pending<>(proposal, deadlineMs, onResult, onApplied, onFailure));
   }

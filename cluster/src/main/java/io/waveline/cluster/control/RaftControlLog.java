@@ -46,7 +46,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final Member localMember;
   private final long incarnation;
   private final Witnesses witnesses = new Witnesses();
-  private final Freshness freshness = new Freshness();
+  private final Freshness freshness;
+  private final ComputeMonitor computeMonitor;
   private final List<Runnable> listeners = new ArrayList<>();
   private final Directory directory;
   private final DurableStore store;
@@ -73,12 +74,22 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     incarnation = loop.getRandom().nextLong();
     directory = new Directory(config, messenger);
     store = new DurableStore(environment, config, this::observeEntry);
-    pendingProposals = new PendingProposals<>(loop, incarnation);
+    pendingProposals =
+        new PendingProposals<>(
+            loop, incarnation, messenger.scaleTimeout(PendingProposals.TIMEOUT_MS));
     replicatedState = new ReplicatedState<>(stateMachine, directory, witnesses, pendingProposals);
     transport = new RaftTransport(messenger, store);
-    raft = new RaftHost(loop, store, replicatedState, new Driver());
+    raft =
+        new RaftHost(
+            loop,
+            store,
+            replicatedState,
+            new Driver(),
+            messenger.scaleTimeout(RaftHost.HEARTBEAT_TIMEOUT_MS));
+    freshness = new Freshness(raft.getHeartbeatTimeoutMs());
+    computeMonitor = new ComputeMonitor(loop);
     state = raft.getState();
-    elections = new ElectionScheduler(loop, raft, this::isDiskIntact);
+    elections = new ElectionScheduler(loop, messenger, raft, this::isDiskIntact);
     fence = new DiskFence(loop, config, messenger, store, raft, witnesses, elections::campaignNow);
     view = createView();
   }
@@ -355,8 +366,18 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     }
     if (leadership == null && raft.isLeader()) {
       LOGGER.info("node {} is the leader of term {}", localMember.id(), getTerm());
-      LiveMember leader = new LiveMember(localMember, incarnation, loop.getComputeThreadCount());
-      leadership = new Leadership(loop, raft, store, directory, leader);
+      leadership =
+          new Leadership(
+              loop,
+              raft,
+              store,
+              directory,
+              () ->
+                  new LiveMember(
+                      localMember,
+                      incarnation,
+                      loop.getComputeThreadCount(),
+                      computeMonitor.isSlow()));
     }
   }
 
@@ -409,6 +430,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
                   ? Envelope.Stamp.NONE
                   : leadership.getFollowers().getLatestStamp(receiverId),
               loop.getComputeThreadCount(),
+              computeMonitor.isSlow(),
               raft.isLeader() ? isLeader() : isReady(),
               raft.getLastEntry().getIndex(),
               witnesses.getIndex(receiverId));

@@ -18,6 +18,7 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
+import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.runtime.EventLoop;
 import java.time.Clock;
 import java.time.Instant;
@@ -34,17 +35,8 @@ import java.util.concurrent.TimeUnit;
  * journal/microraft.md gives the reasons.
  */
 final class RaftHost {
+  /** Before {@link PeerMessenger#scaleTimeout}. */
   static final long HEARTBEAT_TIMEOUT_MS = 3_000;
-
-  private static final RaftConfig CONFIG =
-      RaftConfig.newBuilder()
-          .setLeaderHeartbeatPeriodSecs(1)
-          .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MS / 1000)
-          .setAppendEntriesRequestBatchSize(8)
-          .setCommitCountToTakeSnapshot(200)
-          .setMaxPendingLogEntryCount(64)
-          .setTransferSnapshotsFromFollowersEnabled(false)
-          .build();
 
   /** The part of the control log that MicroRaft's activity drives. */
   interface Driver {
@@ -62,33 +54,44 @@ final class RaftHost {
   private final EventLoop loop;
   private final DurableStore store;
   private final Driver driver;
+  private final long heartbeatTimeoutMs;
   private final RaftNodeImpl node;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<OutgoingMessage> outbox = new ArrayDeque<>();
   private boolean running;
   private boolean campaigning;
 
-  RaftHost(EventLoop loop, DurableStore store, ReplicatedState<?> stateMachine, Driver driver) {
+  RaftHost(
+      EventLoop loop,
+      DurableStore store,
+      ReplicatedState<?> stateMachine,
+      Driver driver,
+      long heartbeatTimeoutMs) {
     this.loop = loop;
     this.store = store;
     this.driver = driver;
+    this.heartbeatTimeoutMs = heartbeatTimeoutMs;
     this.node =
         (RaftNodeImpl)
             RaftNode.newBuilder()
                 .setGroupId(MessageCodec.GROUP_ID)
                 .setRestoredState(store.getRestoredState())
-                .setConfig(CONFIG)
+                .setConfig(createConfig(heartbeatTimeoutMs))
                 .setStore(store)
                 .setStateMachine(stateMachine)
                 .setExecutor(new LoopExecutor())
                 .setTransport(new OutboxTransport())
                 .setRandom(new Random(loop.getRandom().nextLong()))
-                .setClock(createClock(loop))
+                .setClock(createClock(loop, heartbeatTimeoutMs))
                 .build();
   }
 
   RaftState getState() {
     return node.state();
+  }
+
+  long getHeartbeatTimeoutMs() {
+    return heartbeatTimeoutMs;
   }
 
   boolean isActive() {
@@ -209,9 +212,20 @@ final class RaftHost {
     }
   }
 
+  private static RaftConfig createConfig(long heartbeatTimeoutMs) {
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(heartbeatTimeoutMs / 1000)
+        .setAppendEntriesRequestBatchSize(8)
+        .setCommitCountToTakeSnapshot(200)
+        .setMaxPendingLogEntryCount(64)
+        .setTransferSnapshotsFromFollowersEnabled(false)
+        .build();
+  }
+
   /** MicroRaft takes time 0 as the last heartbeat before its start, so the clock starts later. */
-  private static Clock createClock(EventLoop loop) {
-    long originMs = loop.getMonotonicMs() - HEARTBEAT_TIMEOUT_MS;
+  private static Clock createClock(EventLoop loop, long heartbeatTimeoutMs) {
+    long originMs = loop.getMonotonicMs() - heartbeatTimeoutMs;
     InstantSource source = () -> Instant.ofEpochMilli(loop.getMonotonicMs() - originMs);
     return source.withZone(ZoneOffset.UTC);
   }

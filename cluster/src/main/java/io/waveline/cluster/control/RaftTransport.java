@@ -2,7 +2,9 @@ package io.waveline.cluster.control;
 
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.model.message.VoteRequest;
 import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryWriter;
@@ -26,7 +28,7 @@ final class RaftTransport {
    */
   void sendMessage(int receiverId, Envelope envelope, RaftMessage message) {
     if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
-      if (store.getStallMs() < RaftHost.HEARTBEAT_TIMEOUT_MS
+      if (store.getStallMs() < messenger.scaleTimeout(RaftHost.HEARTBEAT_TIMEOUT_MS)
           && messenger.getQueuedBytes(receiverId, Channel.CONTROL) < MAX_BACKLOG_BYTES) {
         transmit(receiverId, envelope, message);
       }
@@ -45,6 +47,10 @@ final class RaftTransport {
     BinaryWriter writer = new BinaryWriter().writeByte(MessageType.RAFT);
     envelope.writeTo(writer);
     MessageCodec.writeMessage(message, writer);
-    messenger.send(receiverId, Channel.CONTROL, writer.toByteArray());
+    switch (message) {
+      case AppendEntriesRequest _, InstallSnapshotRequest _, PreVoteRequest _, VoteRequest _ ->
+          messenger.send(receiverId, Channel.CONTROL, writer.toByteArray());
+      default -> messenger.sendReply(receiverId, Channel.CONTROL, writer.toByteArray());
+    }
   }
 }

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class OutboundLink implements Connection.Handler {
   private static final long PING_PERIOD_MS = 2_000;
   private static final long PING_TIMEOUT_MS = 3_000;
+
+  /** Abandoning a handshake that waits in a busy peer's queue would only lengthen that queue. */
+  private static final long HANDSHAKE_TIMEOUT_MS = 10_000;
+
   private static final long IDLE_TIMEOUT_MS = 30_000;
 
   /** The lowest throughput at which a connection with a backlog still counts as working. */
@@ -31,6 +35,9 @@ final class OutboundLink implements Connection.Handler {
   interface Observer {
     void onAnswer();
 
+    /** Gets what the peer sent with {@link PeerMessenger#sendReply}. */
+    void onReply(PeerMessage reply);
+
     void onClosed(boolean failed);
   }
 
@@ -41,21 +48,30 @@ final class OutboundLink implements Connection.Handler {
   private final Endpoint address;
   private final Handshake handshake;
   private final Observer observer;
+  private final int timeoutFactor;
   private final Connection connection;
   private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
   private long lastRequestId;
   private long lastSendMs;
   private long nextPingMs;
-  private long pongDeadlineMs = NO_DEADLINE;
+  private long answerDeadlineMs;
   private long bytesSincePing;
 
-  OutboundLink(Environment environment, Endpoint address, Handshake handshake, Observer observer) {
+  OutboundLink(
+      Environment environment,
+      Endpoint address,
+      Handshake handshake,
+      int timeoutFactor,
+      Observer observer) {
+    this.timeoutFactor = timeoutFactor;
     this.loop = environment.loop();
     this.address = address;
     this.handshake = handshake;
     this.observer = observer;
     this.nextPingMs = loop.getMonotonicMs();
-    this.connection = environment.network().connect(address, this);
+    this.answerDeadlineMs = nextPingMs + timeoutFactor * HANDSHAKE_TIMEOUT_MS;
+    this.connection =
+        environment.network().connect(address, timeoutFactor * Connection.CONNECT_TIMEOUT_MS, this);
     connection.send(handshake.encode());
   }
 
@@ -85,7 +101,7 @@ final class OutboundLink implements Connection.Handler {
   void checkHealth(long nowMs, @Nullable Endpoint presentAddress) {
     if (!address.equals(presentAddress)) {
       close(false);
-    } else if (nowMs >= pongDeadlineMs) {
+    } else if (nowMs >= answerDeadlineMs) {
       close(true);
     } else if (openRequests.isEmpty() && nowMs - lastSendMs >= IDLE_TIMEOUT_MS) {
       close(false);
@@ -101,13 +117,22 @@ final class OutboundLink implements Connection.Handler {
   }
 
   @Override
+  public void onConnected(Connection source) {
+    answerDeadlineMs = NO_DEADLINE;
+    sendPingIfDue(loop.getMonotonicMs());
+  }
+
+  @Override
   public void onFrame(Connection source, byte[] frame) {
     BinaryReader reader = new BinaryReader(frame);
     int type = reader.readByte();
     OpenRequest request = openRequests.remove(reader.readVarLong());
     observer.onAnswer();
     if (type == Frames.PONG) {
-      pongDeadlineMs = NO_DEADLINE;
+      answerDeadlineMs = NO_DEADLINE;
+    } else if (type == Frames.MESSAGE) {
+      observer.onReply(
+          new PeerMessage(handshake.receiverId(), frame, reader.getPosition(), _ -> {}));
     } else if (request != null) {
       request.timeout().cancel();
       request
@@ -122,11 +147,11 @@ final class OutboundLink implements Connection.Handler {
   }
 
   private void sendPingIfDue(long nowMs) {
-    if (bytesSincePing > 0 && pongDeadlineMs == NO_DEADLINE && nowMs >= nextPingMs) {
+    if (bytesSincePing > 0 && answerDeadlineMs == NO_DEADLINE && nowMs >= nextPingMs) {
       connection.send(Frames.encode(Frames.PING, 0));
-      nextPingMs = nowMs + PING_PERIOD_MS;
+      nextPingMs = nowMs + timeoutFactor * PING_PERIOD_MS;
       long backlogBytes = Math.min(bytesSincePing, connection.getQueuedBytes() + (4 << 20));
-      pongDeadlineMs = nowMs + PING_TIMEOUT_MS + backlogBytes / MIN_BYTES_PER_MS;
+      answerDeadlineMs = nowMs + timeoutFactor * PING_TIMEOUT_MS + backlogBytes / MIN_BYTES_PER_MS;
       bytesSincePing = 0;
     }
   }

@@ -7,12 +7,12 @@ import io.waveline.runtime.Environment;
 import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.Right;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -32,6 +32,8 @@ public final class PeerMessenger {
   private static final long SUSPICION_MS = 10_000;
   private static final long INBOUND_IDLE_TIMEOUT_MS = 90_000;
 
+  private static final int MEMBERS_PER_TIMEOUT_FACTOR = 300;
+
   private record LinkKey(int peerId, Channel channel) {}
 
   private final Environment environment;
@@ -44,7 +46,8 @@ public final class PeerMessenger {
   private final Map<Integer, Endpoint> addresses = new HashMap<>();
   private final Map<Integer, Long> lastFailureMs = new HashMap<>();
   private final Map<LinkKey, OutboundLink> outboundLinks = new LinkedHashMap<>();
-  private final List<InboundLink> inboundLinks = new ArrayList<>();
+  private final Set<InboundLink> inboundLinks = new LinkedHashSet<>();
+  private final Map<LinkKey, InboundLink> currentInboundLinks = new HashMap<>();
   private final Map<Integer, InboundLink> latestInboundLinks = new HashMap<>();
   private final Map<Channel, Long> sentBytes = new EnumMap<>(Channel.class);
   private final Map<Channel, Long> receivedBytes = new EnumMap<>(Channel.class);
@@ -70,6 +73,14 @@ public final class PeerMessenger {
     return localId;
   }
 
+  /**
+   * Multiplies a timeout by one for each 300 members, rounded up. A leader or a candidate talks to
+   * all of them from one thread, and among many nodes the slowest is slower.
+   */
+  public long scaleTimeout(long timeoutMs) {
+    return getTimeoutFactor() * timeoutMs;
+  }
+
   /** Sets the receiver of a channel's messages and requests. */
   public void setHandler(Channel channel, Consumer<PeerMessage> handler) {
     handlers.put(channel, handler);
@@ -93,6 +104,17 @@ public final class PeerMessenger {
     }
     OutboundLink link = openLink(peerId, channel, parts);
     return link != null && link.send(0, parts);
+  }
+
+  /**
+   * Sends a message on the connection that the peer opened, and drops it if there is none. It is
+   * not ordered with those of {@link #send}.
+   */
+  public void sendReply(int peerId, Channel channel, byte[]... parts) {
+    InboundLink link = currentInboundLinks.get(new LinkKey(peerId, channel));
+    if (link != null) {
+      link.sendFrame(channel, Frames.MESSAGE, 0, parts);
+    }
   }
 
   /**
@@ -142,6 +164,10 @@ public final class PeerMessenger {
     return receivedBytes.getOrDefault(channel, 0L);
   }
 
+  private int getTimeoutFactor() {
+    return Math.max(1, Math.ceilDiv(addresses.size(), MEMBERS_PER_TIMEOUT_FACTOR));
+  }
+
   private @Nullable OutboundLink openLink(int peerId, Channel channel, byte[][] parts) {
     Endpoint address = findAddress(peerId);
     if (address == null) {
@@ -155,6 +181,7 @@ public final class PeerMessenger {
                 environment,
                 address,
                 new Handshake(clusterId, localId, localAddress, peerId, channel),
+                getTimeoutFactor(),
                 createObserver(key)));
   }
 
@@ -173,6 +200,12 @@ public final class PeerMessenger {
       @Override
       public void onAnswer() {
         lastFailureMs.remove(key.peerId());
+      }
+
+      @Override
+      public void onReply(PeerMessage reply) {
+        receivedBytes.merge(key.channel(), (long) reply.getLength(), Long::sum);
+        dispatch(key.channel(), reply);
       }
 
       @Override
@@ -266,7 +299,11 @@ public final class PeerMessenger {
               handshake.senderId(),
               frame,
               reader.getPosition(),
-              response -> sendResponse(channel, requestId, response)));
+              response -> {
+                if (requestId != 0) {
+                  sendFrame(channel, Frames.RESPONSE, requestId, response);
+                }
+              }));
     }
 
     @Override
@@ -286,27 +323,21 @@ public final class PeerMessenger {
     private void acceptHandshake(Handshake received) {
       received.requireReceiver(clusterId, localId);
       // What is still in transit on an abandoned connection must not overtake newer messages.
-      inboundLinks.removeIf(link -> link.closeIfReplacedBy(received));
+      InboundLink replaced =
+          currentInboundLinks.put(new LinkKey(received.senderId(), received.channel()), this);
+      if (replaced != null) {
+        replaced.connection.close();
+        inboundLinks.remove(replaced);
+      }
       handshake = received;
       addresses.put(received.senderId(), received.senderAddress());
       lastFailureMs.remove(received.senderId());
     }
 
-    private boolean closeIfReplacedBy(Handshake newer) {
-      boolean replaced =
-          handshake != null
-              && handshake.senderId() == newer.senderId()
-              && handshake.channel() == newer.channel();
-      if (replaced) {
-        connection.close();
-      }
-      return replaced;
-    }
-
-    private void sendResponse(Channel channel, long requestId, byte[][] response) {
-      if (requestId != 0 && connection.getQueuedBytes() < channel.getMaxQueuedBytes()) {
-        sentBytes.merge(channel, Frames.getLength(response), Long::sum);
-        connection.send(Frames.encode(Frames.RESPONSE, requestId, response));
+    void sendFrame(Channel channel, int type, long requestId, byte[][] parts) {
+      if (connection.getQueuedBytes() < channel.getMaxQueuedBytes()) {
+        sentBytes.merge(channel, Frames.getLength(parts), Long::sum);
+        connection.send(Frames.encode(type, requestId, parts));
       }
     }
   }

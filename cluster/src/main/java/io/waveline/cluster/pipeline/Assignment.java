@@ -35,8 +35,9 @@ record Assignment(
    * The switches from the previous shard's end up to {@code endSwitch}, exclusive.
    *
    * @param sinceAttempt the first attempt since which the ranges and the owner are unchanged
+   * @param loadPpm its share of the load in millionths, from which the next leader plans
    */
-  record Shard(int endSwitch, int ownerIndex, long sinceAttempt) {}
+  record Shard(int endSwitch, int ownerIndex, long sinceAttempt, int loadPpm) {}
 
   Assignment withSenderDelays(List<SenderDelay> newDelays) {
     return new Assignment(attempt, topologyHash, nodes, localizerIndex, shards, newDelays);
@@ -91,7 +92,8 @@ record Assignment(
             writer
                 .writeVarLong(shard.endSwitch())
                 .writeVarLong(shard.ownerIndex())
-                .writeVarLong(shard.sinceAttempt()));
+                .writeVarLong(shard.sinceAttempt())
+                .writeVarLong(shard.loadPpm()));
     writer.writeList(senderDelays, SenderDelay::writeTo);
     return Compression.compress(writer.toByteArray());
   }
@@ -110,7 +112,12 @@ record Assignment(
                     new Endpoint(reader.readString(), reader.readVarInt()))),
         reader.readVarInt(),
         reader.readList(
-            _ -> new Shard(reader.readVarInt(), reader.readVarInt(), reader.readVarLong())),
+            _ ->
+                new Shard(
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readVarLong(),
+                    reader.readVarInt())),
         reader.readList(SenderDelay::readFrom));
   }
 }

@@ -11,7 +11,6 @@ import io.waveline.common.ContentHash;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +32,10 @@ final class AttemptLeader {
   private static final long MAX_JOIN_DELAY_MS = 30_000;
 
   private static final long REBALANCE_PERIOD_MS = 15_000;
+
+  /** Balancing moves data, which would delay the windows that a failure has already held back. */
+  private static final long REBALANCE_DELAY_AFTER_FAILURE_MS = 60_000;
+
   private static final double MIN_REBALANCE_GAIN = 1.1;
 
   /** Below this load per owner and window, balance does not matter and its estimate is noise. */
@@ -54,6 +57,7 @@ final class AttemptLeader {
   private long suspicionAgeMs;
   private long joinAgeMs;
   private long rebalanceAgeMs;
+  private long rebalanceDelayMs = REBALANCE_PERIOD_MS;
   private long localizerLagMs;
   private long expectedNextWindowMs = Long.MIN_VALUE;
   private long expectedRoutingWatermarkMs = Long.MIN_VALUE;
@@ -104,7 +108,7 @@ final class AttemptLeader {
       return;
     }
     List<Node> liveNodes = live.stream().map(AttemptPlanner::toNode).toList();
-    exclusions.update(liveNodes, services.loop().getMonotonicMs());
+    exclusions.update(live, services.loop().getMonotonicMs());
     // An attempt discards the running step, so one that can wait follows a commit.
     boolean followsCommit = state.getNextWindowStartMs() != lastNextWindowMs;
     lastNextWindowMs = state.getNextWindowStartMs();
@@ -117,10 +121,14 @@ final class AttemptLeader {
     }
     rebalanceAgeMs += elapsedMs;
 
-    if (restartReason == null && !(followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS)) {
+    if (restartReason == null && !(followsCommit && rebalanceAgeMs >= rebalanceDelayMs)) {
       return;
     }
     rebalanceAgeMs = 0;
+    rebalanceDelayMs =
+        assignment != null && hasFailedParticipant(assignment, liveNodes)
+            ? REBALANCE_DELAY_AFTER_FAILURE_MS
+            : REBALANCE_PERIOD_MS;
     recordLoads(currentPlanner);
     Plan plan =
         currentPlanner.planAttempt(
@@ -141,24 +149,27 @@ final class AttemptLeader {
       return "the topology or the settings changed";
     }
     if (!current.nodes().equals(liveNodes)) {
-      Set<Node> liveSet = new HashSet<>(liveNodes);
+
       joinAgeMs += elapsedMs;
-      if (!liveSet.containsAll(current.listParticipants())) {
+      if (hasFailedParticipant(current, liveNodes)) {
         return "an owner or the localizer failed";
       } else if (joinAgeMs >= (stepRunning ? MAX_JOIN_DELAY_MS : JOIN_DELAY_MS)) {
         return "the live members changed";
       }
     }
+    if (current.listParticipants().stream().anyMatch(exclusions::isSlow)) {
+      return "an owner or the localizer computes slowly";
+    }
     long nowMs = services.loop().getMonotonicMs();
     localizerLagMs += elapsedMs;
-    if (localizerLagMs >= LOCALIZER_LAG_TIMEOUT_MS) {
+    if (localizerLagMs >= services.messenger().scaleTimeout(LOCALIZER_LAG_TIMEOUT_MS)) {
       Suspicion suspicion = new Suspicion(current.getLocalizer().id(), Cause.STALLED);
       exclusions.applySuspicions(services.localId(), List.of(suspicion), nowMs);
       return "the localizer does not keep up with the control log";
     }
     suspicionAgeMs = suspicionsByReporter.isEmpty() ? 0 : suspicionAgeMs + elapsedMs;
     boolean restarts = false;
-    if (suspicionAgeMs >= SUSPICION_DELAY_MS) {
+    if (suspicionAgeMs >= services.messenger().scaleTimeout(SUSPICION_DELAY_MS)) {
       for (Map.Entry<Integer, List<Suspicion>> entry : suspicionsByReporter.entrySet()) {
         restarts |= exclusions.applySuspicions(entry.getKey(), entry.getValue(), nowMs);
       }
@@ -166,12 +177,19 @@ final class AttemptLeader {
     return restarts ? "members reported " + suspicionsByReporter : null;
   }
 
+  private static boolean hasFailedParticipant(Assignment current, List<Node> liveNodes) {
+    return !new HashSet<>(liveNodes).containsAll(current.listParticipants());
+  }
+
   private void recordLoads(AttemptPlanner currentPlanner) {
-    if (assignment != null
-        && assignment.topologyHash().equals(currentPlanner.getTopologyHash())
-        && shardBytes.stream().mapToLong(Long::longValue).sum()
-            >= MIN_MEASURED_BYTES * assignment.listParticipants().size()) {
+    if (assignment == null || !assignment.topologyHash().equals(currentPlanner.getTopologyHash())) {
+      return;
+    }
+    if (shardBytes.stream().mapToLong(Long::longValue).sum()
+        >= MIN_MEASURED_BYTES * assignment.listParticipants().size()) {
       currentPlanner.recordLoads(assignment, shardBytes);
+    } else {
+      currentPlanner.restoreLoads(assignment);
     }
   }
 

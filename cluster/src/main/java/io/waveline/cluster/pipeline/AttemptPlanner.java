@@ -72,10 +72,15 @@ final class AttemptPlanner {
       double share =
           0.98 * shardBytes.get(shard).doubleValue() / totalBytes
               + 0.02 * Arrays.stream(expectedWeights, first, end).sum();
-      double factor = share / Arrays.stream(switchWeights, first, end).sum();
-      for (int device = first; device < end; device++) {
-        switchWeights[device] *= factor;
-      }
+      scaleWeights(first, end, share);
+    }
+  }
+
+  /** Scales the weights to the loads that were known when {@code assignment} was planned. */
+  void restoreLoads(Assignment assignment) {
+    for (int index = 0; index < assignment.shards().size(); index++) {
+      Shard shard = assignment.shards().get(index);
+      scaleWeights(assignment.getFirstSwitch(index), shard.endSwitch(), shard.loadPpm() / 1e6);
     }
   }
 
@@ -114,8 +119,14 @@ final class AttemptPlanner {
       }
     }
     List<Shard> shards = new ArrayList<>();
+    double[] loads = ShardBalancer.sumShardLoads(switchWeights, layout.ends());
     for (int shard = 0; shard < layout.ends().length; shard++) {
-      shards.add(new Shard(layout.ends()[shard], layout.owners()[shard], sinceAttempts[shard]));
+      shards.add(
+          new Shard(
+              layout.ends()[shard],
+              layout.owners()[shard],
+              sinceAttempts[shard],
+              (int) Math.ceil(1e6 * loads[shard])));
     }
     return new Plan(
         new Assignment(attempt, topologyHash, nodes, localizerIndex, shards, List.of()),
@@ -125,6 +136,13 @@ final class AttemptPlanner {
 
   static Node toNode(LiveMember live) {
     return new Node(live.member().id(), live.incarnation(), live.member().ingestAddress());
+  }
+
+  private void scaleWeights(int firstSwitch, int endSwitch, double share) {
+    double factor = share / Arrays.stream(switchWeights, firstSwitch, endSwitch).sum();
+    for (int device = firstSwitch; device < endSwitch; device++) {
+      switchWeights[device] *= factor;
+    }
   }
 
   private Layout createLayout(int[] ends, int[] previousOwners, double[] capacities) {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.cluster.control.LiveMember;
 import io.waveline.cluster.pipeline.Assignment.Node;
 import io.waveline.cluster.pipeline.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.AttemptReport.Suspicion;
@@ -12,8 +13,9 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The members that answer the leader but get no role for a while, because their peers or the
- * senders cannot work with them. At most half of the live members are excluded.
+ * The members that answer the leader but get no role for a while, because they compute slowly or
+ * because their peers or the senders cannot work with them. The first cause excludes at most half
+ * of the live members, and the second at most half of the rest.
  */
 final class ExclusionList {
   private static final long FIRST_EXCLUSION_MS = 60_000;
@@ -25,13 +27,20 @@ final class ExclusionList {
   private final SequencedMap<Integer, Long> endTimesMs = new LinkedHashMap<>();
   private final Map<Integer, Exclusion> lastExclusions = new HashMap<>();
   private final Map<Integer, Long> lastFailureTimesMs = new HashMap<>();
+  private Set<Integer> slowIds = Set.of();
+
+  /** Without {@link #slowIds}. */
   private Map<Integer, Node> liveNodes = Map.of();
 
   /** Ends the exclusions that have expired, and those of processes that are gone. */
-  void update(List<Node> live, long nowMs) {
+  void update(List<LiveMember> live, long nowMs) {
+    List<Integer> reportedIds =
+        live.stream().filter(LiveMember::slow).map(node -> node.member().id()).toList();
+    slowIds = reportedIds.size() <= live.size() / 2 ? Set.copyOf(reportedIds) : Set.of();
     Map<Integer, Node> previous = liveNodes;
     liveNodes = new HashMap<>();
-    live.forEach(node -> liveNodes.put(node.id(), node));
+    live.forEach(node -> liveNodes.put(node.member().id(), AttemptPlanner.toNode(node)));
+    liveNodes.keySet().removeAll(slowIds);
     endTimesMs
         .entrySet()
         .removeIf(
@@ -43,7 +52,13 @@ final class ExclusionList {
   }
 
   Set<Integer> getExcludedIds() {
-    return new TreeSet<>(endTimesMs.keySet());
+    Set<Integer> ids = new TreeSet<>(endTimesMs.keySet());
+    ids.addAll(slowIds);
+    return ids;
+  }
+
+  boolean isSlow(Node node) {
+    return slowIds.contains(node.id());
   }
 
   /** Acts on one member's suspicions; returns whether they call for a new attempt. */

@@ -11,17 +11,22 @@ final class LocalizerWatchdog {
 
   private long timeoutMs = INITIAL_TIMEOUT_MS;
   private long waitMs;
+  private int attemptsSinceCommit;
 
   void addWait(long elapsedMs) {
     waitMs += elapsedMs;
   }
 
-  /** Returns whether this process should give up the role. */
+  /**
+   * Returns whether this process should give up the role. Attempts that commit nothing extend the
+   * timeout, or a window that is slow everywhere would pass from one node to the next.
+   */
   boolean isExpired() {
-    return waitMs >= timeoutMs;
+    return waitMs >= timeoutMs + INITIAL_TIMEOUT_MS * attemptsSinceCommit / 2;
   }
 
   void recordCommit() {
+    attemptsSinceCommit = 0;
     if (!isExpired()) {
       waitMs = Math.max(0, waitMs - Windows.LENGTH_MS);
     }
@@ -36,5 +41,6 @@ final class LocalizerWatchdog {
       waitMs = 0;
       timeoutMs *= 2;
     }
+    attemptsSinceCommit++;
   }
 }

@@ -144,6 +144,7 @@ public final class Pipeline {
       participant.onTick();
     }
     leader.advance(NodeServices.TICK_MS);
+    services.segments().setRepairThrottled(owner.hasBacklog());
     lookup.evictUnusedWindows();
     server.closeDeadConnections();
   }

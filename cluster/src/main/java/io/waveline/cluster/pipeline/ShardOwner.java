@@ -54,6 +54,11 @@ final class ShardOwner {
     return heapBytes;
   }
 
+  /** Returns whether more windows await their commit than live traffic explains. */
+  boolean hasBacklog() {
+    return windows.size() >= NEAR_WINDOW_COUNT || heapBytes >= maxBytes / 2;
+  }
+
   /** Returns the start of the first window for which there is no room now. */
   long getAcceptBeforeMs() {
     long oldestMs = getOldestWindowMs();

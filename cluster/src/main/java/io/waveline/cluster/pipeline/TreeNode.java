@@ -113,7 +113,7 @@ final class TreeNode {
     this.childIds =
         location.childIndexes().stream().map(index -> participants.get(index).id()).toList();
     this.stragglerTimeoutMs =
-        STRAGGLER_TIMEOUT_MS
+        services.messenger().scaleTimeout(STRAGGLER_TIMEOUT_MS)
             + STRAGGLER_TIMEOUT_MS * failedAttemptCount / 2
             + STRAGGLER_TIMEOUT_PER_LEVEL_MS * location.height();
     if (services.state().getNextWindowStartMs() != ClusterState.NO_WINDOW) {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,15 @@ public record Verification(
     @Nullable String reason) {
   /** Whether the digests are equal, or why there is nothing to compare. */
   public enum Status {
+    @JsonProperty("match")
     MATCH,
+    @JsonProperty("mismatch")
     MISMATCH,
     /** The window is not committed, or is past retention. */
+    @JsonProperty("not_retained")
     NOT_RETAINED,
     /** Trying again, or on another node, may succeed. */
+    @JsonProperty("unavailable")
     UNAVAILABLE
   }
 }

@@ -1,6 +1,7 @@
 package io.waveline.cluster.segment;
 
 import io.waveline.cluster.segment.SegmentFile.Content;
+import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,9 +12,14 @@ import java.util.function.Function;
 
 /**
  * Restores lost copies. Periodically each node offers the segments that it holds to the live
- * members on which they belong, and those fetch what they lack, one at a time, newest first.
+ * members on which they belong, and those fetch what they lack, one at a time, newest first. While
+ * windows are overdue they fetch one a second at most: the failure that lost the copies also leaves
+ * fewer nodes with a backlog.
  */
 final class SegmentRepair {
+  private static final long THROTTLE_DELAY_MS = 1_000;
+
+  private final EventLoop loop;
   private final int localId;
   private final SegmentTransport transport;
   private final HolderSelector selector;
@@ -23,17 +29,24 @@ final class SegmentRepair {
   private final NavigableMap<Integer, List<SegmentId>> offers = new TreeMap<>();
 
   private boolean fetching;
+  private boolean throttled;
   private long repairedCount;
 
   SegmentRepair(
+      EventLoop loop,
       int localId,
       SegmentTransport transport,
       HolderSelector selector,
       Function<SegmentKind, SegmentLog> logs) {
+    this.loop = loop;
     this.localId = localId;
     this.transport = transport;
     this.selector = selector;
     this.logs = logs;
+  }
+
+  void setThrottled(boolean throttled) {
+    this.throttled = throttled;
   }
 
   long getRepairedCount() {
@@ -100,7 +113,11 @@ final class SegmentRepair {
     if (!keepsOffer) {
       offers.remove(peerId);
     }
-    fetching = false;
-    fetchNextCopy();
+    loop.schedule(
+        throttled ? THROTTLE_DELAY_MS : 0,
+        () -> {
+          fetching = false;
+          fetchNextCopy();
+        });
   }
 }

@@ -49,7 +49,7 @@ public final class SegmentStore {
     indexLog = new SegmentLog(environment, SegmentKind.INDEX, retention, nextWindowMs);
     selector = new HolderSelector(loop, membership);
     transport = new SegmentTransport(loop, messenger, this::getLog);
-    repair = new SegmentRepair(localId, transport, selector, this::getLog);
+    repair = new SegmentRepair(loop, localId, transport, selector, this::getLog);
     transport.start(repair::acceptOffer);
     loop.scheduleRepeating(
         RETENTION_PERIOD_MS,
@@ -98,6 +98,10 @@ public final class SegmentStore {
         .sorted(Comparator.comparingInt(id -> id == localId ? 0 : selector.isLive(id) ? 1 : 2))
         .forEach(sourceIds::add);
     loop.execute(() -> fetchFromNext(segment.id(), sourceIds, new FetchResult.Expired(), onResult));
+  }
+
+  public void setRepairThrottled(boolean throttled) {
+    repair.setThrottled(throttled);
   }
 
   public long getStoredBytes() {

@@ -13,6 +13,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Initializer {
   private static final long FOLLOWER_DELAY_MS = 5_000;
+
+  /**
+   * Each proposal sends the topology to all members, so followers must not race with the leader.
+   */
+  private static final long FOLLOWER_DELAY_PER_MEMBER_MS = 100;
+
   private static final long FOLLOWER_JITTER_PER_MEMBER_MS = 500;
   private static final long RETRY_DELAY_MS = 250;
   private static final Logger LOG = LoggerFactory.getLogger(Initializer.class);
@@ -80,9 +86,12 @@ public final class Initializer {
                   }));
     } else if (!followerTimerStarted) {
       followerTimerStarted = true;
-      long jitterMs = FOLLOWER_JITTER_PER_MEMBER_MS * membership.getMembers().size();
+      int memberCount = membership.getMembers().size();
+      long jitterMs = FOLLOWER_JITTER_PER_MEMBER_MS * memberCount;
       loop.schedule(
-          FOLLOWER_DELAY_MS + loop.getRandom().nextLong(jitterMs + 1),
+          FOLLOWER_DELAY_MS
+              + FOLLOWER_DELAY_PER_MEMBER_MS * memberCount
+              + loop.getRandom().nextLong(jitterMs + 1),
           () -> {
             followerDelayElapsed = true;
             initializeIfNeeded();

@@ -6,6 +6,7 @@ import io.waveline.runtime.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -81,6 +82,39 @@ class DiskFenceTest {
     cluster.simulation.runFor(30_000);
     cluster.startNode(2);
     cluster.simulation.runFor(30_000);
+    assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 7})
+  void foundsClusterWithoutOneTenthAndAdmitsItLater(int missingId) {
+    ControlCluster cluster = new ControlCluster(4, 10);
+    IntStream.range(0, 10).filter(id -> id != missingId).forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    cluster.commitValues(2, 3);
+    cluster.startNode(missingId);
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(missingId).values()).hasSize(3);
+  }
+
+  @Test
+  void doesNotFoundClusterWithoutMoreThanOneTenth() {
+    ControlCluster cluster = new ControlCluster(5, 10);
+    IntStream.range(0, 8).forEach(cluster::startNode);
+    cluster.simulation.runFor(120_000);
+    assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
+  }
+
+  @Test
+  void doesNotFoundSecondClusterWhileAnyUsedDiskAnswers() {
+    ControlCluster cluster = ControlCluster.startReady(6, 10);
+    cluster.commitValues(2, 3);
+    IntStream.range(0, 9).forEach(id -> cluster.getMachine(id).kill());
+    for (int id = 0; id < 9; id++) {
+      cluster.getMachine(id).getDisk().wipe();
+      cluster.startNode(id);
+    }
+    cluster.simulation.runFor(120_000);
     assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
   }
 

@@ -144,6 +144,17 @@ class PipelineFailureTest {
   }
 
   @Test
+  void takesRolesFromSlowNodesBeforeAnyWindowWaitsForThem() {
+    PipelineCluster cluster = new PipelineCluster(CLUSTER_SIZE);
+    List<Integer> slowIds = List.of(cluster.getLocalizerId(), cluster.findPlainOwnerId());
+    slowIds.forEach(id -> cluster.getMachine(id).setComputeLatencyMs(1_000, 2_000));
+    cluster.simulation.runFor(5_000);
+
+    assertThat(cluster.getLocalizerId()).isNotIn(slowIds);
+    assertThat(slowIds).allMatch(id -> cluster.getStatistics(id).ownedShardCount() == 0);
+  }
+
+  @Test
   void keepsBatchesOfShardsThatDidNotMove() {
     PipelineCluster cluster = new PipelineCluster(CLUSTER_SIZE);
     TestSender waiting = cluster.startSender("waiting", 0, 0);

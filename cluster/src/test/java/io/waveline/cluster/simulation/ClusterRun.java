@@ -21,7 +21,10 @@ final class ClusterRun {
   /** So many windows that the first page of the history is sealed among the faults. */
   private static final long LONG_BACKLOG_MS = 930 * Windows.LENGTH_MS;
 
-  /** How much later everything happens in such a run, so that the backlog is published first. */
+  /**
+   * How much later everything happens in such a run, or with slow connections, so that the backlog
+   * is published first.
+   */
   private static final long LONG_BACKLOG_OFFSET_MS = 100_000;
 
   private static final long BACKUP_MS = 14_000;
@@ -32,6 +35,7 @@ final class ClusterRun {
   private static final long NAMING_LIMIT_MS = 120_000;
   private static final long CHECK_PERIOD_MS = 1_000;
   private static final int VERIFIED_WINDOW_COUNT = 2;
+  private static final long HANDSHAKE_MS = 5;
 
   /**
    * What to run; the seed determines everything else.
@@ -40,9 +44,15 @@ final class ClusterRun {
    * @param faultKinds empty to draw them
    * @param cutOffAtOnset whether the only fault cuts off the leader and the largest minority at the
    *     onset of the link fault
+   * @param connectionDelayMs if not 0, the longest delay of a connection's first packet; handshakes
+   *     then take time too
    */
-  record Options(int analyzerCount, List<FaultKind> faultKinds, boolean cutOffAtOnset) {
-    static final Options DEFAULT = new Options(0, List.of(), false);
+  record Options(
+      int analyzerCount,
+      List<FaultKind> faultKinds,
+      boolean cutOffAtOnset,
+      long connectionDelayMs) {
+    static final Options DEFAULT = new Options(0, List.of(), false, 0);
   }
 
   /**
@@ -76,7 +86,7 @@ final class ClusterRun {
     int drawnCount = random.nextInt(3) == 0 ? random.nextInt(3, 26) : random.nextInt(3, 8);
     analyzerCount = options.analyzerCount() > 0 ? options.analyzerCount() : drawnCount;
     boolean longBacklog = random.nextInt(100) == 0 && analyzerCount <= 25;
-    offsetMs = longBacklog ? LONG_BACKLOG_OFFSET_MS : 0;
+    offsetMs = longBacklog || options.connectionDelayMs() > 0 ? LONG_BACKLOG_OFFSET_MS : 0;
     long startMs = Simulation.START_WALL_CLOCK_MS;
     Workload workload =
         new Workload(
@@ -88,6 +98,9 @@ final class ClusterRun {
     cluster = new SimulatedCluster(simulation, workload, analyzerCount, traceSink);
     injector = new FaultInjector(cluster, random.nextInt(5) < 3);
     simulation.getNetwork().setLatencyMs(0.1, random.nextInt(4) == 0 && !longBacklog ? 40 : 2);
+    if (options.connectionDelayMs() > 0) {
+      simulation.getNetwork().setConnectionCost((double) options.connectionDelayMs(), HANDSHAKE_MS);
+    }
     cluster.availability.startMeasuringAt(startMs + offsetMs);
   }
 

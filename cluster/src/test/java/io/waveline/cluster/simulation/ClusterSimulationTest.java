@@ -20,13 +20,13 @@ class ClusterSimulationTest {
 
   @Test
   void namesLinkAfterLosingLeaderAndLargestMinorityAtOnset() {
-    Result result = ClusterRun.runSeed(1, new Options(9, List.of(), true), _ -> {});
+    Result result = ClusterRun.runSeed(1, new Options(9, List.of(), true, 0), _ -> {});
     assertThat(result.timeToNameMs()).isBetween(0L, 60_000L);
   }
 
   @Test
   void replaysSeedIdentically() {
-    Options options = new Options(5, List.of(FaultKind.values()), false);
+    Options options = new Options(5, List.of(FaultKind.values()), false, 0);
     assertThat(ClusterRun.runSeed(1, options, _ -> {}))
         .isEqualTo(ClusterRun.runSeed(1, options, _ -> {}));
   }

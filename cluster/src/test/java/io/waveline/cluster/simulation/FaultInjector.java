@@ -158,6 +158,10 @@ final class FaultInjector {
       minoritySide = new ArrayList<>(cluster.analyzers);
       minoritySide.addAll(cluster.getSenders());
       minoritySide.removeAll(hosts);
+      if (cluster.getSenders().stream().noneMatch(hosts::contains)) {
+        // Relays that are all cut off together must lose nothing, so they do not count as impaired.
+        minoritySide.removeAll(cluster.relays);
+      }
     }
     return !hosts.isEmpty()
         && addPartition(

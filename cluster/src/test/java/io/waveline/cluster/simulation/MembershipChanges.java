@@ -12,12 +12,10 @@ final class MembershipChanges {
 
   private final SimulatedCluster cluster;
   private final DiskFaults diskFaults;
-  private final List<AnalyzerHost> founders;
 
   MembershipChanges(SimulatedCluster cluster, DiskFaults diskFaults) {
     this.cluster = cluster;
     this.diskFaults = diskFaults;
-    this.founders = List.copyOf(cluster.analyzers);
   }
 
   boolean addMember() {
@@ -39,7 +37,9 @@ final class MembershipChanges {
   }
 
   boolean removeMember(AnalyzerHost host) {
-    if (cluster.analyzers.size() <= MIN_MEMBER_COUNT || isLastFounder(host) || !startChange()) {
+    if (cluster.analyzers.size() <= MIN_MEMBER_COUNT
+        || isLastKnownAddress(host)
+        || !startChange()) {
       return false;
     }
     cluster.trace("REMOVE_MEMBER " + host);
@@ -59,7 +59,7 @@ final class MembershipChanges {
 
   /** Gives a member's id to a new machine with an empty disk. */
   boolean replaceMember(AnalyzerHost host) {
-    if (isLastFounder(host) || !startChange()) {
+    if (isLastKnownAddress(host) || !startChange()) {
       return false;
     }
     AnalyzerHost replacement = cluster.createAnalyzer(host.member.id());
@@ -77,10 +77,17 @@ final class MembershipChanges {
     return true;
   }
 
-  /** Senders need one of the addresses that they were started with, unless they are told others. */
-  private boolean isLastFounder(AnalyzerHost host) {
-    return founders.stream()
-        .allMatch(founder -> founder.equals(host) || !cluster.analyzers.contains(founder));
+  /** Returns whether a sender would be left without a working address, which it needs. */
+  private boolean isLastKnownAddress(AnalyzerHost host) {
+    return cluster.getSenders().stream()
+        .filter(sender -> sender.machine.isRunning())
+        .anyMatch(
+            sender ->
+                cluster.analyzers.stream()
+                    .noneMatch(
+                        other ->
+                            !other.equals(host)
+                                && sender.knowsAddress(other.member.ingestAddress())));
   }
 
   private boolean startChange() {

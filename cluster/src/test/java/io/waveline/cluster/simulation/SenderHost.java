@@ -1,6 +1,7 @@
 package io.waveline.cluster.simulation;
 
 import io.waveline.client.protocol.Frame.Outcome;
+import io.waveline.client.protocol.Placement;
 import io.waveline.client.sender.MessageBatch;
 import io.waveline.client.sender.Sender;
 import io.waveline.client.sender.SenderListener;
@@ -23,6 +24,8 @@ abstract class SenderHost extends SimulatedHost implements SenderListener {
   boolean stalled;
 
   private final long feedPeriodMs;
+  private List<Endpoint> seeds = List.of();
+  private Sender sender;
   private boolean inputEnded;
   private boolean finished;
 
@@ -36,18 +39,19 @@ abstract class SenderHost extends SimulatedHost implements SenderListener {
     return finished;
   }
 
+  /** Returns whether the address is in the configuration or in the last placement received. */
+  boolean knowsAddress(Endpoint address) {
+    Placement placement = sender.getPlacement();
+    return seeds.contains(address) || (placement != null && placement.getNodes().contains(address));
+  }
+
   @Override
   void startProgram(Environment environment) {
-    List<Endpoint> seeds =
+    List<Endpoint> addresses =
         new ArrayList<>(cluster.getMembers().stream().map(Member::ingestAddress).toList());
-    Collections.shuffle(seeds, environment.loop().getRandom());
-    Sender sender =
-        new Sender(
-            environment.loop(),
-            environment.network(),
-            seeds.stream().limit(MAX_SEED_COUNT).toList(),
-            64 << 20,
-            this);
+    Collections.shuffle(addresses, environment.loop().getRandom());
+    seeds = addresses.stream().limit(MAX_SEED_COUNT).toList();
+    sender = new Sender(environment.loop(), environment.network(), seeds, 64 << 20, this);
     inputEnded = false;
     rewindInput();
     Runnable feed =

@@ -38,6 +38,11 @@ public final class SimulateClusterCommand implements Callable<Integer> {
       description = "Only cut off the leader and the largest minority, when the link fails.")
   private boolean cutOffAtOnset;
 
+  @Option(
+      names = "--connection-delay-ms",
+      description = "Delay each connection by up to this much, and let its handshake take 5 ms.")
+  private long connectionDelayMs;
+
   @Option(names = "--threads", description = "Seeds to run at once. Default: one for each core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -53,7 +58,8 @@ public final class SimulateClusterCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterRun.Options options = new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset);
+    ClusterRun.Options options =
+        new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs);
     if (lastSeed == null) {
       System.out.println(ClusterRun.runSeed(firstSeed, options, System.out::println));
       return 0;

@@ -1,5 +1,8 @@
 package io.waveline.runtime.security;
 
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Right;
@@ -17,7 +20,7 @@ import java.util.Locale;
 import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManagerFactory;
@@ -32,11 +35,11 @@ public final class Credentials {
   static final String WRITE_TOKEN_FILE = "write.token";
 
   private static final int MIN_TOKEN_LENGTH = 16;
-  private static final String[] PROTOCOLS = {"TLSv1.3"};
-  private static final String[] CIPHER_SUITES = {"TLS_AES_128_GCM_SHA256"};
 
   private final Path directory;
   private final Right right;
+  private final KeyManagerFactory keyManagers;
+  private final TrustManagerFactory trustManagers;
   private final SSLContext sslContext;
   private final String readToken;
   private final @Nullable String writeToken;
@@ -47,7 +50,7 @@ public final class Credentials {
     KeyStore store = KeyStore.getInstance("JKS");
     store.load(null, null);
     store.setCertificateEntry("authority", authority);
-    TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+    trustManagers = TrustManagerFactory.getInstance("PKIX");
     trustManagers.init(store);
     readToken = readToken(directory.resolve(READ_TOKEN_FILE));
     if (Files.exists(directory.resolve(CERTIFICATE_FILE))) {
@@ -65,7 +68,7 @@ public final class Credentials {
       right = Right.READ;
       writeToken = null;
     }
-    KeyManagerFactory keyManagers = KeyManagerFactory.getInstance("SunX509");
+    keyManagers = KeyManagerFactory.getInstance("SunX509");
     keyManagers.init(store, new char[0]);
     sslContext = SSLContext.getInstance("TLSv1.3");
     sslContext.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
@@ -137,14 +140,23 @@ public final class Credentials {
     return isEqual(token, readToken) ? Optional.of(Right.READ) : Optional.empty();
   }
 
-  /** Creates an engine for mutual TLS. Certificates name a right, so host names are not checked. */
-  public SSLEngine createEngine(boolean isClient) {
-    SSLEngine engine = sslContext.createSSLEngine();
-    engine.setUseClientMode(isClient);
-    engine.setNeedClientAuth(!isClient);
-    engine.setEnabledProtocols(PROTOCOLS);
-    engine.setEnabledCipherSuites(CIPHER_SUITES);
-    return engine;
+  /**
+   * Creates a context for mutual TLS. Certificates name a right, so host names are not checked. It
+   * runs on BoringSSL, whose handshakes are cheap even in a JVM that has just started.
+   */
+  public SslContext createTransportContext(boolean isClient) {
+    SslContextBuilder builder =
+        isClient
+            ? SslContextBuilder.forClient()
+                .keyManager(keyManagers)
+                .endpointIdentificationAlgorithm(null)
+            : SslContextBuilder.forServer(keyManagers).clientAuth(ClientAuth.REQUIRE);
+    try {
+      return builder.trustManager(trustManagers).protocols("TLSv1.3").build();
+
+    } catch (SSLException failure) {
+      throw new InvalidInputException(directory + ": invalid credentials: " + failure);
+    }
   }
 
   static String getName(Right right) {

@@ -90,10 +90,15 @@ final class SimulatedConnection implements Connection {
     return remoteMachine.getHost();
   }
 
-  void connect(int port, Handler handler) {
+  void connect(int port, int timeoutMs, Handler handler) {
     this.handler = handler;
-    long deadlineMs = simulation.getNowMs() + CONNECT_TIMEOUT_MS;
-    simulation.scheduleUs(network.drawLatencyUs(), () -> attemptHandshake(port, deadlineMs));
+    long deadlineMs = simulation.getNowMs() + timeoutMs;
+    long delayUs = network.drawLatencyUs() + network.drawConnectionDelayUs();
+    if (delayUs > 1000L * timeoutMs) {
+      simulation.schedule(timeoutMs, () -> fail("connection timed out"));
+    } else {
+      simulation.scheduleUs(delayUs, () -> attemptHandshake(port, deadlineMs));
+    }
   }
 
   /** Forgets the connection without telling the peer, as a power loss does. */
@@ -159,13 +164,23 @@ final class SimulatedConnection implements Connection {
       }
       return;
     }
+    simulation.scheduleUs(
+        Math.max(network.queueHandshake(machine), network.queueHandshake(remoteMachine)),
+        () -> finishHandshake(port));
+  }
+
+  private void finishHandshake(int port) {
+    if (!open) {
+      return;
+    }
     SimulatedProcess server = remoteMachine.getProcess();
     Function<Connection, Handler> acceptor = server == null ? null : server.getAcceptor(port);
     if (server == null || acceptor == null) {
       fail("connection refused");
       return;
     }
-    SimulatedConnection accepted = new SimulatedConnection(simulation, server, machine);
+    SimulatedConnection accepted =
+        new SimulatedConnection(simulation, server, process.getMachine());
     accepted.peer = this;
     peer = accepted;
     server.execute(() -> accepted.handler = acceptor.apply(accepted));

@@ -1,9 +1,11 @@
 package io.waveline.runtime.simulation;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Delays and partitions between hosts. As with TCP, a partition stalls frames and loses none. */
@@ -16,6 +18,12 @@ public final class SimulatedNetwork {
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
   private Latency latency = new Latency(0.1, 2);
+  private Latency connectionDelay = new Latency(0, 0);
+  private long handshakeUs;
+
+  /** When each machine will have computed the handshakes that it has begun. */
+  private final Map<SimulatedMachine, Long> handshakeEndsUs = new HashMap<>();
+
   private long deliveredBytes;
   private long deliveredFrameCount;
 
@@ -26,6 +34,15 @@ public final class SimulatedNetwork {
   /** Sets the one-way delay of every frame. */
   public void setLatencyMs(double minimumMs, double maximumMs) {
     latency = new Latency(minimumMs, maximumMs);
+  }
+
+  /**
+   * Makes connections expensive: the first packet of each is delayed by up to {@code maxDelayMs},
+   * and then both ends compute for {@code handshakeMs}, one handshake after another.
+   */
+  public void setConnectionCost(double maxDelayMs, long handshakeMs) {
+    connectionDelay = new Latency(0, maxDelayMs);
+    handshakeUs = 1000 * handshakeMs;
   }
 
   /** Blocks traffic in one direction, in addition to earlier blocks. */
@@ -87,6 +104,18 @@ public final class SimulatedNetwork {
 
   long drawLatencyUs() {
     return latency.drawUs(simulation.getRandom());
+  }
+
+  long drawConnectionDelayUs() {
+    return connectionDelay.drawUs(simulation.getRandom());
+  }
+
+  /** Queues a handshake on {@code machine}, and returns the time until it is computed. */
+  long queueHandshake(SimulatedMachine machine) {
+    long nowUs = simulation.getNowUs();
+    long endUs = Math.max(nowUs, handshakeEndsUs.getOrDefault(machine, 0L)) + handshakeUs;
+    handshakeEndsUs.put(machine, endUs);
+    return endUs - nowUs;
   }
 
   void recordDelivery(byte[] frame) {

@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +105,12 @@ final class SimulatedProcess implements EventLoop, Network {
   }
 
   @Override
+  public void probeCompute(LongConsumer onDurationMs) {
+    long durationUs = machine.getComputeLatency().drawUs(random);
+    executeAfter(durationUs, () -> onDurationMs.accept(durationUs / 1000));
+  }
+
+  @Override
   public int getComputeThreadCount() {
     return machine.getComputeThreadCount();
   }
@@ -130,10 +137,10 @@ final class SimulatedProcess implements EventLoop, Network {
   }
 
   @Override
-  public Connection connect(Endpoint endpoint, Connection.Handler handler) {
+  public Connection connect(Endpoint endpoint, int timeoutMs, Connection.Handler handler) {
     SimulatedConnection connection =
         new SimulatedConnection(simulation, this, simulation.getMachine(endpoint.host()));
-    connection.connect(endpoint.port(), handler);
+    connection.connect(endpoint.port(), timeoutMs, handler);
     return connection;
   }
 

@@ -69,7 +69,7 @@ paths:
                 required: [start_ms, status]
                 properties:
                   start_ms: {type: integer}
-                  status: {enum: [MATCH, MISMATCH, NOT_RETAINED, UNAVAILABLE]}
+                  status: {enum: [match, mismatch, not_retained, unavailable]}
                   published_digest: {type: string}
                   computed_digest: {type: string}
                   reason: {type: string}
