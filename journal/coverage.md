@@ -53,3 +53,37 @@ and counting them would leave such a fabric incomplete, and so without alarms, f
   lost (up to 7.8 points). Such runs are now skipped; the lowest coverage of that dataset is 0.994.
 - **A silent exporter that returns rebooted** leaves no sequence gap, so the part of the window before its return was
   not counted (up to 12.6 points with a pod). Its usual volume now stands in, without the gap as a bound.
+
+## Silent exporters during other events
+
+On the evaluation suites, 177 of 17,664 windows of `events` were more than two points off, the worst by 18, and
+some windows at 82% were published as complete. All were in the one case that silences racks and pods during incasts.
+
+To try ideas in seconds, each window's stream tallies and true record count were saved once and replayed through the
+estimator: 16 seeds from 101 on of the four cases with export loss (4,608 windows), and the 38 datasets with loss among
+seeds 1 to 90 of the independent generator (2,660 windows).
+
+| Step | Beyond 2 points: with events | Loss only | Independent | Worst | Complete below 94% | Incomplete above 96% |
+| --- | --- | --- | --- | --- | --- | --- |
+| Own volume times the fabric's change | 118 | 6 | 10 | 16.9 | 11 | 18 |
+| Regression on the exporters of the same region and tier | 30 | 4 | 11 | 7.8 | 0 | 0 |
+| Messages per second corrected for loss as a fixed point | 30 | 4 | 2 | 7.9 | 0 | 0 |
+
+- An incast's senders are in one region, and each adds the same volume however busy its rack is. One ratio for the
+  fabric was wrong in both ways: a silent pod in the incast's region was underestimated by a factor of four, and one in
+  another region overestimated by 2.8. The regression mixes three predictions (scaled, shifted, back to the long-term
+  mean), and the peers that still report choose the mixture anew in each window.
+- The old loss correction, `1 + (delivered - 1) / (1 - loss)`, is exact for a geometric number of messages. For three
+  messages a second at 30% loss it gave 2.65, and the silent exporters' volume inherited that bias.
+- No gain (all windows beyond 2 points, against 45): prior variance 0.1 and 1 (44, 56), weighting peers by the inverse
+  of their volume or its root (49, 45), a recent mean with weight 0.15 or 0.5 (44, 52), a long-term weight of 0.03 or
+  0.15 (46, 42), keeping surges out of the long-term mean (51).
+
+What remains cannot be read from sequence numbers and volumes. Which racks hold an incast's senders is a random
+draw, and nothing is delivered from a silent one. In the worst run, the incasts multiplied the volumes of single racks
+in one region by anything from 1 to 7, and six silent racks took more than the mean. Two fabrics that differ only in
+that draw deliver the same records and differ in coverage, so no estimator is within two points of both. The loss-only
+errors are all under 3 points, on fabrics of 12 to 100 exporters with a tenth or more of them silent.
+
+At 25,000 exporters the step takes about 14 ms with reading and writing the state (10 ms before), and its part of the
+checkpoint is 1.15 MB (1.48 MB before): phases of the activity cycle that repeat the one before are no longer written.

@@ -17,6 +17,7 @@ final class ActivityModel {
   private static final int PRIOR_SAMPLE_COUNT = 10;
   private static final int FULL_ACTIVITY = 255;
   private static final double VOLUME_WEIGHT = 0.25;
+  private static final double LONG_TERM_WEIGHT = 0.1;
 
   final IpAddress address;
 
@@ -25,6 +26,7 @@ final class ActivityModel {
 
   private final int[] sampleCounts = new int[CYCLE_SECONDS];
   float recordsPerActiveSecond;
+  float longTermRecords;
   float messagesPerActiveSecond;
 
   /** Probability that the exporter's messages were not arriving at the end of the last window. */
@@ -91,59 +93,39 @@ final class ActivityModel {
    * Returns how many records fewer than usual arrived in an active {@code second}. The result is
    * signed, so that its noise cancels over exporters.
    */
-  double estimateShortfall(ExporterObservation observation, int second, double volumeChange) {
+  double estimateShortfall(ExporterObservation observation, int second) {
     return messagesPerActiveSecond < 2
         ? 0
-        : recordsPerActiveSecond * volumeChange - observation.recordsBySecond[second];
+        : observation.expectedVolume - observation.recordsBySecond[second];
   }
 
   /** Returns the part of an outage's sequence gap that lies in the window in which it ended. */
-  double estimateOutageRecords(
-      ExporterObservation observation, long windowSecond, double volumeChange) {
+  double estimateOutageRecords(ExporterObservation observation, long windowSecond) {
     if (observation.outageRecords == 0) {
       return 0;
     }
-    double records = estimateShortfall(observation, observation.resumeSecond, volumeChange);
+    double records = estimateShortfall(observation, observation.resumeSecond);
     for (int second = 0; second < observation.resumeSecond; second++) {
-      records += recordsPerActiveSecond * volumeChange * getActivity(windowSecond + second);
+      records += observation.expectedVolume * getActivity(windowSecond + second);
     }
     // Before its first message, the exporter may have been working but idle.
     records -=
         Math.clamp(
             records,
             0,
-            recordsPerActiveSecond
-                * volumeChange
-                * countIdleSamples()
-                / (countPooledSamples() + 1));
+            observation.expectedVolume * countIdleSamples() / (countPooledSamples() + 1));
     return Math.min(
         observation.outageRecords,
         records * (observation.resumedRecordCount + 1.0) / (observation.recordCount + 1.0));
   }
 
-  /** Returns the records per active second that {@code observation} implies at {@code lossRate}. */
-  static double estimateVolume(ExporterObservation observation, double lossRate) {
-    return estimateMessageRate(observation, lossRate)
-        * observation.recordCount
-        / observation.messageCount;
-  }
-
-  private static double estimateMessageRate(ExporterObservation observation, double lossRate) {
-    return 1
-        + ((double) observation.messageCount / Integer.bitCount(observation.activeSeconds) - 1)
-            / (1 - lossRate);
-  }
-
   /**
    * Learns from the seconds up to the last message. Later ones are learned when the next message
    * proves that nothing was lost in them.
-   *
-   * @param volumeChange the ratio of present to usual volume over all reporting exporters
    */
-  void learn(
-      ExporterObservation observation, long windowSecond, double lossRate, double volumeChange) {
+  void learn(ExporterObservation observation, long windowSecond) {
     if (observation.messageCount == 0) {
-      recordsPerActiveSecond *= (float) (1 + VOLUME_WEIGHT * (volumeChange - 1));
+      learnVolume(observation.expectedVolume);
       idleSeconds += WINDOW_SECONDS;
       return;
     }
@@ -160,11 +142,17 @@ final class ActivityModel {
       }
     }
     double weight = isNew ? 1 : VOLUME_WEIGHT;
-    recordsPerActiveSecond +=
-        (float) (weight * (estimateVolume(observation, lossRate) - recordsPerActiveSecond));
+    learnVolume(observation.getVolume());
     messagesPerActiveSecond +=
-        (float) (weight * (estimateMessageRate(observation, lossRate) - messagesPerActiveSecond));
+        (float) (weight * (observation.messageRate - messagesPerActiveSecond));
     idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
+  }
+
+  private void learnVolume(double volume) {
+    boolean isNew = longTermRecords == 0;
+    recordsPerActiveSecond +=
+        (float) ((isNew ? 1 : VOLUME_WEIGHT) * (volume - recordsPerActiveSecond));
+    longTermRecords += (float) ((isNew ? 1 : LONG_TERM_WEIGHT) * (volume - longTermRecords));
   }
 
   private void addSample(int phase, boolean isActive) {
@@ -178,11 +166,22 @@ final class ActivityModel {
 
   void writeTo(BinaryWriter writer) {
     StreamKey.writeAddress(address, writer);
+    // Most exporters send in every second, so a phase is written only if it differs from the last.
+    int changedPhases = 0;
+    for (int phase = 1; phase < CYCLE_SECONDS; phase++) {
+      boolean isSame =
+          activity[phase] == activity[phase - 1] && sampleCounts[phase] == sampleCounts[phase - 1];
+      changedPhases |= isSame ? 0 : 1 << phase;
+    }
+    writer.writeVarLong(changedPhases);
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
-      writer.writeByte(activity[phase]).writeByte(sampleCounts[phase]);
+      if (phase == 0 || (changedPhases & 1 << phase) != 0) {
+        writer.writeByte(activity[phase]).writeByte(sampleCounts[phase]);
+      }
     }
     writer
         .writeFloat(recordsPerActiveSecond)
+        .writeFloat(longTermRecords)
         .writeFloat(messagesPerActiveSecond)
         .writeFloat(silenceProbability)
         .writeVarLong(idleSeconds);
@@ -190,11 +189,14 @@ final class ActivityModel {
 
   static ActivityModel readFrom(BinaryReader reader) {
     ActivityModel model = new ActivityModel(StreamKey.readAddress(reader));
+    int changedPhases = reader.readVarInt() | 1;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
-      model.activity[phase] = reader.readByte();
-      model.sampleCounts[phase] = reader.readByte();
+      boolean isChanged = (changedPhases & 1 << phase) != 0;
+      model.activity[phase] = isChanged ? reader.readByte() : model.activity[phase - 1];
+      model.sampleCounts[phase] = isChanged ? reader.readByte() : model.sampleCounts[phase - 1];
     }
     model.recordsPerActiveSecond = reader.readFloat();
+    model.longTermRecords = reader.readFloat();
     model.messagesPerActiveSecond = reader.readFloat();
     model.silenceProbability = reader.readFloat();
     model.idleSeconds = reader.readVarInt();

@@ -36,7 +36,7 @@ final class CoverageBuilder {
 
   void addExporter(ActivityModel exporter, ExporterObservation observation, double missing) {
     boolean isSilent = exporter.silenceProbability > 0.5;
-    int device = topology.findSwitch(exporter.address);
+    int device = observation.device;
     Entry entry =
         new Entry(
             exporter.address,

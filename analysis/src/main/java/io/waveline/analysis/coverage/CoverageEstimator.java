@@ -58,39 +58,37 @@ public final class CoverageEstimator {
       lostMessages += observation.lostMessages;
       emittedMessages += observation.lostMessages + observation.messageCount;
     }
-    double[] lossRates = new double[observations.size()];
-    for (int index = 0; index < lossRates.length; index++) {
+    for (int index = 0; index < exporters.size(); index++) {
       ExporterObservation observation = observations.get(index);
-      lossRates[index] =
+      observation.device = context.topology().findSwitch(exporters.get(index).address);
+      observation.correctForLoss(
           Math.min(
               MAX_LOSS_RATE,
               (observation.lostMessages + PRIOR_MESSAGE_COUNT * lostMessages / emittedMessages)
-                  / (observation.lostMessages + observation.messageCount + PRIOR_MESSAGE_COUNT));
+                  / (observation.lostMessages + observation.messageCount + PRIOR_MESSAGE_COUNT)));
     }
 
     long windowSecond = context.startMs() / 1000;
-    FabricTrend trend = FabricTrend.estimate(exporters, observations, lossRates, windowSecond);
+    FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
+    VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
     List<TailEstimate> tails = new ArrayList<>();
-    for (int index = 0; index < lossRates.length; index++) {
-      tails.add(
-          new TailEstimate(
-              exporters.get(index),
-              observations.get(index),
-              windowSecond,
-              lossRates[index],
-              trend));
+    for (int index = 0; index < exporters.size(); index++) {
+      ActivityModel exporter = exporters.get(index);
+      ExporterObservation observation = observations.get(index);
+      observation.expectedVolume = forecast.predictVolume(exporter, observation);
+      tails.add(new TailEstimate(exporter, observation, windowSecond, trend));
     }
     TailEstimate.fitAll(tails);
 
     CoverageBuilder builder = new CoverageBuilder(context.topology());
-    for (int index = 0; index < lossRates.length; index++) {
+    for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
       double missingRecords =
           observation.missingRecords
-              + exporter.estimateOutageRecords(observation, windowSecond, trend.volumeChange())
+              + exporter.estimateOutageRecords(observation, windowSecond)
               + tails.get(index).getMissingRecords();
-      exporter.learn(observation, windowSecond, lossRates[index], trend.volumeChange());
+      exporter.learn(observation, windowSecond);
       exporter.silenceProbability = (float) tails.get(index).getSilenceProbability();
       builder.addExporter(exporter, observation, missingRecords);
     }

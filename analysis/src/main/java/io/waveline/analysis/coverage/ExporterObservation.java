@@ -2,6 +2,21 @@ package io.waveline.analysis.coverage;
 
 /** One exporter's deliveries in one window, summed over its streams. */
 final class ExporterObservation {
+  private static final double NEGLIGIBLE_LOSS_RATE = 0.01;
+  private static final int ITERATION_COUNT = 4;
+
+  /** The switch index, or {@link io.waveline.fabric.Topology#NONE}. */
+  int device;
+
+  /** The estimated share of its datagrams that are lost. */
+  double lossRate;
+
+  /** Messages emitted in a second in which any arrived. */
+  double messageRate;
+
+  /** Records in an active second, as predicted from its history and its peers. */
+  double expectedVolume;
+
   int messageCount;
   long recordCount;
 
@@ -33,6 +48,26 @@ final class ExporterObservation {
 
   /** Whether a stream continued the sequence numbers of an earlier window. */
   boolean isContinuous;
+
+  /**
+   * Sets {@link #lossRate} and {@link #messageRate}. A second of {@code n} messages is active with
+   * probability {@code 1 - lossRate^n}, so {@code n} is a fixed point.
+   */
+  void correctForLoss(double estimatedLossRate) {
+    lossRate = estimatedLossRate;
+    double deliveredRate = (double) messageCount / Math.max(1, Integer.bitCount(activeSeconds));
+    messageRate = 1 + (deliveredRate - 1) / (1 - lossRate);
+    for (int iteration = 0;
+        lossRate > NEGLIGIBLE_LOSS_RATE && iteration < ITERATION_COUNT;
+        iteration++) {
+      messageRate = deliveredRate * (1 - StrictMath.pow(lossRate, messageRate)) / (1 - lossRate);
+    }
+  }
+
+  /** Returns the records emitted in an active second. */
+  double getVolume() {
+    return messageRate * recordCount / messageCount;
+  }
 
   /** Assumes an outage up to the first message, of a size that no sequence gap bounds. */
   void addUnboundedOutage() {

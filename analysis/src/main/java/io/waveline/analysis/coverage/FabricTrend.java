@@ -5,26 +5,18 @@ import java.util.List;
 /**
  * What the exporters that reported in a window say about those that did not.
  *
- * @param volumeChange ratio of present to usual records per active second
  * @param messageChange ratio of present to usual messages, up to each exporter's last one
  * @param idleShare share of seconds without a message, in the phases that were ever active
  */
-record FabricTrend(double volumeChange, double messageChange, double idleShare) {
+record FabricTrend(double messageChange, double idleShare) {
   static FabricTrend estimate(
-      List<ActivityModel> exporters,
-      List<ExporterObservation> observations,
-      double[] lossRates,
-      long windowSecond) {
-    double presentVolume = 1;
-    double usualVolume = 1;
+      List<ActivityModel> exporters, List<ExporterObservation> observations, long windowSecond) {
     double presentMessages = 1;
     double usualMessages = 1;
-    for (int index = 0; index < lossRates.length; index++) {
+    for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
       if (observation.messageCount > 0 && exporter.recordsPerActiveSecond > 0) {
-        presentVolume += ActivityModel.estimateVolume(observation, lossRates[index]);
-        usualVolume += exporter.recordsPerActiveSecond;
         presentMessages += observation.messageCount + observation.lostMessages;
         for (int second = observation.resumeSecond;
             second < observation.getTailSecond();
@@ -35,8 +27,6 @@ record FabricTrend(double volumeChange, double messageChange, double idleShare) 
       }
     }
     return new FabricTrend(
-        presentVolume / usualVolume,
-        presentMessages / usualMessages,
-        ActivityModel.estimateIdleShare(exporters));
+        presentMessages / usualMessages, ActivityModel.estimateIdleShare(exporters));
   }
 }

@@ -39,20 +39,15 @@ final class TailEstimate {
   private double earlierSilence;
 
   TailEstimate(
-      ActivityModel model,
-      ExporterObservation observation,
-      long windowSecond,
-      double lossRate,
-      FabricTrend trend) {
+      ActivityModel model, ExporterObservation observation, long windowSecond, FabricTrend trend) {
     tailSecond = observation.getTailSecond();
     priorSilence = tailSecond == 0 ? model.silenceProbability : 0;
-    double volume = model.recordsPerActiveSecond * trend.volumeChange();
+    double volume = observation.expectedVolume;
+    double lossRate = observation.lossRate;
     double messageRate = Math.max(1, model.messagesPerActiveSecond);
     double secondRemainder = tailSecond == 0 ? 0 : 1 - 1 / messageRate;
     partialSecondRecords =
-        tailSecond == 0
-            ? 0
-            : model.estimateShortfall(observation, tailSecond - 1, trend.volumeChange());
+        tailSecond == 0 ? 0 : model.estimateShortfall(observation, tailSecond - 1);
     trailingLossRecords =
         Math.min(
             volume * secondRemainder / 2,

@@ -59,6 +59,20 @@ class CoverageEstimatorTest {
   }
 
   @Test
+  void tracksQuietSilentExportersThroughAnIncastThatAddsTheSameToEach() {
+    Schedule messageRate =
+        (exporter, second) -> (exporter < 200 ? 2 : 20) + (second >= 110 && second < 135 ? 20 : 0);
+    Schedule loss = (exporter, second) -> exporter < 60 && second >= 100 ? 1 : 0;
+    assertThat(measureError(messageRate, loss, SequenceUnit.RECORDS, 0)).isLessThan(0.01);
+  }
+
+  @Test
+  void tracksSilentExportersUnderHeavyDatagramLoss() {
+    Schedule loss = (exporter, second) -> second < 100 ? 0 : exporter < 160 ? 1 : 0.3;
+    assertThat(measureError((_, _) -> 3, loss, SequenceUnit.RECORDS, 0)).isLessThan(0.02);
+  }
+
+  @Test
   void reportsZeroWhenAllExportersAreSilent() {
     assertThat(
             measureError(
