@@ -5,6 +5,8 @@ import io.waveline.checker.Workload.Flow;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Encodes an export as an IPFIX datagram, and as that datagram's normalized message. */
@@ -16,8 +18,8 @@ final class ExportEncoder {
   private static final byte TCP_FLAGS = 0x1b;
   private static final long MILLISECOND_UNIT = 2L << 30;
   private static final int RECORD_BYTES = 42;
-  private static final int ROW_FIELD_COUNT = 10;
-  private static final int ROWS_OFFSET = 60;
+  private static final int FIELD_COUNT = 13;
+  private static final int BYTES_AROUND_BITS = 40 + FIELD_COUNT + 12;
 
   /** Pairs of information element and length. */
   private static final short[] TEMPLATE = {
@@ -55,44 +57,71 @@ final class ExportEncoder {
         export.flows().stream()
             .map(flow -> createRow(flow, addressBase, export.timeMs()))
             .toArray(long[][]::new);
-    int[] widths = new int[ROW_FIELD_COUNT];
-    long packedWidths = 0;
-    for (int field = 0; field < ROW_FIELD_COUNT; field++) {
-      for (long[] row : rows) {
-        widths[field] = Math.max(widths[field], (71 - Long.numberOfLeadingZeros(row[field])) / 8);
+    byte[] widths = new byte[FIELD_COUNT];
+    for (long[] row : rows) {
+      for (int field = 0; field < row.length; field++) {
+        widths[field] = (byte) Math.max(widths[field], getBitLength(row[field]));
       }
-      packedWidths |= (long) widths[field] << (4 * field);
     }
-    int length = ROWS_OFFSET + rows.length * Arrays.stream(widths).sum();
+    byte[] bits = packBits(rows, widths, export.flows());
+    int length = BYTES_AROUND_BITS + bits.length;
     ByteBuffer out = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    out.putInt(1 | length << 8).put((byte) 1).put((byte) 0).putShort(SOURCE_PORT);
+    out.putInt(2 | length << 8).put((byte) 1).put((byte) 0).putShort(SOURCE_PORT);
     out.putInt(DOMAIN).putInt(export.sequence()).putLong(hashPayload(encodeDatagram(export)));
     putUnsigned(out, export.timeMs(), 6);
     out.putShort((short) rows.length).putShort((short) rows.length).putShort((short) 0);
     out.putInt(Integer.reverseBytes(Fabric.getRackAddress(export.rack())));
-    out.putLong(packedWidths).putLong(MILLISECOND_UNIT | TCP << 16 | TCP_FLAGS);
-    out.putInt(Integer.reverseBytes(addressBase));
-    for (long[] row : rows) {
-      for (int field = 0; field < ROW_FIELD_COUNT; field++) {
-        putUnsigned(out, row[field], widths[field]);
-      }
-    }
-    return out.array();
+    out.put(widths).put(bits).putLong(MILLISECOND_UNIT | TCP << 16 | TCP_FLAGS);
+    return out.putInt(Integer.reverseBytes(addressBase)).array();
   }
 
   private static long[] createRow(Flow flow, int addressBase, long exportTimeMs) {
+    long[] numbers = listNumbers(flow);
     return new long[] {
       Fabric.getHostAddress(flow.source()) ^ addressBase,
       Fabric.getHostAddress(flow.destination()) ^ addressBase,
-      flow.sourcePort() + 65536L * flow.port(),
       0,
-      flow.octets(),
-      flow.packets(),
       2 * (exportTimeMs - flow.endMs()),
-      flow.endMs() - flow.startMs(),
       flow.ingress(),
-      flow.egress()
+      flow.egress(),
+      flow.sourcePort() + 65536L * flow.port(),
+      getBitLength(numbers[0] + 1) - 1,
+      getBitLength(numbers[1] + 1) - 1,
+      getBitLength(numbers[2] + 1) - 1
     };
+  }
+
+  private static long[] listNumbers(Flow flow) {
+    return new long[] {flow.octets(), flow.packets(), flow.endMs() - flow.startMs()};
+  }
+
+  /** Returns the rows and the mantissas, each padded to a whole byte. */
+  private static byte[] packBits(long[][] rows, byte[] widths, List<Flow> flows) {
+    BitSet bits = new BitSet();
+    int position = 0;
+    for (long[] row : rows) {
+      for (int field = 0; field < row.length; field++) {
+        position = setBits(bits, position, row[field], widths[field]);
+      }
+    }
+    position = 8 * Math.ceilDiv(position, 8);
+    for (Flow flow : flows) {
+      for (long number : listNumbers(flow)) {
+        position = setBits(bits, position, number + 1, getBitLength(number + 1) - 1);
+      }
+    }
+    return Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(position, 8));
+  }
+
+  private static int setBits(BitSet bits, int position, long value, int width) {
+    for (int bit = 0; bit < width; bit++) {
+      bits.set(position + bit, (value >>> bit & 1) != 0);
+    }
+    return position + width;
+  }
+
+  private static int getBitLength(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
   }
 
   private static long hashPayload(byte[] payload) {

@@ -79,7 +79,7 @@ public final class FlowMessage {
 
   private void validateLayout(int availableBytes, int index) {
     if (data[offset] != VERSION) {
-      throw createError(index, "unsupported format version %d; expected 1", data[offset] & 0xff);
+      throw createError(index, "unsupported format version %d; expected 2", data[offset] & 0xff);
     }
     if (availableBytes < MIN_LENGTH || getLength() > availableBytes) {
       throw createError(index, "truncated after %d bytes", availableBytes);
@@ -90,22 +90,25 @@ public final class FlowMessage {
     if ((getFlags() & ~(IPV6_EXPORTER | IPV6_ADDRESS_BASE)) != 0) {
       throw createError(index, "unknown flags 0x%x", getFlags());
     }
-    int expectedLength = getRecordSectionOffset() - offset;
-    if (getRecordCount() > 0) {
-      expectedLength += 2 * Long.BYTES + getAddressLength(getFlags(), IPV6_ADDRESS_BASE);
-      if (expectedLength <= getLength()) {
-        long widths = LittleEndian.getLong(data, getRecordSectionOffset());
-        // A 4-bit width exceeds 8 if its top bit is set and adding 7 to its other bits carries.
-        long excess = widths & ((widths & 0x7777777777777777L) + 0x7777777777777777L);
-        if ((excess & 0x8888888888888888L) != 0 || widths >>> (4 * FIELD_COUNT) != 0) {
-          throw createError(index, "invalid field widths 0x%x", widths);
-        }
-        expectedLength += getRecordCount() * MessageLayout.getRowLength(widths);
-      }
-    }
-    if (expectedLength != getLength()) {
+    int widthsOffset = getRecordSectionOffset();
+    if (getRecordCount() == 0
+        ? widthsOffset != offset + getLength()
+        : !hasRoomForRows(widthsOffset, index)) {
       throw createError(index, "length %d does not match its header and rows", getLength());
     }
+  }
+
+  private boolean hasRoomForRows(int widthsOffset, int index) {
+    int availableBytes = getBasesOffset() - widthsOffset - FIELD_COUNT;
+    if (availableBytes < 0) {
+      return false;
+    }
+    int invalidField = MessageLayout.findInvalidWidth(data, widthsOffset);
+    if (invalidField >= 0) {
+      throw createError(index, "the width of field %d exceeds its maximum", invalidField);
+    }
+    return getRecordCount() * MessageLayout.getFieldPosition(data, widthsOffset, FIELD_COUNT)
+        <= availableBytes * Byte.SIZE;
   }
 
   private static InvalidInputException createError(int index, String format, long value) {
@@ -234,18 +237,18 @@ public final class FlowMessage {
     if (recordCount == 0) {
       return;
     }
-    int sectionOffset = getRecordSectionOffset();
-    int addressOffset = sectionOffset + 2 * Long.BYTES;
-    RowReader.appendRows(
-        data,
-        addressOffset + getAddressLength(getFlags(), IPV6_ADDRESS_BASE),
-        recordCount,
-        LittleEndian.getLong(data, sectionOffset),
-        LittleEndian.getLong(data, sectionOffset + Long.BYTES),
+    columns.reserveRows(recordCount);
+    int basesOffset = getBasesOffset();
+    int addressOffset = basesOffset + Long.BYTES;
+    RowReader rows = new RowReader(data, getRecordSectionOffset(), recordCount, columns);
+    rows.readAddresses(
         readAddressHigh(addressOffset, IPV6_ADDRESS_BASE),
-        readAddressLow(addressOffset, IPV6_ADDRESS_BASE),
-        getExportTimeMs(),
-        columns);
+        readAddressLow(addressOffset, IPV6_ADDRESS_BASE));
+    rows.readAttributes(LittleEndian.getLong(data, basesOffset));
+    rows.readInterfaces();
+    rows.readNumbers(basesOffset);
+    rows.readTimes(getExportTimeMs());
+    columns.size += recordCount;
   }
 
   /** Appends this message to a batch. */
@@ -267,6 +270,10 @@ public final class FlowMessage {
 
   private int getRecordSectionOffset() {
     return offset + EXPORTER_OFFSET + getAddressLength(getFlags(), IPV6_EXPORTER);
+  }
+
+  private int getBasesOffset() {
+    return offset + getLength() - Long.BYTES - getAddressLength(getFlags(), IPV6_ADDRESS_BASE);
   }
 
   private long readAddressHigh(int position, int ipv6Flag) {

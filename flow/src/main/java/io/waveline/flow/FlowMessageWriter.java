@@ -1,30 +1,7 @@
 package io.waveline.flow;
 
-import static io.waveline.flow.MessageLayout.AGE;
-import static io.waveline.flow.MessageLayout.ATTRIBUTES;
-import static io.waveline.flow.MessageLayout.CLASS_OF_SERVICE_SHIFT;
-import static io.waveline.flow.MessageLayout.DESTINATION_HIGH;
-import static io.waveline.flow.MessageLayout.DESTINATION_LOW;
-import static io.waveline.flow.MessageLayout.DURATION;
-import static io.waveline.flow.MessageLayout.EGRESS;
-import static io.waveline.flow.MessageLayout.FIELD_COUNT;
-import static io.waveline.flow.MessageLayout.INGRESS;
-import static io.waveline.flow.MessageLayout.OCTETS;
-import static io.waveline.flow.MessageLayout.PACKETS;
-import static io.waveline.flow.MessageLayout.PORTS;
-import static io.waveline.flow.MessageLayout.PROTOCOL_SHIFT;
-import static io.waveline.flow.MessageLayout.RECORD_FLAGS_MASK;
-import static io.waveline.flow.MessageLayout.RECORD_FLAGS_SHIFT;
-import static io.waveline.flow.MessageLayout.RESOLUTION_SHIFT;
-import static io.waveline.flow.MessageLayout.SAMPLING_SHIFT;
-import static io.waveline.flow.MessageLayout.SOURCE_HIGH;
-import static io.waveline.flow.MessageLayout.SOURCE_LOW;
-import static io.waveline.flow.MessageLayout.TCP_SEQUENCE;
-import static io.waveline.flow.MessageLayout.getWidth;
-
 import io.waveline.common.IpAddress;
 import io.waveline.common.LittleEndian;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
@@ -36,9 +13,8 @@ public final class FlowMessageWriter {
 
   private final FlowMessage message = new FlowMessage();
   private final CRC32C crc = new CRC32C();
-  private final long[] usedBits = new long[FIELD_COUNT];
+  private final RowWriter rows = new RowWriter();
   private byte[] buffer = new byte[2048];
-  private long[] values = new long[64 * FIELD_COUNT];
 
   private ExportProtocol protocol = ExportProtocol.IPFIX;
   private long exporterHigh;
@@ -47,10 +23,6 @@ public final class FlowMessageWriter {
   private int domain;
   private int sequence;
   private long exportTimeMs;
-  private int recordCount;
-  private long baseHigh;
-  private long baseLow;
-  private long attributeBase;
 
   /** Starts an IPFIX message from source port 0. */
   public FlowMessageWriter start(
@@ -74,8 +46,7 @@ public final class FlowMessageWriter {
     this.domain = (int) domain;
     this.sequence = (int) sequence;
     this.exportTimeMs = exportTimeMs & MessageLayout.EXPORT_TIME_MASK;
-    recordCount = 0;
-    Arrays.fill(usedBits, 0);
+    rows.start(this.exportTimeMs);
     return this;
   }
 
@@ -84,74 +55,12 @@ public final class FlowMessageWriter {
    * becomes the end, and a counter of 2^63 or more saturates.
    */
   public FlowMessageWriter addRecord(FlowRecord record) {
-    // The parts are separate methods to stay below the JIT compiler's size limit for inlining.
-    int row = recordCount++ * FIELD_COUNT;
-    if (row == values.length) {
-      values = Arrays.copyOf(values, 2 * row);
-    }
-    long attributes = packAttributes(record) | stageTimes(row, record) << RESOLUTION_SHIFT;
-    if (row == 0) {
-      baseHigh = record.sourceHigh;
-      baseLow = record.sourceLow;
-      attributeBase = attributes;
-    }
-    stageField(row, ATTRIBUTES, attributes ^ attributeBase);
-    stageIntegers(row, record);
+    rows.addRecord(record);
     return this;
   }
 
-  private static long packAttributes(FlowRecord record) {
-    return (record.tcpFlags & 0xffL)
-        | (record.classOfService & 0xffL) << CLASS_OF_SERVICE_SHIFT
-        | (record.protocol & 0xffL) << PROTOCOL_SHIFT
-        | (long) (record.flags & RECORD_FLAGS_MASK) << RECORD_FLAGS_SHIFT
-        | (long) record.samplingInterval << SAMPLING_SHIFT;
-  }
-
-  /** Returns the code of the time unit. */
-  private long stageTimes(int row, FlowRecord record) {
-    long unitCode = 0;
-    long age = 0;
-    long duration = 0;
-    if (record.timeResolutionUs == FlowRecord.MILLISECONDS) {
-      unitCode = 2;
-      age = exportTimeMs - record.endUs / 1000;
-      duration = record.endUs / 1000 - record.startUs / 1000;
-    } else if (record.timeResolutionUs == FlowRecord.MICROSECONDS) {
-      unitCode = 1;
-      age = exportTimeMs * 1000 - record.endUs;
-      duration = record.endUs - record.startUs;
-    } else if (record.timeResolutionUs == FlowRecord.SECONDS) {
-      unitCode = 3;
-      age = exportTimeMs / 1000 - record.endUs / 1_000_000;
-      duration = record.endUs / 1_000_000 - record.startUs / 1_000_000;
-    }
-    stageField(row, AGE, (age << 1) ^ (age >> 63));
-    stageField(row, DURATION, Math.max(0, duration));
-    return unitCode;
-  }
-
-  private void stageIntegers(int row, FlowRecord record) {
-    stageField(row, SOURCE_LOW, record.sourceLow ^ baseLow);
-    stageField(row, DESTINATION_LOW, record.destinationLow ^ baseLow);
-    stageField(
-        row, PORTS, (record.sourcePort & 0xffffL) | (record.destinationPort & 0xffffL) << 16);
-    stageField(row, OCTETS, record.octets < 0 ? Long.MAX_VALUE : record.octets);
-    stageField(row, PACKETS, record.packets < 0 ? Long.MAX_VALUE : record.packets);
-    stageField(row, INGRESS, Integer.toUnsignedLong(record.ingressIfindex));
-    stageField(row, EGRESS, Integer.toUnsignedLong(record.egressIfindex));
-    stageField(row, SOURCE_HIGH, record.sourceHigh ^ baseHigh);
-    stageField(row, DESTINATION_HIGH, record.destinationHigh ^ baseHigh);
-    stageField(row, TCP_SEQUENCE, Integer.toUnsignedLong(record.tcpSequence));
-  }
-
-  private void stageField(int row, int field, long value) {
-    values[row + field] = value;
-    usedBits[field] |= value;
-  }
-
   public int getRecordCount() {
-    return recordCount;
+    return rows.getRowCount();
   }
 
   /**
@@ -159,7 +68,7 @@ public final class FlowMessageWriter {
    * result is valid until the next call of a finish method.
    */
   public FlowMessage finish() {
-    finish(0, protocol.countsRecords() ? recordCount : 1, 0);
+    finish(0, protocol.countsRecords() ? getRecordCount() : 1, 0);
     int bodyOffset = MessageLayout.EXPORTER_OFFSET;
     LittleEndian.putLong(
         buffer,
@@ -170,10 +79,11 @@ public final class FlowMessageWriter {
 
   /** Completes the message. The result is valid until the next call of a finish method. */
   public FlowMessage finish(long payloadHash, int sequenceIncrement, int undecodedBytes) {
+    int recordCount = getRecordCount();
     if (recordCount > FlowMessage.MAX_RECORD_COUNT) {
       throw new IllegalStateException("record count " + recordCount + " exceeds 65535");
     }
-    int capacity = MAX_HEADER_LENGTH + (recordCount * FIELD_COUNT + 1) * Long.BYTES;
+    int capacity = MAX_HEADER_LENGTH + rows.getMaxLength();
     if (capacity > buffer.length) {
       buffer = new byte[2 * capacity];
     }
@@ -181,11 +91,13 @@ public final class FlowMessageWriter {
     int flags = IpAddress.isIpv4(exporterHigh, exporterLow) ? 0 : MessageLayout.IPV6_EXPORTER;
     int length = writeAddress(MessageLayout.EXPORTER_OFFSET, exporterHigh, exporterLow);
     if (recordCount > 0) {
-      flags |= IpAddress.isIpv4(baseHigh, baseLow) ? 0 : MessageLayout.IPV6_ADDRESS_BASE;
-      long widths = computeWidths();
-      LittleEndian.putLong(buffer, length, widths);
-      LittleEndian.putLong(buffer, length + Long.BYTES, attributeBase);
-      length = writeRows(writeAddress(length + 2 * Long.BYTES, baseHigh, baseLow), widths);
+      flags |=
+          IpAddress.isIpv4(rows.getBaseHigh(), rows.getBaseLow())
+              ? 0
+              : MessageLayout.IPV6_ADDRESS_BASE;
+      length = rows.writeTo(buffer, length);
+      LittleEndian.putLong(buffer, length, rows.getAttributeBase());
+      length = writeAddress(length + Long.BYTES, rows.getBaseHigh(), rows.getBaseLow());
     }
     LittleEndian.putInt(buffer, 0, length << 8 | MessageLayout.VERSION);
     buffer[MessageLayout.PROTOCOL_OFFSET] = (byte) protocol.getCode();
@@ -221,52 +133,5 @@ public final class FlowMessageWriter {
     BigEndian.putLong(buffer, position, high);
     BigEndian.putLong(buffer, position + Long.BYTES, low);
     return position + 16;
-  }
-
-  private long computeWidths() {
-    long widths = 0;
-    for (int field = 0; field < FIELD_COUNT; field++) {
-      widths |= (long) ((71 - Long.numberOfLeadingZeros(usedBits[field])) >>> 3) << (4 * field);
-    }
-    return widths;
-  }
-
-  /** Stores 8 bytes for each field and advances by its width, so the next overwrites the excess. */
-  private int writeRows(int offset, long widths) {
-    byte[] buffer = this.buffer;
-    long[] values = this.values;
-    boolean hasRareFields = widths >>> (4 * SOURCE_HIGH) != 0;
-    int position = offset;
-    for (int row = 0; row < recordCount * FIELD_COUNT; row += FIELD_COUNT) {
-      LittleEndian.putLong(buffer, position, values[row + SOURCE_LOW]);
-      position += getWidth(widths, SOURCE_LOW);
-      LittleEndian.putLong(buffer, position, values[row + DESTINATION_LOW]);
-      position += getWidth(widths, DESTINATION_LOW);
-      LittleEndian.putLong(buffer, position, values[row + PORTS]);
-      position += getWidth(widths, PORTS);
-      LittleEndian.putLong(buffer, position, values[row + ATTRIBUTES]);
-      position += getWidth(widths, ATTRIBUTES);
-      LittleEndian.putLong(buffer, position, values[row + OCTETS]);
-      position += getWidth(widths, OCTETS);
-      LittleEndian.putLong(buffer, position, values[row + PACKETS]);
-      position += getWidth(widths, PACKETS);
-      LittleEndian.putLong(buffer, position, values[row + AGE]);
-      position += getWidth(widths, AGE);
-      LittleEndian.putLong(buffer, position, values[row + DURATION]);
-      position += getWidth(widths, DURATION);
-      LittleEndian.putLong(buffer, position, values[row + INGRESS]);
-      position += getWidth(widths, INGRESS);
-      LittleEndian.putLong(buffer, position, values[row + EGRESS]);
-      position += getWidth(widths, EGRESS);
-      if (hasRareFields) {
-        LittleEndian.putLong(buffer, position, values[row + SOURCE_HIGH]);
-        position += getWidth(widths, SOURCE_HIGH);
-        LittleEndian.putLong(buffer, position, values[row + DESTINATION_HIGH]);
-        position += getWidth(widths, DESTINATION_HIGH);
-        LittleEndian.putLong(buffer, position, values[row + TCP_SEQUENCE]);
-        position += getWidth(widths, TCP_SEQUENCE);
-      }
-    }
-    return position;
   }
 }

@@ -10,11 +10,11 @@ package io.waveline.flow;
  * 24 export time in ms u48 | record count u16
  * 32 sequence increment u16 | undecoded bytes u16
  * 36 exporter address (4 or 16)
- *    if there are records: field widths u64 | attribute base u64 | address base (4 or 16) | rows
+ *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
  * </pre>
  */
 final class MessageLayout {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   static final int PROTOCOL_OFFSET = 4;
   static final int FLAGS_OFFSET = 5;
@@ -32,17 +32,17 @@ final class MessageLayout {
   static final int IPV6_ADDRESS_BASE = 2;
   static final long EXPORT_TIME_MASK = (1L << 48) - 1;
 
-  // The fields of a row, in order. Field i has its width in bytes in bits 4i to 4i + 3.
+  // The fields of a row, in order. Byte i of the widths holds the width of field i in bits.
   static final int SOURCE_LOW = 0;
   static final int DESTINATION_LOW = 1;
-  static final int PORTS = 2;
-  static final int ATTRIBUTES = 3;
-  static final int OCTETS = 4;
-  static final int PACKETS = 5;
-  static final int AGE = 6;
-  static final int DURATION = 7;
-  static final int INGRESS = 8;
-  static final int EGRESS = 9;
+  static final int ATTRIBUTES = 2;
+  static final int AGE = 3;
+  static final int PORTS = 6;
+  static final int OCTETS_EXPONENT = 7;
+  static final int PACKETS_EXPONENT = 8;
+  static final int DURATION_EXPONENT = 9;
+  static final int INGRESS = 4;
+  static final int EGRESS = 5;
   static final int SOURCE_HIGH = 10;
   static final int DESTINATION_HIGH = 11;
   static final int TCP_SEQUENCE = 12;
@@ -56,16 +56,37 @@ final class MessageLayout {
   static final int RESOLUTION_SHIFT = 30;
   static final int SAMPLING_SHIFT = 32;
 
+  /** The widest run of bits that one 8-byte access covers at any bit position. */
+  static final int MAX_SINGLE_ACCESS_BITS = 56;
+
+  private static final int[] MAX_WIDTHS = {64, 64, 64, 64, 32, 32, 32, 6, 6, 6, 64, 64, 32};
+
   private MessageLayout() {}
 
-  static int getWidth(long widths, int field) {
-    return (int) (widths >>> (4 * field)) & 15;
+  /** Returns the first field whose width exceeds its maximum, or -1. */
+  static int findInvalidWidth(byte[] data, int widthsOffset) {
+    for (int field = 0; field < FIELD_COUNT; field++) {
+      if ((data[widthsOffset + field] & 0xff) > MAX_WIDTHS[field]) {
+        return field;
+      }
+    }
+    return -1;
   }
 
-  /** Returns the sum of all 4-bit widths. */
-  static int getRowLength(long widths) {
-    long pairSums = (widths & 0x0f0f0f0f0f0f0f0fL) + (widths >>> 4 & 0x0f0f0f0f0f0f0f0fL);
-    return (int) ((pairSums * 0x0101010101010101L) >>> 56);
+  /** Returns the sum of the widths before {@code field}; for {@link #FIELD_COUNT}, of all. */
+  static int getFieldPosition(byte[] data, int widthsOffset, int field) {
+    int position = 0;
+    for (int previous = 0; previous < field; previous++) {
+      position += data[widthsOffset + previous];
+    }
+    return position;
+  }
+
+  static boolean hasRareFields(byte[] data, int widthsOffset) {
+    return (data[widthsOffset + SOURCE_HIGH]
+            | data[widthsOffset + DESTINATION_HIGH]
+            | data[widthsOffset + TCP_SEQUENCE])
+        != 0;
   }
 
   static int getAddressLength(int flags, int ipv6Flag) {

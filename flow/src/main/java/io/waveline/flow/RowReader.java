@@ -5,11 +5,13 @@ import static io.waveline.flow.MessageLayout.ATTRIBUTES;
 import static io.waveline.flow.MessageLayout.CLASS_OF_SERVICE_SHIFT;
 import static io.waveline.flow.MessageLayout.DESTINATION_HIGH;
 import static io.waveline.flow.MessageLayout.DESTINATION_LOW;
-import static io.waveline.flow.MessageLayout.DURATION;
+import static io.waveline.flow.MessageLayout.DURATION_EXPONENT;
 import static io.waveline.flow.MessageLayout.EGRESS;
+import static io.waveline.flow.MessageLayout.FIELD_COUNT;
 import static io.waveline.flow.MessageLayout.INGRESS;
-import static io.waveline.flow.MessageLayout.OCTETS;
-import static io.waveline.flow.MessageLayout.PACKETS;
+import static io.waveline.flow.MessageLayout.MAX_SINGLE_ACCESS_BITS;
+import static io.waveline.flow.MessageLayout.OCTETS_EXPONENT;
+import static io.waveline.flow.MessageLayout.PACKETS_EXPONENT;
 import static io.waveline.flow.MessageLayout.PORTS;
 import static io.waveline.flow.MessageLayout.PROTOCOL_SHIFT;
 import static io.waveline.flow.MessageLayout.RECORD_FLAGS_MASK;
@@ -19,11 +21,17 @@ import static io.waveline.flow.MessageLayout.SAMPLING_SHIFT;
 import static io.waveline.flow.MessageLayout.SOURCE_HIGH;
 import static io.waveline.flow.MessageLayout.SOURCE_LOW;
 import static io.waveline.flow.MessageLayout.TCP_SEQUENCE;
-import static io.waveline.flow.MessageLayout.getWidth;
+import static io.waveline.flow.MessageLayout.getFieldPosition;
+import static io.waveline.flow.MessageLayout.hasRareFields;
 
 import io.waveline.common.LittleEndian;
+import java.util.Arrays;
 
-/** Expands the rows of a normalized message into columns. */
+/**
+ * Expands the rows of a normalized message into columns. Each loop reads a few fields, so that
+ * their positions and masks stay in registers. The bases after the bits keep every 8-byte load
+ * inside the message.
+ */
 final class RowReader {
   private static final int[] RESOLUTIONS_US = {
     0, FlowRecord.MICROSECONDS, FlowRecord.MILLISECONDS, FlowRecord.SECONDS
@@ -32,83 +40,156 @@ final class RowReader {
   /** Covers the year 3000, and keeps sums and differences of garbage times from overflowing. */
   private static final long TIME_MASK = (1L << 55) - 1;
 
-  private RowReader() {}
+  private final byte[] data;
+  private final int widthsOffset;
+  private final int rowsOffset;
+  private final int rowBits;
+  private final int rowCount;
+  private final RecordColumns columns;
 
-  static void appendRows(
-      byte[] data,
-      int offset,
-      int rowCount,
-      long widths,
-      long attributeBase,
-      long baseHigh,
-      long baseLow,
-      long exportTimeMs,
-      RecordColumns columns) {
-    columns.reserveRows(rowCount);
-    long exportTimeUs = exportTimeMs * 1000;
-    long exportSecondUs = exportTimeMs / 1000 * 1_000_000;
-    boolean hasRareFields = widths >>> (4 * SOURCE_HIGH) != 0;
-    int end = offset;
-    for (int row = columns.size, limit = row + rowCount; row < limit; row++) {
-      end += getWidth(widths, SOURCE_LOW);
-      columns.sourceLow[row] = baseLow ^ readField(data, end, widths, SOURCE_LOW);
-      end += getWidth(widths, DESTINATION_LOW);
-      columns.destinationLow[row] = baseLow ^ readField(data, end, widths, DESTINATION_LOW);
-      end += getWidth(widths, PORTS);
-      int ports = (int) readField(data, end, widths, PORTS);
-      columns.sourcePort[row] = ports & 0xffff;
-      columns.destinationPort[row] = ports >>> 16;
-      end += getWidth(widths, ATTRIBUTES);
-      long attributes = attributeBase ^ readField(data, end, widths, ATTRIBUTES);
+  /** The widths start at {@code widthsOffset}; rows are stored from {@code columns.size} on. */
+  RowReader(byte[] data, int widthsOffset, int rowCount, RecordColumns columns) {
+    this.data = data;
+    this.widthsOffset = widthsOffset;
+    this.rowsOffset = widthsOffset + FIELD_COUNT;
+    this.rowBits = getFieldPosition(data, widthsOffset, FIELD_COUNT);
+    this.rowCount = rowCount;
+    this.columns = columns;
+  }
+
+  void readAddresses(long baseHigh, long baseLow) {
+    long[] sources = columns.sourceLow;
+    long[] destinations = columns.destinationLow;
+    int sourceWidth = getWidth(SOURCE_LOW);
+    int destinationWidth = getWidth(DESTINATION_LOW);
+    int first = columns.size;
+    int end = first + rowCount;
+    for (int row = first, position = 0; row < end; row++, position += rowBits) {
+      sources[row] = baseLow ^ readBits(position, sourceWidth);
+      destinations[row] = baseLow ^ readBits(position + sourceWidth, destinationWidth);
+    }
+    Arrays.fill(columns.sourceHigh, first, end, baseHigh);
+    Arrays.fill(columns.destinationHigh, first, end, baseHigh);
+    Arrays.fill(columns.tcpSequence, first, end, 0);
+    if (hasRareFields(data, widthsOffset)) {
+      readRareFields();
+    }
+  }
+
+  void readAttributes(long attributeBase) {
+    int width = getWidth(ATTRIBUTES);
+    int position = getPosition(ATTRIBUTES);
+    for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
+      long attributes = attributeBase ^ readBits(position, width);
       columns.tcpFlags[row] = (int) attributes & 0xff;
       columns.classOfService[row] = (int) attributes >>> CLASS_OF_SERVICE_SHIFT & 0xff;
       columns.protocol[row] = (int) attributes >>> PROTOCOL_SHIFT & 0xff;
       columns.flags[row] = (int) attributes >>> RECORD_FLAGS_SHIFT & RECORD_FLAGS_MASK;
       columns.samplingInterval[row] = (int) (attributes >>> SAMPLING_SHIFT) & Integer.MAX_VALUE;
-      int resolutionUs = RESOLUTIONS_US[(int) attributes >>> RESOLUTION_SHIFT];
-      columns.timeResolutionUs[row] = resolutionUs;
-      end += getWidth(widths, OCTETS);
-      columns.octets[row] = readField(data, end, widths, OCTETS) & Long.MAX_VALUE;
-      end += getWidth(widths, PACKETS);
-      columns.packets[row] = readField(data, end, widths, PACKETS) & Long.MAX_VALUE;
-      end += getWidth(widths, AGE);
-      long age = readField(data, end, widths, AGE);
-      long endUs =
-          TIME_MASK
-              & ((resolutionUs == FlowRecord.SECONDS ? exportSecondUs : exportTimeUs)
-                  - ((age >>> 1) ^ -(age & 1)) * resolutionUs);
-      columns.endUs[row] = endUs;
-      end += getWidth(widths, DURATION);
-      columns.startUs[row] =
-          endUs - (TIME_MASK & (readField(data, end, widths, DURATION) * resolutionUs));
-      end += getWidth(widths, INGRESS);
-      columns.ingressIfindex[row] = (int) readField(data, end, widths, INGRESS);
-      end += getWidth(widths, EGRESS);
-      columns.egressIfindex[row] = (int) readField(data, end, widths, EGRESS);
-      long sourceHigh = baseHigh;
-      long destinationHigh = baseHigh;
-      int tcpSequence = 0;
-      if (hasRareFields) {
-        end += getWidth(widths, SOURCE_HIGH);
-        sourceHigh ^= readField(data, end, widths, SOURCE_HIGH);
-        end += getWidth(widths, DESTINATION_HIGH);
-        destinationHigh ^= readField(data, end, widths, DESTINATION_HIGH);
-        end += getWidth(widths, TCP_SEQUENCE);
-        tcpSequence = (int) readField(data, end, widths, TCP_SEQUENCE);
-      }
-      columns.sourceHigh[row] = sourceHigh;
-      columns.destinationHigh[row] = destinationHigh;
-      columns.tcpSequence[row] = tcpSequence;
+      columns.timeResolutionUs[row] = RESOLUTIONS_US[(int) attributes >>> RESOLUTION_SHIFT];
     }
-    columns.size += rowCount;
+  }
+
+  void readInterfaces() {
+    int[] ingresses = columns.ingressIfindex;
+    int[] egresses = columns.egressIfindex;
+    int ingressWidth = getWidth(INGRESS);
+    int width = ingressWidth + getWidth(EGRESS);
+    int position = getPosition(INGRESS);
+    for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
+      long interfaces = readBits(position, width);
+      ingresses[row] = (int) keepLowBits(interfaces, ingressWidth);
+      egresses[row] = (int) (interfaces >>> ingressWidth);
+    }
   }
 
   /**
-   * Loads the 8 bytes before {@code end}, which the header keeps inside the message, and shifts out
-   * those that precede the field. Two half shifts make a width of 0 yield 0 without a branch.
+   * Reads the ports, octets and packets, and leaves each duration in the column of start times.
+   * Mantissas that a wrong exponent puts beyond {@code basesOffset} are read from that offset.
    */
-  private static long readField(byte[] data, int end, long widths, int field) {
-    int halfShift = 32 - 4 * getWidth(widths, field);
-    return LittleEndian.getLong(data, end - Long.BYTES) >>> halfShift >>> halfShift;
+  void readNumbers(int basesOffset) {
+    int octetsShift = getWidth(PORTS);
+    int octetsWidth = getWidth(OCTETS_EXPONENT);
+    int packetsWidth = getWidth(PACKETS_EXPONENT);
+    int width = octetsShift + octetsWidth + packetsWidth + getWidth(DURATION_EXPONENT);
+    int position = getPosition(PORTS);
+    int mantissaPosition = rowCount * rowBits + 7 & ~7;
+    int limit = (basesOffset - rowsOffset) * Byte.SIZE;
+    for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
+      long fields = readBits(position, width);
+      int ports = (int) keepLowBits(fields, octetsShift);
+      columns.sourcePort[row] = ports & 0xffff;
+      columns.destinationPort[row] = ports >>> 16;
+      fields >>>= octetsShift;
+      int exponent = (int) keepLowBits(fields, octetsWidth);
+      columns.octets[row] = readNumber(Math.min(mantissaPosition, limit), exponent);
+      mantissaPosition += exponent;
+      fields >>>= octetsWidth;
+      exponent = (int) keepLowBits(fields, packetsWidth);
+      columns.packets[row] = readNumber(Math.min(mantissaPosition, limit), exponent);
+      mantissaPosition += exponent;
+      exponent = (int) (fields >>> packetsWidth);
+      columns.startUs[row] = readNumber(Math.min(mantissaPosition, limit), exponent);
+      mantissaPosition += exponent;
+    }
+  }
+
+  /** Follows {@link #readAttributes} and {@link #readNumbers}. */
+  void readTimes(long exportTimeMs) {
+    long[] starts = columns.startUs;
+    long[] ends = columns.endUs;
+    int[] resolutionsUs = columns.timeResolutionUs;
+    long exportTimeUs = exportTimeMs * 1000;
+    long exportSecondUs = exportTimeMs / 1000 * 1_000_000;
+    int width = getWidth(AGE);
+    int position = getPosition(AGE);
+    for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
+      long age = readBits(position, width);
+      int resolutionUs = resolutionsUs[row];
+      long originUs = resolutionUs == FlowRecord.SECONDS ? exportSecondUs : exportTimeUs;
+      long endUs = TIME_MASK & (originUs - ((age >>> 1) ^ -(age & 1)) * resolutionUs);
+      ends[row] = endUs;
+      starts[row] = endUs - (TIME_MASK & (starts[row] * resolutionUs));
+    }
+  }
+
+  private void readRareFields() {
+    int sourceWidth = getWidth(SOURCE_HIGH);
+    int destinationWidth = getWidth(DESTINATION_HIGH);
+    int sequenceWidth = getWidth(TCP_SEQUENCE);
+    int position = getPosition(SOURCE_HIGH);
+    for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
+      columns.sourceHigh[row] ^= readBits(position, sourceWidth);
+      columns.destinationHigh[row] ^= readBits(position + sourceWidth, destinationWidth);
+      columns.tcpSequence[row] =
+          (int) readBits(position + sourceWidth + destinationWidth, sequenceWidth);
+    }
+  }
+
+  private long readNumber(int position, int exponent) {
+    return ((readBits(position, exponent) | 1L << exponent) - 1) & Long.MAX_VALUE;
+  }
+
+  /** Returns {@code width} bits, 0 to 64, from bit {@code position} of the rows on. */
+  private long readBits(int position, int width) {
+    int offset = rowsOffset + (position >>> 3);
+    long bits = LittleEndian.getLong(data, offset) >>> (position & 7);
+    if (width > MAX_SINGLE_ACCESS_BITS) {
+      bits |= (long) data[offset + Long.BYTES] << 1 << (63 - (position & 7));
+      return bits & -1L >>> -width;
+    }
+    return keepLowBits(bits, width);
+  }
+
+  private static long keepLowBits(long bits, int count) {
+    return bits & (1L << count) - 1;
+  }
+
+  private int getWidth(int field) {
+    return data[widthsOffset + field];
+  }
+
+  private int getPosition(int field) {
+    return getFieldPosition(data, widthsOffset, field);
   }
 }

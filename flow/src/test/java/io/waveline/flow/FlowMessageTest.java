@@ -75,6 +75,37 @@ class FlowMessageTest {
   }
 
   @Test
+  void corruptedMessageThatIsValidDoesNotDependOnItsNeighbors() {
+    Random random = new Random(5);
+    int validCount = 0;
+    for (int trial = 0; trial < 2000; trial++) {
+      byte[] message = createExample().toByteArray();
+      message[random.nextInt(FlowMessage.MIN_LENGTH, message.length)] ^=
+          (byte) (1 << random.nextInt(8));
+      message[random.nextInt(FlowMessage.MIN_LENGTH, message.length)] ^=
+          (byte) (1 << random.nextInt(8));
+      try {
+        FlowMessage.validate(message, 0, message.length);
+      } catch (InvalidInputException _) {
+        continue;
+      }
+      validCount++;
+      byte[] neighbor = new byte[64];
+      random.nextBytes(neighbor);
+      assertThat(readFirstRecord(concat(message, neighbor)))
+          .usingRecursiveComparison()
+          .isEqualTo(readFirstRecord(message));
+    }
+    assertThat(validCount).isGreaterThan(500);
+  }
+
+  private static FlowRecord readFirstRecord(byte[] batch) {
+    RecordColumns columns = new RecordColumns(1);
+    new FlowMessage().wrap(batch, 0).appendRecords(columns);
+    return columns.readRecord(0, new FlowRecord());
+  }
+
+  @Test
   void validationRefusesEveryTruncationAndUnknownVersions() {
     byte[] message = createExample().toByteArray();
     byte[] batch = concat(message, message);
@@ -84,8 +115,8 @@ class FlowMessageTest {
       assertThatThrownBy(() -> FlowMessage.validate(truncated, 0, truncated.length))
           .isInstanceOf(InvalidInputException.class);
     }
-    batch[0] = 2;
+    batch[0] = 3;
     assertThatThrownBy(() -> FlowMessage.validate(batch, 0, batch.length))
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 3");
   }
 }

@@ -1,0 +1,249 @@
+package io.waveline.flow;
+
+import static io.waveline.flow.MessageLayout.AGE;
+import static io.waveline.flow.MessageLayout.ATTRIBUTES;
+import static io.waveline.flow.MessageLayout.CLASS_OF_SERVICE_SHIFT;
+import static io.waveline.flow.MessageLayout.DESTINATION_HIGH;
+import static io.waveline.flow.MessageLayout.DESTINATION_LOW;
+import static io.waveline.flow.MessageLayout.DURATION_EXPONENT;
+import static io.waveline.flow.MessageLayout.EGRESS;
+import static io.waveline.flow.MessageLayout.FIELD_COUNT;
+import static io.waveline.flow.MessageLayout.INGRESS;
+import static io.waveline.flow.MessageLayout.OCTETS_EXPONENT;
+import static io.waveline.flow.MessageLayout.PACKETS_EXPONENT;
+import static io.waveline.flow.MessageLayout.PORTS;
+import static io.waveline.flow.MessageLayout.PROTOCOL_SHIFT;
+import static io.waveline.flow.MessageLayout.RECORD_FLAGS_MASK;
+import static io.waveline.flow.MessageLayout.RECORD_FLAGS_SHIFT;
+import static io.waveline.flow.MessageLayout.RESOLUTION_SHIFT;
+import static io.waveline.flow.MessageLayout.SAMPLING_SHIFT;
+import static io.waveline.flow.MessageLayout.SOURCE_HIGH;
+import static io.waveline.flow.MessageLayout.SOURCE_LOW;
+import static io.waveline.flow.MessageLayout.TCP_SEQUENCE;
+import static io.waveline.flow.MessageLayout.hasRareFields;
+
+import java.util.Arrays;
+
+/** Stages the records of one message, and packs them once the width of each field is known. */
+final class RowWriter {
+  // The staged words of a row. The narrow fields share a word, each at a multiple of 8 bits.
+  private static final int SOURCE_WORD = 0;
+  private static final int DESTINATION_WORD = 1;
+  private static final int ATTRIBUTES_WORD = 2;
+  private static final int AGE_WORD = 3;
+  private static final int PORTS_AND_EXPONENTS_WORD = 4;
+  private static final int INTERFACES_WORD = 5;
+  private static final int SOURCE_HIGH_WORD = 6;
+  private static final int DESTINATION_HIGH_WORD = 7;
+  private static final int TCP_SEQUENCE_WORD = 8;
+  private static final int FIRST_NUMBER_WORD = 9;
+  private static final int WORD_COUNT = 12;
+
+  private final long[] usedBits = new long[FIRST_NUMBER_WORD];
+  private long[] words = new long[64 * WORD_COUNT];
+  private int rowCount;
+  private long exportTimeMs;
+  private long baseHigh;
+  private long baseLow;
+  private long attributeBase;
+
+  void start(long exportTimeMs) {
+    this.exportTimeMs = exportTimeMs;
+    rowCount = 0;
+    Arrays.fill(usedBits, 0);
+  }
+
+  void addRecord(FlowRecord record) {
+    // The parts are separate methods to stay below the JIT compiler's size limit for inlining.
+    int row = rowCount++ * WORD_COUNT;
+    if (row == words.length) {
+      words = Arrays.copyOf(words, 2 * row);
+    }
+    long attributes = packAttributes(record) | stageTimes(row, record) << RESOLUTION_SHIFT;
+    if (row == 0) {
+      baseHigh = record.sourceHigh;
+      baseLow = record.sourceLow;
+      attributeBase = attributes;
+    }
+    stageWord(row, ATTRIBUTES_WORD, attributes ^ attributeBase);
+    stageIntegers(row, record);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  long getBaseHigh() {
+    return baseHigh;
+  }
+
+  long getBaseLow() {
+    return baseLow;
+  }
+
+  long getAttributeBase() {
+    return attributeBase;
+  }
+
+  /** Returns an upper bound on the bytes that {@link #writeTo} overwrites. */
+  int getMaxLength() {
+    return FIELD_COUNT + (rowCount * WORD_COUNT + 1) * Long.BYTES;
+  }
+
+  /** Writes the widths, the rows and the mantissas, and returns the offset after them. */
+  int writeTo(byte[] buffer, int offset) {
+    writeWidths(buffer, offset);
+    BitWriter output = new BitWriter(buffer, offset + FIELD_COUNT);
+    long[] words = this.words;
+    int end = rowCount * WORD_COUNT;
+    int sourceWidth = buffer[offset + SOURCE_LOW];
+    int destinationWidth = buffer[offset + DESTINATION_LOW];
+    int attributesWidth = buffer[offset + ATTRIBUTES];
+    int ageWidth = buffer[offset + AGE];
+    int octetsShift = buffer[offset + PORTS];
+    int packetsShift = octetsShift + buffer[offset + OCTETS_EXPONENT];
+    int durationShift = packetsShift + buffer[offset + PACKETS_EXPONENT];
+    int portsAndExponentsWidth = durationShift + buffer[offset + DURATION_EXPONENT];
+    int ingressWidth = buffer[offset + INGRESS];
+    int egressWidth = buffer[offset + EGRESS];
+    boolean hasRareFields = hasRareFields(buffer, offset);
+    for (int row = 0; row < end; row += WORD_COUNT) {
+      output.writeBits(
+          words[row + SOURCE_WORD],
+          sourceWidth,
+          words[row + DESTINATION_WORD],
+          destinationWidth,
+          words[row + ATTRIBUTES_WORD],
+          attributesWidth);
+      long interfaces = words[row + INTERFACES_WORD];
+      output.writeBits(
+          words[row + AGE_WORD],
+          ageWidth,
+          interfaces & 0xffffffffL,
+          ingressWidth,
+          interfaces >>> 32,
+          egressWidth);
+      long word = words[row + PORTS_AND_EXPONENTS_WORD];
+      output.writeShortRun(
+          (word & 0xffffffffL)
+              | (word >>> 32 & 0xff) << octetsShift
+              | (word >>> 40 & 0xff) << packetsShift
+              | word >>> 48 << durationShift,
+          portsAndExponentsWidth);
+      if (hasRareFields) {
+        output.writeBits(words[row + SOURCE_HIGH_WORD], buffer[offset + SOURCE_HIGH]);
+        output.writeBits(words[row + DESTINATION_HIGH_WORD], buffer[offset + DESTINATION_HIGH]);
+        output.writeBits(words[row + TCP_SEQUENCE_WORD], buffer[offset + TCP_SEQUENCE]);
+      }
+    }
+    return writeMantissas(buffer, output.getEndOffset());
+  }
+
+  private int writeMantissas(byte[] buffer, int offset) {
+    BitWriter output = new BitWriter(buffer, offset);
+    long[] words = this.words;
+    for (int row = 0, end = rowCount * WORD_COUNT; row < end; row += WORD_COUNT) {
+      long octets = words[row + FIRST_NUMBER_WORD];
+      long packets = words[row + FIRST_NUMBER_WORD + 1];
+      long duration = words[row + FIRST_NUMBER_WORD + 2];
+      int octetsExponent = getExponent(octets);
+      int packetsExponent = getExponent(packets);
+      int durationExponent = getExponent(duration);
+      output.writeBits(
+          octets ^ 1L << octetsExponent,
+          octetsExponent,
+          packets ^ 1L << packetsExponent,
+          packetsExponent,
+          duration ^ 1L << durationExponent,
+          durationExponent);
+    }
+    return output.getEndOffset();
+  }
+
+  private void writeWidths(byte[] buffer, int offset) {
+    long portsAndExponents = usedBits[PORTS_AND_EXPONENTS_WORD];
+    buffer[offset + SOURCE_LOW] = getWidth(usedBits[SOURCE_WORD]);
+    buffer[offset + DESTINATION_LOW] = getWidth(usedBits[DESTINATION_WORD]);
+    buffer[offset + ATTRIBUTES] = getWidth(usedBits[ATTRIBUTES_WORD]);
+    buffer[offset + AGE] = getWidth(usedBits[AGE_WORD]);
+    buffer[offset + PORTS] = getWidth(portsAndExponents & 0xffffffffL);
+    buffer[offset + OCTETS_EXPONENT] = getWidth(portsAndExponents >>> 32 & 0xff);
+    buffer[offset + PACKETS_EXPONENT] = getWidth(portsAndExponents >>> 40 & 0xff);
+    buffer[offset + DURATION_EXPONENT] = getWidth(portsAndExponents >>> 48);
+    buffer[offset + INGRESS] = getWidth(usedBits[INTERFACES_WORD] & 0xffffffffL);
+    buffer[offset + EGRESS] = getWidth(usedBits[INTERFACES_WORD] >>> 32);
+    buffer[offset + SOURCE_HIGH] = getWidth(usedBits[SOURCE_HIGH_WORD]);
+    buffer[offset + DESTINATION_HIGH] = getWidth(usedBits[DESTINATION_HIGH_WORD]);
+    buffer[offset + TCP_SEQUENCE] = getWidth(usedBits[TCP_SEQUENCE_WORD]);
+  }
+
+  private static long packAttributes(FlowRecord record) {
+    return (record.tcpFlags & 0xffL)
+        | (record.classOfService & 0xffL) << CLASS_OF_SERVICE_SHIFT
+        | (record.protocol & 0xffL) << PROTOCOL_SHIFT
+        | (long) (record.flags & RECORD_FLAGS_MASK) << RECORD_FLAGS_SHIFT
+        | (long) record.samplingInterval << SAMPLING_SHIFT;
+  }
+
+  /** Returns the code of the time unit. */
+  private long stageTimes(int row, FlowRecord record) {
+    long unitCode = 0;
+    long age = 0;
+    long duration = 0;
+    if (record.timeResolutionUs == FlowRecord.MILLISECONDS) {
+      unitCode = 2;
+      age = exportTimeMs - record.endUs / 1000;
+      duration = record.endUs / 1000 - record.startUs / 1000;
+    } else if (record.timeResolutionUs == FlowRecord.MICROSECONDS) {
+      unitCode = 1;
+      age = exportTimeMs * 1000 - record.endUs;
+      duration = record.endUs - record.startUs;
+    } else if (record.timeResolutionUs == FlowRecord.SECONDS) {
+      unitCode = 3;
+      age = exportTimeMs / 1000 - record.endUs / 1_000_000;
+      duration = record.endUs / 1_000_000 - record.startUs / 1_000_000;
+    }
+    stageWord(row, AGE_WORD, (age << 1) ^ (age >> 63));
+    stageNumbers(row, record, Math.max(0, duration) + 1);
+    return unitCode;
+  }
+
+  /** Numbers are staged plus one, so that each has a highest set bit. */
+  private void stageNumbers(int row, FlowRecord record, long duration) {
+    long octets = (record.octets < 0 ? Long.MAX_VALUE : record.octets) + 1;
+    long packets = (record.packets < 0 ? Long.MAX_VALUE : record.packets) + 1;
+    words[row + FIRST_NUMBER_WORD] = octets;
+    words[row + FIRST_NUMBER_WORD + 1] = packets;
+    words[row + FIRST_NUMBER_WORD + 2] = duration;
+    long exponents = getExponent(octets) | getExponent(packets) << 8 | getExponent(duration) << 16;
+    stageWord(
+        row,
+        PORTS_AND_EXPONENTS_WORD,
+        (record.sourcePort & 0xffffL) | (record.destinationPort & 0xffffL) << 16 | exponents << 32);
+  }
+
+  private void stageIntegers(int row, FlowRecord record) {
+    stageWord(row, SOURCE_WORD, record.sourceLow ^ baseLow);
+    stageWord(row, DESTINATION_WORD, record.destinationLow ^ baseLow);
+    stageWord(
+        row,
+        INTERFACES_WORD,
+        Integer.toUnsignedLong(record.ingressIfindex) | (long) record.egressIfindex << 32);
+    stageWord(row, SOURCE_HIGH_WORD, record.sourceHigh ^ baseHigh);
+    stageWord(row, DESTINATION_HIGH_WORD, record.destinationHigh ^ baseHigh);
+    stageWord(row, TCP_SEQUENCE_WORD, Integer.toUnsignedLong(record.tcpSequence));
+  }
+
+  private void stageWord(int row, int wordIndex, long value) {
+    words[row + wordIndex] = value;
+    usedBits[wordIndex] |= value;
+  }
+
+  private static int getExponent(long successor) {
+    return 63 - Long.numberOfLeadingZeros(successor);
+  }
+
+  private static byte getWidth(long bits) {
+    return (byte) (Long.SIZE - Long.numberOfLeadingZeros(bits));
+  }
+}
