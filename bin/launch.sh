@@ -1,22 +1,44 @@
 # shellcheck shell=bash
 # Sourced by the launchers of a checkout and of the release archive.
 
+options_file=$(dirname "${BASH_SOURCE[0]}")/jvm.options
+
+# Succeeds if the ahead-of-time cache beside JAR was made for it. usage: is_cache_current JAR
+is_cache_current() {
+  local cache=${1%.jar}.aot
+  [[ -f $cache && ! $cache -nt $1 && ! $cache -ot $1 ]]
+}
+
+# Records loaded and linked classes in a training run; see journal/node-start.md. The cache gets the
+# jar's modification time. A failure leaves it empty, so that it is not retried on every start.
+# usage: create_cache JAVA JAR
+create_cache() {
+  local java=$1 jar=$2 cache=${2%.jar}.aot
+  if ! "$java" "@$options_file" -Xmx1g -XX:+UseG1GC -XX:TieredStopAtLevel=1 "-XX:AOTCacheOutput=$cache.tmp" \
+    -cp "$jar" io.waveline.cli.TrainingRun </dev/null >"$cache.log" 2>&1; then
+    echo "waveline: the training run failed, so commands start more slowly; see $cache.log" >&2
+    rm -f "$cache.tmp"
+  fi
+  touch -r "$jar" "$cache.tmp"
+  mv -f "$cache.tmp" "$cache"
+}
+
 # Replaces this process with Waveline. usage: launch_waveline JAVA JAR [ARGUMENT...]
 launch_waveline() {
-  local java=$1 jar=$2 options user_options
+  local java=$1 jar=$2 cache=${2%.jar}.aot options user_options
   shift 2
   read -r -a user_options <<<"${WAVELINE_JAVA_OPTIONS:-}"
-  options=("@$(dirname "${BASH_SOURCE[0]}")/jvm.options")
+  options=("@$options_file")
+  if [[ -s $cache ]] && is_cache_current "$jar"; then
+    # Replaying its method profiles would compile more and start later; see journal/node-start.md.
+    options+=("-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
+  fi
   # The JVM refuses two collectors, so a user's choice replaces this tuning.
   if [[ ! ${WAVELINE_JAVA_OPTIONS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]]; then
     case ${1:-} in
-      # Nodes need short pauses, and batch commands less compilation: see journal/jvm-options.md.
+      # Nodes need short pauses: see journal/jvm-options.md.
       node | cluster | demo | bench | relay) options+=(-XX:+UseG1GC -XX:MaxHeapFreeRatio=100 -XX:InitialRAMPercentage=5) ;;
-      *)
-        options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5 -XX:InlineSmallCode=1500
-          -XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=100
-          -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=400000)
-        ;;
+      *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac
   fi
   exec "$java" "${options[@]}" ${user_options[@]+"${user_options[@]}"} -jar "$jar" "$@"

@@ -1,7 +1,5 @@
 package io.waveline.cli;
 
-import java.io.Console;
-import java.util.Optional;
 import java.util.function.DoubleConsumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -19,7 +17,7 @@ final class ProgressDisplay implements DoubleConsumer, AutoCloseable {
             .setTaskName(taskName)
             .setInitialMax(STEP_COUNT)
             .clearDisplayOnFinish();
-    if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isEmpty()) {
+    if (!StatusLine.isOnTerminal()) {
       builder.setConsumer(new DelegatingProgressBarConsumer(_ -> {}, 80));
     }
     bar = builder.build();

@@ -2,6 +2,7 @@ package io.waveline.cli;
 
 import io.waveline.client.ClusterClient;
 import io.waveline.client.replay.Replay;
+import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.client.sender.OutcomeCounts.Count;
 import io.waveline.runtime.Right;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -55,7 +57,14 @@ final class ReplayCommand implements Callable<Integer> {
       counts = replay.run(cluster, progress);
     }
     spec.commandLine().getOut().println(formatCounts(counts));
-    return 0;
+    if (OutcomeCounts.isEveryRecordRefused(counts)) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "waveline replay: no record was acknowledged; --ack-log lists each message's reason");
+      return ExitCode.SOFTWARE;
+    }
+    return ExitCode.OK;
   }
 
   private static String formatCounts(SortedMap<String, Count> counts) {

@@ -9,11 +9,14 @@ final class StatusLine implements AutoCloseable {
   private static final String ERASE_LINE = "\r\u001b[K";
 
   private final PrintWriter output;
-  private final boolean isTerminal =
-      Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
+  private final boolean isTerminal = isOnTerminal();
 
   StatusLine(PrintWriter output) {
     this.output = output;
+  }
+
+  static boolean isOnTerminal() {
+    return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
   }
 
   void update(String text) {

@@ -84,7 +84,7 @@ final class TemporaryCluster implements AutoCloseable {
     }
   }
 
-  private static int findFreePorts(int portCount) throws IOException {
+  static int findFreePorts(int portCount) throws IOException {
     int basePort = ThreadLocalRandom.current().nextInt(MIN_PORT, (MIN_PORT + MAX_PORT) / 2);
     for (int port = basePort; port < basePort + portCount; port++) {
       try {

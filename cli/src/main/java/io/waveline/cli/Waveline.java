@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,39 +21,56 @@ import picocli.CommandLine.ScopeType;
     description = "Names a degrading network link from the flow records that switches export.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    versionProvider = Waveline.Version.class,
-    subcommands = {
-      DemoCommand.class,
-      SimulateCommand.class,
-      AnalyzeCommand.class,
-      DecodeCommand.class,
-      NodeCommand.class,
-      ClusterCommand.class,
-      ReplayCommand.class,
-      RelayCommand.class,
-      StatusCommand.class,
-      AlarmsCommand.class,
-      ExplainCommand.class,
-      TraceCommand.class,
-      SupersedeCommand.class,
-      TopologyCommand.class,
-      DoctorCommand.class,
-      VerifyCommand.class,
-      MembersCommand.class,
-      CredentialsCommand.class,
-      EvaluateCommand.class,
-      BenchCommand.class,
-      RoutesCommand.class
-    })
+    versionProvider = Waveline.Version.class)
 public final class Waveline {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          SimulateCommand.class,
+          AnalyzeCommand.class,
+          DecodeCommand.class,
+          NodeCommand.class,
+          ClusterCommand.class,
+          ReplayCommand.class,
+          RelayCommand.class,
+          StatusCommand.class,
+          AlarmsCommand.class,
+          ExplainCommand.class,
+          TraceCommand.class,
+          SupersedeCommand.class,
+          TopologyCommand.class,
+          DoctorCommand.class,
+          VerifyCommand.class,
+          MembersCommand.class,
+          CredentialsCommand.class,
+          EvaluateCommand.class,
+          BenchCommand.class,
+          RoutesCommand.class);
+
   private Waveline() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
+  }
+
+  /** Returns only the named subcommand, if any: reflection on all of them delays every start. */
+  private static List<Class<?>> selectSubcommands(String[] arguments) {
+    String name = arguments.length == 0 ? "" : arguments[0];
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+            .toList();
+    return named.isEmpty() ? SUBCOMMANDS : named;
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Waveline())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Waveline());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(Waveline::reportFailure);

@@ -10,6 +10,7 @@ import io.waveline.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,6 +77,7 @@ class EndToEndTest {
           }
         }
       }
+      verifyRefusedReplayFails(cluster, clusterDirectory);
     }
   }
 
@@ -94,6 +96,30 @@ class EndToEndTest {
         .contains("routes.jsonl:" + (lineCount + 1));
     assertThat(output.resolve("windows.jsonl")).hasContent(windows);
     assertThat(output.toFile().list()).containsExactlyInAnyOrder("windows.jsonl", "alarms.jsonl");
+  }
+
+  /** Replays other records into the published windows. */
+  private static void verifyRefusedReplayFails(TemporaryCluster cluster, Path clusterDirectory)
+      throws IOException {
+    Path other = cluster.resolve("other");
+    runCommand(
+        0,
+        "simulate",
+        "demo",
+        "--seed",
+        2,
+        "--duration",
+        10,
+        "--record-rate",
+        3,
+        "--output",
+        other);
+    Files.copy(
+        dataset.resolve("routes.jsonl"),
+        other.resolve("routes.jsonl"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(runCommand(1, "replay", other, "--cluster", clusterDirectory, "--speed", 0))
+        .contains("late: ", "no record was acknowledged");
   }
 
   private static <T> List<T> readLines(Path file, Class<T> type) throws IOException {

@@ -47,6 +47,14 @@ final class CanonicalOrder {
     Arrays.setAll(linkEnds, end -> ends[2 * linkOrder[end >> 1] + (end & 1)]);
   }
 
+  /** Adopts arrays that are in canonical order already. */
+  CanonicalOrder(Device[] devices, Link[] links, int[] linkEnds) {
+    this.devices = devices;
+    this.links = links;
+    this.linkEnds = linkEnds;
+    tiers = computeTiers(Arrays.asList(devices), linkEnds);
+  }
+
   /** Makes the lower tier, or else the lower index, the a end, in the result and in ends. */
   private Link orientLink(Link link, int[] ends, int offset) {
     int a = ends[offset];

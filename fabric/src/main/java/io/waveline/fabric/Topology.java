@@ -113,22 +113,22 @@ public final class Topology {
   }
 
   public static Topology decode(byte[] encoded) {
-    return TopologyCodec.decodeTopology(encoded);
+    Topology topology = TopologyCodec.decodeTopology(encoded);
+    topology.contentHash = ContentHash.of(encoded);
+    return topology;
   }
 
   /** Returns the canonical, uncompressed encoding. */
   public byte[] encode() {
-    return TopologyCodec.encodeTopology(this);
+    byte[] encoded = TopologyCodec.encodeTopology(this);
+    contentHash = ContentHash.of(encoded);
+    return encoded;
   }
 
   /** Returns the hash of {@link #encode}, which is computed once. */
   public ContentHash getContentHash() {
     ContentHash hash = contentHash;
-    if (hash == null) {
-      hash = ContentHash.of(encode());
-      contentHash = hash;
-    }
-    return hash;
+    return hash != null ? hash : ContentHash.of(encode());
   }
 
   /** Writes devices.csv and links.csv into {@code directory}. */

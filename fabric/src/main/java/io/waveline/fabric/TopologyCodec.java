@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,27 +47,38 @@ final class TopologyCodec {
     return writer.toByteArray();
   }
 
+  /**
+   * Does not repeat the builder's checks and sorts: only {@link #encodeTopology} writes this form.
+   */
   static Topology decodeTopology(byte[] encoded) {
     BinaryReader reader = new BinaryReader(encoded).requireVersion("topology", VERSION);
-    TopologyBuilder builder = new TopologyBuilder();
     Map<String, String> sharedWords = new HashMap<>();
     try {
-      List<Device> devices = reader.readList(_ -> readDevice(reader, sharedWords));
-      devices.forEach(builder::addDevice);
-      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-        builder.addLink(
-            new Link(
-                reader.readString(),
-                devices.get(reader.readVarInt()).name(),
-                (int) reader.readSignedVarLong(),
-                devices.get(reader.readVarInt()).name(),
-                (int) reader.readSignedVarLong(),
-                reader.readDouble()));
-      }
-      return builder.build();
+      Device[] devices =
+          reader.readList(_ -> readDevice(reader, sharedWords)).toArray(Device[]::new);
+      IntArrayList linkEnds = new IntArrayList();
+      Link[] links = reader.readList(_ -> readLink(reader, devices, linkEnds)).toArray(Link[]::new);
+      return new Topology(new CanonicalOrder(devices, links, linkEnds.toIntArray()));
     } catch (IllegalArgumentException | IndexOutOfBoundsException failure) {
       throw new InvalidInputException("invalid encoded topology: " + failure.getMessage());
     }
+  }
+
+  private static Link readLink(BinaryReader reader, Device[] devices, IntArrayList linkEnds) {
+    String id = reader.readString();
+    int aDevice = reader.readVarInt();
+    int aIfindex = (int) reader.readSignedVarLong();
+    int bDevice = reader.readVarInt();
+    int bIfindex = (int) reader.readSignedVarLong();
+    linkEnds.add(aDevice);
+    linkEnds.add(bDevice);
+    return new Link(
+        id,
+        devices[aDevice].name(),
+        aIfindex,
+        devices[bDevice].name(),
+        bIfindex,
+        reader.readDouble());
   }
 
   private static Device readDevice(BinaryReader reader, Map<String, String> sharedWords) {

@@ -39,7 +39,7 @@ final class BitWriter {
 
   /** Returns the offset after the last byte that holds a written bit. */
   int getEndOffset() {
-    return offset + (pendingCount + 7 >>> 3);
+    return offset + ((pendingCount + 7) >>> 3);
   }
 
   /** Appends at most {@link MessageLayout#MAX_SINGLE_ACCESS_BITS} bits. */

@@ -113,7 +113,7 @@ final class RowReader {
     int packetsWidth = getWidth(PACKETS_EXPONENT);
     int width = octetsShift + octetsWidth + packetsWidth + getWidth(DURATION_EXPONENT);
     int position = getPosition(PORTS);
-    int mantissaPosition = rowCount * rowBits + 7 & ~7;
+    int mantissaPosition = (rowCount * rowBits + 7) & ~7;
     int limit = (basesOffset - rowsOffset) * Byte.SIZE;
     for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
       long fields = readBits(position, width);
@@ -176,13 +176,13 @@ final class RowReader {
     long bits = LittleEndian.getLong(data, offset) >>> (position & 7);
     if (width > MAX_SINGLE_ACCESS_BITS) {
       bits |= (long) data[offset + Long.BYTES] << 1 << (63 - (position & 7));
-      return bits & -1L >>> -width;
+      return bits & (-1L >>> -width);
     }
     return keepLowBits(bits, width);
   }
 
   private static long keepLowBits(long bits, int count) {
-    return bits & (1L << count) - 1;
+    return bits & ((1L << count) - 1);
   }
 
   private int getWidth(int field) {

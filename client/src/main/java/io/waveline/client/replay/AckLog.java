@@ -47,6 +47,7 @@ final class AckLog implements Closeable {
     generator.flush();
   }
 
+  /** Logs a message that admission kept from the cluster. */
   synchronized void writeRefusal(Refusal refusal, String status, @Nullable String reason) {
     startLine(
         refusal.exporter(),
@@ -54,6 +55,7 @@ final class AckLog implements Closeable {
         refusal.sequence(),
         refusal.exportTimeMs(),
         refusal.recordCount());
+    generator.writeBooleanProperty("sent", false);
     endLine(status, reason);
   }
 

@@ -25,6 +25,12 @@ public final class OutcomeCounts {
     return outcome.name().toLowerCase(Locale.ROOT);
   }
 
+  /** Returns whether {@code counts} has a refused message and no acknowledged record. */
+  public static boolean isEveryRecordRefused(SortedMap<String, Count> counts) {
+    return counts.getOrDefault(ACKED, Count.ZERO).recordCount() == 0
+        && counts.keySet().stream().anyMatch(status -> !status.equals(ACKED));
+  }
+
   public synchronized void add(String status, long messageCount, long recordCount) {
     countByStatus.merge(status, new Count(messageCount, recordCount), Count::add);
   }
