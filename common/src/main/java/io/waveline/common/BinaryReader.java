@@ -114,6 +114,11 @@ public final class BinaryReader {
     return offset;
   }
 
+  /** Returns the array to which positions and the offsets of {@link #skipBytes} refer. */
+  public byte[] getBuffer() {
+    return data;
+  }
+
   public int getPosition() {
     return position;
   }

@@ -77,6 +77,11 @@ public final class BinaryWriter {
     return this;
   }
 
+  /** Writes all of {@code data} without a length prefix. */
+  public BinaryWriter writeRaw(byte[] data) {
+    return writeRaw(data, 0, data.length);
+  }
+
   public BinaryWriter writeBytes(byte[] data) {
     return writeVarLong(data.length).writeRaw(data, 0, data.length);
   }

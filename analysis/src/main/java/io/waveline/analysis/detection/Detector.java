@@ -75,10 +75,9 @@ public final class Detector {
         .encode();
   }
 
-  /** Consumes a round's merged summary and returns the next query, or null after the last round. */
-  public byte @Nullable [] accept(byte[] summary, WindowCoverage coverage) {
-    BinaryReader reader = new BinaryReader(summary);
-    Round round = Round.readFrom(reader);
+  /** Consumes a round's summaries and returns the next query, or null after the last round. */
+  public byte @Nullable [] accept(List<BinaryReader> summaries, WindowCoverage coverage) {
+    Round round = Round.readFrom(summaries);
     if (!coverage.isComplete() || coverage.recordCount() == 0) {
       // Such a window feeds neither evidence, baselines nor recovery.
       detection =
@@ -90,15 +89,15 @@ public final class Detector {
       return null;
     }
     return switch (round) {
-      case SAMPLE -> createCountQuery(SampleSummary.merge(List.of(reader)), coverage).encode();
+      case SAMPLE -> createCountQuery(SampleSummary.merge(summaries), coverage).encode();
       case COUNT -> {
-        counted = screenLinks(CountSummary.merge(List.of(reader)), coverage);
+        counted = screenLinks(summaries, coverage);
         yield counted.query.encode();
       }
       case EVIDENCE -> {
         detection =
             concludeWindow(
-                EvidenceSummary.merge(List.of(reader)),
+                EvidenceSummary.merge(summaries),
                 Objects.requireNonNull(
                     counted, "the evidence summary arrived before the count summary"));
         yield null;
@@ -124,9 +123,10 @@ public final class Detector {
         ExportProfile.computeSketchShift(coverage.recordCount()));
   }
 
-  private CountedWindow screenLinks(CountSummary summary, WindowCoverage coverage) {
-    state.exports().learnWindow(summary.statistics(), coverage.recordCount());
-    LinkCounts counts = new LinkCounts(context.topology(), summary);
+  private CountedWindow screenLinks(List<BinaryReader> summaries, WindowCoverage coverage) {
+    CounterMap statistics = CountSummary.readStatistics(summaries);
+    state.exports().learnWindow(statistics, coverage.recordCount());
+    LinkCounts counts = new LinkCounts(context.topology(), summaries);
     model.adaptToWindow(counts);
     Observation observation =
         new Observation(
@@ -141,7 +141,7 @@ public final class Detector {
     List<Screen.Hit> hits =
         Screen.screenLinks(context.topology(), counts, model, state.baselines());
     return new CountedWindow(
-        observation, summary.statistics(), state.watchlist().selectCandidates(hits, observation));
+        observation, statistics, state.watchlist().selectCandidates(hits, observation));
   }
 
   private Detection concludeWindow(EvidenceSummary summary, CountedWindow window) {

@@ -5,26 +5,19 @@ import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.Round;
 import io.waveline.analysis.detection.rounds.SampleSummary;
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import java.util.List;
 
 /** Merges the detector's summaries of one round. */
 public final class DetectorSummaries {
   private DetectorSummaries() {}
 
-  /** {@code summaries} must not be empty. */
-  public static byte[] merge(List<byte[]> summaries) {
-    if (summaries.size() == 1) {
-      return summaries.getFirst();
+  /** Writes the merged summary of {@code readers}, which must not be empty. */
+  public static void merge(List<BinaryReader> readers, BinaryWriter writer) {
+    switch (Round.readFrom(readers)) {
+      case SAMPLE -> writer.writeRaw(SampleSummary.merge(readers).encode());
+      case COUNT -> CountSummary.merge(readers, writer);
+      case EVIDENCE -> writer.writeRaw(EvidenceSummary.merge(readers).encode());
     }
-    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
-    List<Round> rounds = readers.stream().map(Round::readFrom).distinct().toList();
-    if (rounds.size() != 1) {
-      throw new IllegalArgumentException("expected summaries of one round, got " + rounds);
-    }
-    return switch (rounds.getFirst()) {
-      case SAMPLE -> SampleSummary.merge(readers).encode();
-      case COUNT -> CountSummary.merge(readers).encode();
-      case EVIDENCE -> EvidenceSummary.merge(readers).encode();
-    };
   }
 }

@@ -39,17 +39,22 @@ public final class WindowAnalyzer {
     return localizer.getResult();
   }
 
-  private static CompletableFuture<byte[]> gatherAnswers(
+  private static CompletableFuture<byte[]> mergeAnswers(
       List<WindowWorker> workers, byte[] query, Executor executor) {
-    if (workers.size() == 1) {
-      return CompletableFuture.supplyAsync(() -> workers.getFirst().answer(query), executor);
-    }
+    return workers.size() == 1
+        ? CompletableFuture.supplyAsync(() -> workers.getFirst().answer(query), executor)
+        : gatherAnswers(workers, query, executor).thenApplyAsync(Summaries::merge, executor);
+  }
+
+  /** Returns the merged answers of at most {@link #MERGE_FAN_IN} ranges of {@code workers}. */
+  private static CompletableFuture<List<byte[]>> gatherAnswers(
+      List<WindowWorker> workers, byte[] query, Executor executor) {
     int partCount = Math.min(MERGE_FAN_IN, workers.size());
     List<CompletableFuture<byte[]>> parts =
         IntStream.range(0, partCount)
             .mapToObj(
                 part ->
-                    gatherAnswers(
+                    mergeAnswers(
                         workers.subList(
                             part * workers.size() / partCount,
                             (part + 1) * workers.size() / partCount),
@@ -57,7 +62,6 @@ public final class WindowAnalyzer {
                         executor))
             .toList();
     return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(
-            _ -> Summaries.merge(parts.stream().map(CompletableFuture::join).toList()), executor);
+        .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
   }
 }

@@ -11,6 +11,7 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -59,16 +60,16 @@ public final class Localizer {
     return query;
   }
 
-  /** Consumes the merged answers to the present query. */
-  public void accept(byte[] summary) {
-    BinaryReader reader = new BinaryReader(summary);
-    if (reader.readBoolean()) {
-      InputSummary input = InputSummary.readFrom(reader);
+  /** Consumes the answers to the present query, of which any may have been merged. */
+  public void accept(List<byte[]> summaries) {
+    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
+    InputSummary input = Summaries.readInput(readers);
+    if (input != null) {
       input.messageDigest().writeTo(digestInput);
       coverage = coverageEstimator.advance(context, input.tallies());
     }
     Objects.requireNonNull(coverage, "a later summary arrived before the first round's");
-    byte[] nextQuery = detector.accept(reader.readBytes(), coverage);
+    byte[] nextQuery = detector.accept(readers, coverage);
     if (nextQuery == null) {
       result = createResult(coverage, detector.getDetection());
     } else {

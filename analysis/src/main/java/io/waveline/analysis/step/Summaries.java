@@ -5,6 +5,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges answers to one query. An answer is a flag, the {@link InputSummary} if the flag is set (in
@@ -18,19 +19,26 @@ public final class Summaries {
     if (summaries.size() == 1) {
       return summaries.getFirst();
     }
+    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
+    InputSummary input = readInput(readers);
+    BinaryWriter writer =
+        new BinaryWriter(summaries.stream().mapToInt(summary -> summary.length).sum())
+            .writeBoolean(input != null);
+    if (input != null) {
+      input.writeTo(writer);
+    }
+    DetectorSummaries.merge(readers, writer);
+    return writer.toByteArray();
+  }
+
+  /** Advances to the detector's summaries, and returns the merged input summary if there is one. */
+  static @Nullable InputSummary readInput(List<BinaryReader> readers) {
     List<InputSummary> inputs = new ArrayList<>();
-    List<byte[]> detectorSummaries = new ArrayList<>();
-    for (byte[] summary : summaries) {
-      BinaryReader reader = new BinaryReader(summary);
+    for (BinaryReader reader : readers) {
       if (reader.readBoolean()) {
         inputs.add(InputSummary.readFrom(reader));
       }
-      detectorSummaries.add(reader.readBytes());
     }
-    BinaryWriter writer = new BinaryWriter().writeBoolean(!inputs.isEmpty());
-    if (!inputs.isEmpty()) {
-      InputSummary.merge(inputs).writeTo(writer);
-    }
-    return writer.writeBytes(DetectorSummaries.merge(detectorSummaries)).toByteArray();
+    return inputs.isEmpty() ? null : InputSummary.merge(inputs);
   }
 }

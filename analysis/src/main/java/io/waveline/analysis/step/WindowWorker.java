@@ -40,6 +40,6 @@ public final class WindowWorker {
       analysis = new ShardAnalysis(context, deduplicator.getMessages());
     }
     Objects.requireNonNull(analysis, "a later query arrived before the first round's");
-    return writer.writeBytes(analysis.answer(reader.readBytes())).toByteArray();
+    return writer.writeRaw(analysis.answer(reader.readBytes())).toByteArray();
   }
 }

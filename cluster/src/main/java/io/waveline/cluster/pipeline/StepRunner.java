@@ -154,7 +154,7 @@ final class StepRunner {
     window.logProgress("summary", summary.length);
     offload(
         () -> {
-          step.accept(summary);
+          step.accept(List.of(summary));
           return step;
         },
         _ -> runRound(window, step));

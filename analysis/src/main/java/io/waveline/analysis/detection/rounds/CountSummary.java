@@ -2,7 +2,6 @@ package io.waveline.analysis.detection.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -16,30 +15,29 @@ import java.util.List;
  */
 public record CountSummary(
     CounterMap statistics, byte[] exactRows, byte[] weightedRows, byte[] squaredRows) {
+  private static final int ROW_SET_COUNT = 3;
+
   public byte[] encode() {
     BinaryWriter writer = Round.COUNT.createWriter();
     statistics.writeTo(writer);
-    return writer
-        .writeBytes(squaredRows)
-        .writeBytes(weightedRows)
-        .writeBytes(exactRows)
-        .toByteArray();
+    return writer.writeRaw(squaredRows).writeRaw(weightedRows).writeRaw(exactRows).toByteArray();
   }
 
-  public static CountSummary merge(List<BinaryReader> readers) {
+  /**
+   * Reads the sum of the statistics, which leaves {@code readers} at the input of {@link
+   * LinkCounts}.
+   */
+  public static CounterMap readStatistics(List<BinaryReader> readers) {
     CounterMap statistics = new CounterMap();
-    List<byte[]> exact = new ArrayList<>();
-    List<byte[]> squared = new ArrayList<>();
-    List<byte[]> weighted = new ArrayList<>();
-    for (BinaryReader reader : readers) {
-      statistics.addFrom(reader);
-      squared.add(reader.readBytes());
-      weighted.add(reader.readBytes());
-      exact.add(reader.readBytes());
+    readers.forEach(statistics::addFrom);
+    return statistics;
+  }
+
+  /** Writes the encoding of the sum of the summaries that {@code readers} read. */
+  public static void merge(List<BinaryReader> readers, BinaryWriter writer) {
+    readStatistics(readers).writeTo(Round.COUNT.writeTo(writer));
+    for (int rowSet = 0; rowSet < ROW_SET_COUNT; rowSet++) {
+      LinkRows.merge(readers, writer);
     }
-    return readers.size() == 1
-        ? new CountSummary(statistics, exact.getFirst(), weighted.getFirst(), squared.getFirst())
-        : new CountSummary(
-            statistics, LinkRows.merge(exact), LinkRows.merge(weighted), LinkRows.merge(squared));
   }
 }

@@ -1,7 +1,12 @@
 package io.waveline.analysis.detection.rounds;
 
+import static io.waveline.analysis.detection.rounds.LinkRows.BLOCK_ROWS;
+
 import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.BinaryReader;
 import io.waveline.fabric.Topology;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * One window's counts for every link. A link has four channels: 0 and 1 are the flows whose data
@@ -11,67 +16,110 @@ import io.waveline.fabric.Topology;
 public final class LinkCounts {
   public static final int CHANNEL_COUNT = 4;
 
+  private static final float WEIGHT_SCALE = 1f / LinkRows.FULL_WEIGHT;
+
+  /** The length of a column, in whole blocks. */
+  private final int rowCount;
+
+  /** The columns of {@link LinkRows}, one after another. */
   private final float[] table;
 
-  /** Like the table, with squared weights; empty without opaque hashes. */
+  /**
+   * The scored records with squared weights, of data and then of ACKs; empty without opaque hashes.
+   */
   private final float[] squares;
 
-  public LinkCounts(Topology topology, CountSummary summary) {
-    table = new float[topology.getDirectedLinkCount() * LinkRows.STRIDE];
-    LinkRows.addToTable(summary.exactRows(), 1, table);
-    LinkRows.addToTable(summary.weightedRows(), 1f / LinkRows.FULL_WEIGHT, table);
-    squares = new float[summary.squaredRows().length == 0 ? 0 : table.length];
-    if (squares.length > 0) {
-      LinkRows.addToTable(summary.exactRows(), 1, squares);
-      LinkRows.addToTable(summary.squaredRows(), 1f / LinkRows.FULL_WEIGHT, squares);
+  /** Adds the rows that follow {@link CountSummary#readStatistics} in each of {@code readers}. */
+  public LinkCounts(Topology topology, List<BinaryReader> readers) {
+    rowCount = Math.ceilDiv(topology.getDirectedLinkCount(), BLOCK_ROWS) * BLOCK_ROWS;
+    table = new float[rowCount * LinkRows.COLUMN_COUNT];
+    RowBlocks blocks = new RowBlocks(readers);
+    squares = new float[blocks.readBlock() ? 2 * rowCount : 0];
+    for (boolean hasBlock = squares.length > 0; hasBlock; hasBlock = blocks.readBlock()) {
+      addSquares(blocks, WEIGHT_SCALE);
+      Arrays.fill(blocks.values, 0);
+    }
+    for (blocks = new RowBlocks(readers); blocks.readBlock(); ) {
+      moveBlock(blocks, WEIGHT_SCALE);
+    }
+    for (blocks = new RowBlocks(readers); blocks.readBlock(); ) {
+      if (squares.length > 0) {
+        addSquares(blocks, 1);
+      }
+      moveBlock(blocks, 1);
     }
   }
 
   /** Returns the number of records that could have been outliers of {@code band}. */
   public float getExposure(int link, int channel, int band) {
-    int row = getRowOffset(link, channel);
-    float scored = table[row + (channel < 2 ? LinkRows.SCORED : LinkRows.ACK_SCORED)];
+    int row = getRow(link, channel);
+    float scored = getValue(row, channel < 2 ? LinkRows.SCORED : LinkRows.ACK_SCORED);
     return band == Severity.STALLED
-        ? scored + table[row + (channel < 2 ? LinkRows.UNSCORED : LinkRows.ACK_UNSCORED)]
+        ? scored + getValue(row, channel < 2 ? LinkRows.UNSCORED : LinkRows.ACK_UNSCORED)
         : scored;
   }
 
   /** Returns how many flows contribute to one counted flow: more than 1 behind an opaque hash. */
   public float getMultiplicity(int link, int channel) {
-    int index = getRowOffset(link, channel) + (channel < 2 ? LinkRows.SCORED : LinkRows.ACK_SCORED);
-    return squares.length == 0 || squares[index] == 0 ? 1 : table[index] / squares[index];
+    int index = (channel >> 1) * rowCount + getRow(link, channel);
+    return squares.length == 0 || squares[index] == 0
+        ? 1
+        : getExposure(link, channel, Severity.MILD) / squares[index];
   }
 
   public float getOutlierCount(int link, int channel, int band) {
-    return table[
-        getRowOffset(link, channel)
-            + (channel < 2 ? LinkRows.OUTLIERS : LinkRows.ACK_OUTLIERS)
-            + band];
+    return getValue(
+        getRow(link, channel), (channel < 2 ? LinkRows.OUTLIERS : LinkRows.ACK_OUTLIERS) + band);
   }
 
   public float getArrivalCount(int directedLink) {
-    int row = directedLink * LinkRows.STRIDE;
     return Math.max(
         0,
-        table[row + LinkRows.SCORED]
-            + table[row + LinkRows.UNSCORED]
-            - table[row + LinkRows.NON_ARRIVALS]);
+        getValue(directedLink, LinkRows.SCORED)
+            + getValue(directedLink, LinkRows.UNSCORED)
+            - getValue(directedLink, LinkRows.NON_ARRIVALS));
   }
 
   public float getLoadBytes(int directedLink) {
-    return table[directedLink * LinkRows.STRIDE + LinkRows.LOAD] * 0x1p10f;
+    return getValue(directedLink, LinkRows.LOAD) * 0x1p10f;
   }
 
   public float getLongLoadBytes(int directedLink) {
-    return table[directedLink * LinkRows.STRIDE + LinkRows.LONG_LOAD] * 0x1p20f;
+    return getValue(directedLink, LinkRows.LONG_LOAD) * 0x1p20f;
   }
 
   /** Returns the standard error of {@link #getLoadBytes} due to sampling. */
   public double getLoadErrorBytes(int directedLink) {
-    return Math.sqrt(table[directedLink * LinkRows.STRIDE + LinkRows.LOAD_VARIANCE]) * 0x1p20;
+    return Math.sqrt(getValue(directedLink, LinkRows.LOAD_VARIANCE)) * 0x1p20;
   }
 
-  private static int getRowOffset(int link, int channel) {
-    return (2 * link + (channel & 1)) * LinkRows.STRIDE;
+  private float getValue(int directedLink, int column) {
+    return table[column * rowCount + directedLink];
+  }
+
+  private static int getRow(int link, int channel) {
+    return 2 * link + (channel & 1);
+  }
+
+  private void addSquares(RowBlocks blocks, float scale) {
+    addColumn(blocks, LinkRows.SCORED, scale, squares, 0);
+    addColumn(blocks, LinkRows.ACK_SCORED, scale, squares, rowCount);
+  }
+
+  private void moveBlock(RowBlocks blocks, float scale) {
+    for (int columns = blocks.getColumnMask(); columns != 0; columns &= columns - 1) {
+      int column = Integer.numberOfTrailingZeros(columns);
+      addColumn(blocks, column, scale, table, column * rowCount);
+    }
+    Arrays.fill(blocks.values, 0);
+  }
+
+  private static void addColumn(
+      RowBlocks blocks, int column, float scale, float[] target, int columnOffset) {
+    long[] values = blocks.values;
+    int offset = columnOffset + blocks.getFirstRow();
+    for (int row = 0; row < BLOCK_ROWS; row++) {
+      target[offset + row] += scale * values[column * BLOCK_ROWS + row];
+    }
   }
 }

@@ -5,8 +5,8 @@ import io.waveline.common.BinaryWriter;
 import java.util.List;
 
 /**
- * Sparse rows of counters in ascending order of directed link. A row is the varint distance to the
- * previous link, a bit mask of its nonzero columns, and their values as varints.
+ * Writes sparse rows of non-negative counters in ascending order of directed link, in the
+ * bit-packed blocks of {@link RowBlocks}.
  *
  * <p>A host link has no ACK columns, because they equal the data columns of its other direction.
  */
@@ -46,82 +46,86 @@ public final class LinkRows {
    */
   public static final int FULL_WEIGHT = 4096;
 
-  private static final int MERGE_BLOCK_ROWS = 256;
+  public static final int BLOCK_ROWS = Long.SIZE;
 
-  private final BinaryWriter writer = new BinaryWriter();
-  private int previousLink = -1;
+  private final BinaryWriter writer;
+  private final long[] columnRows = new long[COLUMN_COUNT];
+  private final byte[] packedColumns = new byte[RowBlocks.MAX_BLOCK_BYTES];
+  private final long[] openBlock = new long[COLUMN_COUNT * BLOCK_ROWS];
+  private int openFirstRow;
+  private int previousBlock = -1;
 
-  /** Appends the row at {@code offset} unless it is all zero, and clears it. */
+  public LinkRows() {
+    this(new BinaryWriter());
+  }
+
+  private LinkRows(BinaryWriter writer) {
+    this.writer = writer;
+  }
+
+  /** Appends the row at {@code offset}, and clears it. */
   public void moveRow(int directedLink, long[] values, int offset) {
-    int mask = 0;
-    for (int column = 0; column < COLUMN_COUNT; column++) {
-      mask |= Long.signum(values[offset + column]) << column;
+    if (directedLink - openFirstRow >= BLOCK_ROWS) {
+      moveBlock(openFirstRow, openBlock);
+      openFirstRow = directedLink & -BLOCK_ROWS;
     }
-    if (mask != 0) {
-      writer.writeVarLong(directedLink - previousLink).writeVarLong(mask);
-      previousLink = directedLink;
-      for (; mask != 0; mask &= mask - 1) {
-        int index = offset + Integer.numberOfTrailingZeros(mask);
-        writer.writeVarLong(values[index]);
-        values[index] = 0;
-      }
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      openBlock[column * BLOCK_ROWS + directedLink - openFirstRow] = values[offset + column];
+      values[offset + column] = 0;
     }
   }
 
+  /**
+   * Appends and clears the rows from {@code firstRow}, a multiple of {@link #BLOCK_ROWS}. One
+   * instance takes either rows or blocks.
+   *
+   * @param block the values, at {@code column * BLOCK_ROWS + directedLink - firstRow}
+   */
+  public void moveBlock(int firstRow, long[] block) {
+    moveColumns(firstRow, block, (1 << COLUMN_COUNT) - 1);
+  }
+
+  /** Ends the encoding and returns it. */
   public byte[] toByteArray() {
+    moveBlock(openFirstRow, openBlock);
+    RowBlocks.writeEnd(writer);
     return writer.toByteArray();
   }
 
-  /** Adds encoded row sets, one cache-sized block of links at a time. */
-  static byte[] merge(List<byte[]> encodings) {
-    List<Cursor> cursors =
-        encodings.stream().filter(rows -> rows.length > 0).map(Cursor::new).toList();
-    LinkRows merged = new LinkRows();
-    long[] block = new long[MERGE_BLOCK_ROWS * STRIDE];
-    while (true) {
-      int firstLink =
-          cursors.stream().mapToInt(cursor -> cursor.link).min().orElse(Integer.MAX_VALUE);
-      if (firstLink == Integer.MAX_VALUE) {
-        return merged.toByteArray();
-      }
-      for (Cursor cursor : cursors) {
-        while (cursor.link - firstLink < MERGE_BLOCK_ROWS) {
-          int offset = (cursor.link - firstLink) * STRIDE;
-          for (int mask = cursor.reader.readVarInt(); mask != 0; mask &= mask - 1) {
-            block[offset + Integer.numberOfTrailingZeros(mask)] += cursor.reader.readVarLong();
-          }
-          cursor.advanceLink();
-        }
-      }
-      for (int row = 0; row < MERGE_BLOCK_ROWS; row++) {
-        merged.moveRow(firstLink + row, block, row * STRIDE);
-      }
+  /** Reads one encoding from each of {@code readers}, and writes that of their sum. */
+  static void merge(List<BinaryReader> readers, BinaryWriter writer) {
+    LinkRows merged = new LinkRows(writer);
+    for (RowBlocks blocks = new RowBlocks(readers); blocks.readBlock(); ) {
+      merged.moveColumns(blocks.getFirstRow(), blocks.values, blocks.getColumnMask());
     }
+    RowBlocks.writeEnd(writer);
   }
 
-  /** Adds encoded rows, multiplied by {@code scale}, to a dense table. */
-  static void addToTable(byte[] encoding, float scale, float[] table) {
-    for (Cursor cursor = new Cursor(encoding);
-        cursor.link != Integer.MAX_VALUE;
-        cursor.advanceLink()) {
-      for (int mask = cursor.reader.readVarInt(); mask != 0; mask &= mask - 1) {
-        table[cursor.link * STRIDE + Integer.numberOfTrailingZeros(mask)] +=
-            scale * cursor.reader.readVarLong();
-      }
+  /** The columns outside {@code possibleColumns} must be zero. */
+  private void moveColumns(int firstRow, long[] block, int possibleColumns) {
+    long rowMask = 0;
+    int columnMask = 0;
+    for (int columns = possibleColumns; columns != 0; columns &= columns - 1) {
+      int column = Integer.numberOfTrailingZeros(columns);
+      columnRows[column] = RowBlocks.findNonzeroRows(block, column * BLOCK_ROWS);
+      rowMask |= columnRows[column];
+      columnMask |= columnRows[column] == 0 ? 0 : 1 << column;
     }
-  }
-
-  private static final class Cursor {
-    final BinaryReader reader;
-    int link = -1;
-
-    Cursor(byte[] encoding) {
-      reader = new BinaryReader(encoding);
-      advanceLink();
+    if (rowMask == 0) {
+      return;
     }
-
-    void advanceLink() {
-      link = reader.getRemaining() == 0 ? Integer.MAX_VALUE : link + reader.readVarInt();
+    int size = 0;
+    for (int columns = columnMask; columns != 0; columns &= columns - 1) {
+      int column = Integer.numberOfTrailingZeros(columns);
+      size =
+          RowBlocks.moveColumn(
+              block, column * BLOCK_ROWS, columnRows[column], rowMask, packedColumns, size);
     }
+    writer
+        .writeVarLong(firstRow / BLOCK_ROWS - previousBlock)
+        .writeLong(rowMask)
+        .writeVarLong(columnMask)
+        .writeRaw(packedColumns, 0, size);
+    previousBlock = firstRow / BLOCK_ROWS;
   }
 }

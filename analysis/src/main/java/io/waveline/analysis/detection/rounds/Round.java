@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.List;
 
 /** The rounds of a window, in order. The ordinal is the first byte of each query and summary. */
 public enum Round {
@@ -12,9 +13,22 @@ public enum Round {
   /** The outlier flows of the candidate links, and the histograms without the flows they slow. */
   EVIDENCE;
 
-  @SuppressWarnings("EnumOrdinal")
   public BinaryWriter createWriter() {
-    return new BinaryWriter().writeByte(ordinal());
+    return writeTo(new BinaryWriter());
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  BinaryWriter writeTo(BinaryWriter writer) {
+    return writer.writeByte(ordinal());
+  }
+
+  /** Reads the round of one or more summaries, which must all have the same. */
+  public static Round readFrom(List<BinaryReader> readers) {
+    List<Round> rounds = readers.stream().map(Round::readFrom).distinct().toList();
+    if (rounds.size() != 1) {
+      throw new IllegalArgumentException("expected summaries of one round, got " + rounds);
+    }
+    return rounds.getFirst();
   }
 
   @SuppressWarnings("EnumOrdinal")
