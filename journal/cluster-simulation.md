@@ -43,7 +43,7 @@ The first run of 10,000 seeds (commit `8f81383`) had six failures, all windows t
   an owner's lag across windows and attempts, and not extending its timeout after unrelated attempts, fixed neither.
   Over 500 seeds of slow CPUs, partitions and resets the median and p99 of the longest wait stayed at 8.7 s and 52.4 s,
   so both changes were dropped. Not tried: reporting each node's compute latency to the leader, which could then
-  exclude slow nodes without waiting for them.
+  exclude slow nodes without waiting for them. That was the fix in the end (failure-blame.md).
 
 ## Where the test was wrong
 
@@ -55,6 +55,20 @@ The first run of 10,000 seeds (commit `8f81383`) had six failures, all windows t
   and one founder stays.
 - When a partition separated a *majority*, the senders outside it were still expected to lose nothing. They now count as
   cut off, and those inside are protected instead.
+
+### A second reading of the last two corrections
+
+By a reader who wrote neither the cluster nor these corrections. Both tests were wrong, and both corrections gave up
+more than they had to.
+
+| Correction | Was the test wrong? | What was lost | Now |
+| --- | --- | --- | --- |
+| One founder stays (`38cabc4`) | Yes: no protocol reaches a cluster through addresses that are all gone | The guarantee also covers addresses from the last placement, and no run could test a running sender that follows a complete turnover | A member is kept only if it is the last one that some running sender knows, from its seeds or its placement |
+| The outside of a separated majority is cut off (`9c35005`) | Yes: a relay outside must be given up when another is inside. The correction also made P4 apply to the inside, which is stricter | With *no* sender inside, two thirds of these partitions, all relays are cut off together and must lose nothing. That was checked before and not after | Those relays stay protected |
+
+Listing the promises against the faults showed one more gap: with 64 MiB buffers and 10 KB windows, back-pressure and
+shedding never ran together with a fault. A sixth of the seeds now have 64 KiB. Only their surge windows may lose
+messages.
 
 ## Speed
 

@@ -60,3 +60,16 @@ Both were found by asking when an operator may wipe the next node. Recovery was 
 so a power loss could bring the fence back while a second disk was already gone. And a node was ready up to 3 s before
 it fetched its blobs, so wiping three nodes in turn could destroy the last checkpoint with the log intact. The
 simulation now wipes the next disk as soon as a node reports ready.
+
+## Founding with a machine missing
+
+Among 1,000 machines one is always broken, and "every member" then means never.
+
+| Option | Verdict |
+| --- | --- |
+| A majority, after a delay | Two wiped nodes of three would found a second history |
+| A flag for the first start | It stays in the configuration, and then disables the fence |
+| Nine tenths, after 30 s, if no used disk has answered (chosen) | No change below ten members. To go wrong, 90% of the disks must be lost while all others are unreachable |
+
+The second-lowest id coordinates if the lowest is among the missing. Both may found at once: each only declares disks
+that it saw unused to be intact, for the same list of members. A late member is admitted like a wiped one.

@@ -50,3 +50,31 @@ With 101 real processes the election took 4.2 to 4.6 s, of which 3 to 4 s is the
   which is 1,000 entries of 1,000 messages each when a cluster starts.
 - Entries name blobs by hash. The study measured 165 Mbit/s on the leader for two entries a second of up to 20 KB;
   the 1,000-node simulation has 3 Mbit/s of log traffic, with small route changes.
+
+## 1,000 voters with TLS, on one cold core
+
+The simulation's connections cost nothing, so it could not show this. A new JVM, pinned to one core of a heavily loaded
+machine, founded a cluster with 999 control logs in three other JVMs, over loopback with TLS. One run each.
+
+| Code | Result |
+| --- | --- |
+| `6af825f` | Not founded after 55 s at 100% of the core, with 168 connections for most of that time. Peers gave up after 3 s and reconnected, so the core computed handshakes for closed sockets |
+| Timeouts times four, and answers on the caller's connection | 1,998 handshakes took 26 s; ready after 29 s |
+| Also BoringSSL instead of the JDK's TLS, and no ping timeout before a connection is established | The handshakes took 4 s; ready after 15 s, of which 6 s were spent waiting for the other JVMs |
+
+The leader then used 20% of its core for 1.4 entries a second, committed each in 50 to 150 ms, and had 999 connections
+instead of 1,998.
+
+An election has the same problem in a worse form: the first candidate needs seconds to reach everybody, and the number
+of candidates doubled every 500 ms meanwhile, each opening 1,000 connections. So the election's times scale as well.
+Standby candidates with open connections were considered and dropped: with a bare majority only a node with the best log
+can win, and a fixed few may not have it.
+
+Three more storms were found by reading or with `--connection-delay-ms`:
+
+- If the leader took over 5 s to replicate the first topology, two followers a second began to replicate it too. They now
+  wait 100 ms for each member first.
+- A blob push that had no receipt after 1 s was repeated to another node, at every level of the tree, each time over a
+  new connection. That timeout scales too.
+- A sender gave a connection 3 s. With first packets delayed by up to 5 s it reported owners as unreachable, and the
+  first window came after 72 s. With 10 s it came after 47 s, and nobody was excluded.

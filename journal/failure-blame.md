@@ -39,3 +39,43 @@ The cut link takes two detections, the price of not excluding a healthy node for
 With 120 simulated nodes, of which 41 were slow but never by 12 s in one round, a window took 10 to 20 s, and
 returning nodes caused an attempt every 7 s: no step ever finished. Lag now adds up over a window's rounds, and an
 attempt that only admits members waits for the running step.
+
+## Slow machines
+
+Two of 10,000 seeds still waited over 60 s. The cause was not a wrong timeout but that slowness was only ever
+*inferred*, from 12 to 20 s of waiting within one attempt. Each unrelated failure discarded that evidence, a new leader
+forgot the exclusions, slow nodes were found one after another, and the replacement for a slow localizer could be the
+next slow node.
+
+| Signal | Verdict |
+| --- | --- |
+| Add up the lag across attempts | Tried earlier, with no gain: it still needs a window to wait |
+| The delay of an empty task in the compute pool | Measures load. In a backlog the busiest node would be excluded, then the next, down to half of the cluster |
+| The duration of a fixed 0.1 ms computation on a thread of its own, twice a second (chosen) | Measures the machine. The node judges itself and says so in every Raft response, so a new leader knows at once |
+
+A node is slow once its probes have exceeded 150 ms by 1 s in all, which takes at least three of them. That catches
+throttling and swapping, not a machine that is five times slower; the timeouts remain for that.
+
+Longest wait of a window, seeds 1 to 300 with `--faults SLOW_CPU,PARTITION,CONNECTION_RESET`:
+
+| Code | Median | p99 | Maximum |
+| --- | --- | --- | --- |
+| `6af825f` | 8.7 s | 51.1 s | 58.6 s |
+| With the probe | 3.7 s | 20.5 s | 30.5 s |
+
+In the three worst seeds of a later run with all faults, the wait was the 10 s and 25 s for which a dead or stalled
+*sender* is waited for, plus a failover.
+
+## Work that a failover did twice
+
+Found by reading, for the case that half of the nodes must carry a surge and its backlog. Their separate gains were
+not measured.
+
+| Before | Now |
+| --- | --- |
+| Shard loads lived in the leader's memory. Its successor took uneven traffic for even, found the layout unbalanced, and cut new ranges: everything was sent again, to the wrong nodes | The loads are logged with the attempt |
+| A pending segment with one unreachable holder was stored again three times. With 7 of 16 nodes gone that is about three quarters of them | Its copies are synced and stay so. It is stored again only if a holder has restarted |
+| Repair copied the lost nodes' whole retention at full speed, beside the backlog | One segment a second while there is a backlog |
+| The leader could rebalance 15 s later, discarding steps | Not for 60 s |
+| A new leader waited 2 s for members that had never answered it | 0.75 s after its majority has |
+| Each localizer had its own 20 s, so a window that is slow everywhere could pass from one cold JVM to the next | The timeout grows with attempts that commit nothing |

@@ -32,3 +32,5 @@ All timeouts count ticks, not clock time. A localizer that resumes from a pause 
   whose heartbeat came first. The first window now freezes no earlier than 2 s after the attempt starts. Counting
   from the first heartbeat instead would also cover senders that start together later, but would add the delay to
   every first replay.
+- When the leader and the localizer failed together, the used time was still lost: one seed waited 25 s for a stalled
+  sender a second time. It now also travels down the tree with each probe, so nearly every possible leader has it.

@@ -15,7 +15,8 @@ Incoming bytes go straight into the frame's final array.
 | Runtime with the JDK's TLS | 1.68 to 2.71 | 5.7 | 1.0 to 1.2 |
 
 `openssl speed` gives 2.3 GB/s for AES-128-GCM there, or 0.88 CPU-seconds per GB for both ends. That
-is about what TLS adds, so a native TLS library was not tried. One loop thread limits a node to about
+is about what TLS adds, so a native TLS library was not tried for throughput. BoringSSL came later, for its
+handshakes (every-analyzer-votes.md). One loop thread limits a node to about
 1 GB/s with TLS.
 
 ## Rights

@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.checker.Checker;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +25,7 @@ class BlackBoxCheckTest {
             "--waveline=" + Waveline.class.getName(),
             "--output=" + directory,
             "--node-count=3",
-            "--base-port=" + findFreePorts(),
+            "--base-port=" + TemporaryCluster.findFreePorts(PORT_COUNT),
             "--seconds=55",
             "--rate=5000",
             "--first-fault-seconds=35",
@@ -40,18 +37,5 @@ class BlackBoxCheckTest {
     assertThat(events)
         .contains("injecting KILL", "injecting PAUSE", "injecting WIPE_DISK")
         .contains("faults named 1/1", "equal to analyze 11");
-  }
-
-  /** Returns the first of {@link #PORT_COUNT} free ports below the ephemeral range. */
-  private static int findFreePorts() {
-    int basePort = ThreadLocalRandom.current().nextInt(28_000, 32_000);
-    for (int port = basePort; port < basePort + PORT_COUNT; port++) {
-      try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
-      } catch (IOException e) {
-        basePort = port + 1;
-      }
-    }
-    return basePort;
   }
 }

@@ -134,7 +134,7 @@ final class NodeSession implements Connection.Handler {
   }
 
   private void connect() {
-    connection = network.connect(endpoint, this);
+    connection = network.connect(endpoint, (int) (RECONNECT_TICKS * TICK_MS), this);
     ticksSinceConnecting = 0;
     send(new Frame.Ping());
   }

@@ -13,6 +13,8 @@ import java.util.function.Supplier;
 /** A leader's view, for one term, of which members answer it. */
 final class FollowerTracker {
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private record Contact(long timeMs, Envelope envelope) {}
 
   private final EventLoop loop;
@@ -27,7 +29,7 @@ final class FollowerTracker {
   private BitSet silentIds = new BitSet();
   private Optional<List<LiveMember>> liveMembers = Optional.empty();
   private long majorityContactMs;
-  private boolean majorityReached;
+  private long majorityReachedMs = NEVER;
 
   FollowerTracker(EventLoop loop, RaftHost raft, Directory directory, Supplier<LiveMember> leader) {
     this.loop = loop;
@@ -52,7 +54,7 @@ final class FollowerTracker {
   }
 
   boolean hasMajority() {
-    return majorityReached && !isMajorityLost();
+    return majorityReachedMs != NEVER && !isMajorityLost();
   }
 
   boolean isMajorityLost() {
@@ -101,6 +103,8 @@ final class FollowerTracker {
     refreshMajority();
     boolean warmUpEnded =
         liveMembers.isPresent() || loop.getMonotonicMs() - startMs >= timeoutMs * 2 / 3;
+    // A member that has answered gets the whole warm-up to become ready; a silent one gets less.
+    boolean firstAnswersEnded = loop.getMonotonicMs() - timeoutMs / 4 >= majorityReachedMs;
     boolean allKnown = true;
     List<LiveMember> live = new ArrayList<>();
     silentIds = new BitSet();
@@ -115,7 +119,8 @@ final class FollowerTracker {
             new LiveMember(
                 member, envelope.stamp().incarnation(), envelope.coreCount(), envelope.slow()));
       } else {
-        boolean disconnected = disconnectedIds.get(member.id());
+        boolean disconnected =
+            disconnectedIds.get(member.id()) || (contact == null && firstAnswersEnded);
         allKnown &= disconnected;
         silentIds.set(member.id(), disconnected || (warmUpEnded && !isResponsive(member.id())));
       }
@@ -139,7 +144,7 @@ final class FollowerTracker {
             .toArray();
     long contactMs = contactTimesMs[contactTimesMs.length - state.leaderElectionQuorumSize()];
     if (contactMs >= startMs) {
-      majorityReached = true;
+      majorityReachedMs = Math.min(majorityReachedMs, nowMs);
       majorityContactMs = Math.max(majorityContactMs, contactMs);
     }
   }

@@ -15,6 +15,9 @@ final class Frames {
   static final int PING = 2;
   static final int PONG = 3;
 
+  /** Has no request id; see {@link FrameSplitter}. */
+  static final int FRAGMENT = 4;
+
   private Frames() {}
 
   static byte[][] encode(int type, long requestId, byte[]... content) {

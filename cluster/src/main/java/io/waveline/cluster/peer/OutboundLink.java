@@ -50,6 +50,7 @@ final class OutboundLink implements Connection.Handler {
   private final Observer observer;
   private final int timeoutFactor;
   private final Connection connection;
+  private final FrameSplitter splitter;
   private final Map<Long, OpenRequest> openRequests = new LinkedHashMap<>();
   private long lastRequestId;
   private long lastSendMs;
@@ -72,6 +73,7 @@ final class OutboundLink implements Connection.Handler {
     this.answerDeadlineMs = nextPingMs + timeoutFactor * HANDSHAKE_TIMEOUT_MS;
     this.connection =
         environment.network().connect(address, timeoutFactor * Connection.CONNECT_TIMEOUT_MS, this);
+    this.splitter = new FrameSplitter(connection);
     connection.send(handshake.encode());
   }
 
@@ -83,7 +85,7 @@ final class OutboundLink implements Connection.Handler {
     if (connection.getQueuedBytes() >= handshake.channel().getMaxQueuedBytes()) {
       return false;
     }
-    connection.send(Frames.encode(Frames.MESSAGE, requestId, content));
+    splitter.sendFrame(Frames.encode(Frames.MESSAGE, requestId, content));
     bytesSincePing += Frames.getLength(content);
     lastSendMs = loop.getMonotonicMs();
     sendPingIfDue(lastSendMs);
@@ -123,7 +125,15 @@ final class OutboundLink implements Connection.Handler {
   }
 
   @Override
-  public void onFrame(Connection source, byte[] frame) {
+  public void onFrame(Connection source, byte[] received) {
+    // A large response delays the pong behind it.
+    if (answerDeadlineMs != NO_DEADLINE) {
+      answerDeadlineMs += received.length / MIN_BYTES_PER_MS;
+    }
+    byte[] frame = splitter.joinFrame(received);
+    if (frame == null) {
+      return;
+    }
     BinaryReader reader = new BinaryReader(frame);
     int type = reader.readByte();
     OpenRequest request = openRequests.remove(reader.readVarLong());

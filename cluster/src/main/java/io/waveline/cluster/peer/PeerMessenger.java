@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * never run inside the call that registered them.
  */
 public final class PeerMessenger {
-  public static final int MAX_MESSAGE_BYTES = Connection.MAX_FRAME_BYTES - 16;
 
   private static final long TIMEOUT_CHECK_PERIOD_MS = 1_000;
   private static final long SUSPICION_MS = 10_000;
@@ -269,18 +268,24 @@ public final class PeerMessenger {
 
   private final class InboundLink implements Connection.Handler {
     private final Connection connection;
+    private final FrameSplitter splitter;
     private @Nullable Handshake handshake;
     private long lastFrameMs = loop.getMonotonicMs();
 
     InboundLink(Connection connection) {
       this.connection = connection;
+      this.splitter = new FrameSplitter(connection);
     }
 
     @Override
-    public void onFrame(Connection source, byte[] frame) {
+    public void onFrame(Connection source, byte[] received) {
       lastFrameMs = loop.getMonotonicMs();
       if (handshake == null) {
-        acceptHandshake(Handshake.decode(frame));
+        acceptHandshake(Handshake.decode(received));
+        return;
+      }
+      byte[] frame = splitter.joinFrame(received);
+      if (frame == null) {
         return;
       }
       latestInboundLinks.put(handshake.senderId(), this);
@@ -337,7 +342,7 @@ public final class PeerMessenger {
     void sendFrame(Channel channel, int type, long requestId, byte[][] parts) {
       if (connection.getQueuedBytes() < channel.getMaxQueuedBytes()) {
         sentBytes.merge(channel, Frames.getLength(parts), Long::sum);
-        connection.send(Frames.encode(type, requestId, parts));
+        splitter.sendFrame(Frames.encode(type, requestId, parts));
       }
     }
   }

@@ -73,6 +73,10 @@ final class AttemptLeader {
     resetObservations();
   }
 
+  void setSenderDelays(List<SenderDelay> newDelays) {
+    senderDelays = newDelays;
+  }
+
   void acceptReport(int reporterId, AttemptReport report) {
     if (assignment == null || report.attempt() != assignment.attempt()) {
       return;

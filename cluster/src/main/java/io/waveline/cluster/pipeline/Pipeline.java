@@ -9,6 +9,7 @@ import io.waveline.cluster.segment.SegmentStore;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.RoutingReplica;
 import io.waveline.cluster.state.StateLog;
+import io.waveline.common.BinaryReader;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.Right;
 import java.io.IOException;
@@ -178,11 +179,12 @@ public final class Pipeline {
     services.segments().startAttempt(incarnations);
     attempt = new Attempt(assignment, placement, findLocalIndex(assignment.nodes()));
     owner.releaseCommittedWindows();
+    // A copy on an unreachable holder stays synced; only a new process may have lost its disk.
     owner.startAttempt(
         attempt,
         id ->
-            incarnations.containsKey(id)
-                && incarnations.get(id).equals(previousIncarnations.get(id)));
+            !incarnations.containsKey(id)
+                || incarnations.get(id).equals(previousIncarnations.get(id)));
     server.setAttempt(attempt);
     int position = findLocalIndex(assignment.listParticipants());
     if (position >= 0) {
@@ -215,6 +217,9 @@ public final class Pipeline {
         earlyRequests.remove().responder().accept(Optional.empty());
       }
     } else if (request.attempt() == loggedAttempt && participant != null) {
+      if (request.type() == TreeRequest.Type.PROBE) {
+        leader.setSenderDelays(new BinaryReader(request.query()).readList(SenderDelay::readFrom));
+      }
       participant.executeRequest(request, responder);
     } else {
       responder.accept(Optional.empty());

@@ -10,6 +10,7 @@ import io.waveline.cluster.pipeline.WindowManifest.Part;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -189,13 +190,19 @@ final class WindowScheduler {
     window.setParts(parts);
   }
 
+  /**
+   * A probe carries the senders' delays, which so outlast the loss of both localizer and leader.
+   */
   private void probeOwners() {
     ownersAnswered = false;
     if (!probing) {
       probing = true;
       root.executeRequest(
-          TreeRequest.withoutQuery(
-              TreeRequest.Type.PROBE, assignment.attempt(), state.getNextWindowStartMs()),
+          new TreeRequest(
+              TreeRequest.Type.PROBE,
+              assignment.attempt(),
+              state.getNextWindowStartMs(),
+              new BinaryWriter().writeList(listSenderDelays(), SenderDelay::writeTo).toByteArray()),
           answer -> {
             probing = false;
             ownersAnswered = answer.isPresent();

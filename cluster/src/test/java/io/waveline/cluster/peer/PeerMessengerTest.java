@@ -2,11 +2,15 @@ package io.waveline.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.ContentHash;
+import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +77,30 @@ class PeerMessengerTest {
     assertThat(sender.send(1, Channel.BLOB, message)).isTrue();
     simulation.runFor(40_000);
     assertThat(sender.getConnectionCount()).isZero();
+  }
+
+  @Test
+  void carriesRequestAndResponseBeyondFrameLimit() throws IOException {
+    byte[] content = new byte[Connection.MAX_FRAME_BYTES + 1];
+    new Random(1).nextBytes(content);
+    startNode("c", "cluster", 2)
+        .setHandler(
+            Channel.PIPELINE,
+            message ->
+                message.respond(
+                    Arrays.copyOfRange(message.frame(), message.offset(), message.frame().length)));
+    sender.setAddress(2, new Endpoint("c", 1));
+    List<ContentHash> hashes = new ArrayList<>();
+    sender.sendRequest(
+        2,
+        Channel.PIPELINE,
+        1_000,
+        response ->
+            hashes.add(ContentHash.of(response.frame(), response.offset(), response.getLength())),
+        () -> {},
+        content);
+    simulation.runFor(1_000);
+    assertThat(hashes).containsExactly(ContentHash.of(content));
   }
 
   private PeerMessenger startNode(String host, String clusterId, int id) throws IOException {

@@ -217,6 +217,23 @@ class PipelineFailureTest {
   }
 
   @Test
+  void remembersStalledSenderAfterLosingLeaderAndLocalizer() {
+    PipelineCluster cluster = new PipelineCluster(CLUSTER_SIZE);
+    TestSender live = cluster.startSender("live", 0, 32);
+    cluster.startSender("stalled", 32, 64).advanceWatermark(0);
+    cluster.simulation.runFor(1_000);
+    live.sendWindows(0, 2);
+    cluster.simulation.runFor(SenderTracker.STALL_TIMEOUT_MS - 2_000);
+    assertThat(live.getOutcomeCounts()).isEmpty();
+
+    List.of(cluster.getLeaderId(), cluster.getLocalizerId())
+        .forEach(id -> cluster.getMachine(id).cutPower());
+    cluster.simulation.runFor(15_000);
+
+    assertThat(live.getOutcomeCounts()).isEqualTo(Map.of(ACKED, 2 * 32));
+  }
+
+  @Test
   void publishesBacklogOfAllSendersAfterLosingTheMajority() {
     PipelineCluster cluster = new PipelineCluster(3);
     TestSender early = cluster.startSender("early", 0, 32);

@@ -16,7 +16,6 @@ import java.io.UncheckedIOException;
 final class AnalyzerHost extends SimulatedHost {
   static final int ZONE_COUNT = 3;
 
-  private static final long MAX_BUFFERED_BYTES = 64 << 20;
   private static final Retention RETENTION = new Retention(3_600_000, 1 << 30, 1 << 20);
 
   final Member member;
@@ -71,7 +70,7 @@ final class AnalyzerHost extends SimulatedHost {
               new Analyzer.Config(
                   new ControlConfig("simulation", member, cluster.getMembers()),
                   member.peerAddress(),
-                  new PipelineConfig(member.ingestAddress(), MAX_BUFFERED_BYTES, RETENTION),
+                  new PipelineConfig(member.ingestAddress(), cluster.maxBufferedBytes, RETENTION),
                   cluster.topologies.getFirst(),
                   AnalysisSettings.DEFAULT));
     } catch (IOException failure) {

@@ -61,10 +61,12 @@ final class ClusterRun {
    * @param timeToNameMs from onset to the alarm, or -1 if the conditions of P4 did not hold
    */
   record Result(
+      long seed,
       int analyzerCount,
       Map<FaultKind, Integer> faultCounts,
       int windowCount,
       int comparedWindowCount,
+      long shedMessageCount,
       long maxPublicationDelayMs,
       long timeToNameMs,
       TrafficProfile traffic,
@@ -109,13 +111,13 @@ final class ClusterRun {
     ClusterRun run = new ClusterRun(seed, options, traceSink);
     SimulationLog.SINK.set(run.cluster::trace);
     try {
-      return run.execute();
+      return run.execute(seed);
     } finally {
       SimulationLog.SINK.remove();
     }
   }
 
-  private Result execute() {
+  private Result execute(long seed) {
     cluster.trace(analyzerCount + " analyzers, " + cluster.relays.size() + " relays");
     cluster.analyzers.forEach(SimulatedHost::startProcess);
     cluster.getSenders().forEach(SimulatedHost::startProcess);
@@ -138,10 +140,14 @@ final class ClusterRun {
     compareHistory();
     verifyRandomWindows();
     return new Result(
+        seed,
         analyzerCount,
         faultCounts,
         cluster.publications.windows.size(),
         comparedCount,
+        cluster.analyzers.stream()
+            .mapToLong(host -> host.getAnalyzer().getPipeline().getStatistics().shedMessageCount())
+            .sum(),
         cluster.availability.getMaxDelayMs(),
         checkTimeToName(),
         traffic,
@@ -186,7 +192,19 @@ final class ClusterRun {
     while (simulation.getNowMs() < timeMs) {
       simulation.runFor(Math.min(CHECK_PERIOD_MS, timeMs - simulation.getNowMs()));
       cluster.availability.update();
+      cluster.analyzers.forEach(this::checkMemory);
     }
+  }
+
+  /** The oldest window may take half of the buffer in addition to a full one. */
+  private void checkMemory(AnalyzerHost host) {
+    long bufferedBytes = host.getAnalyzer().getPipeline().getStatistics().bufferedBytes();
+    Invariant.MEMORY_IS_BOUNDED.require(
+        bufferedBytes <= 2 * cluster.maxBufferedBytes,
+        "%s buffers %d bytes; its limit is %d",
+        host,
+        bufferedBytes,
+        cluster.maxBufferedBytes);
   }
 
   private void waitUntil(BooleanSupplier condition, String failure) {
@@ -252,7 +270,8 @@ final class ClusterRun {
       Verification.Status status = verifications.getLast().status();
       Invariant.P2_RECOMPUTED_FROM_SEGMENTS.require(
           status == Verification.Status.MATCH
-              || (status != Verification.Status.MISMATCH && cluster.storageDamaged),
+              || (status != Verification.Status.MISMATCH
+                  && (cluster.storageDamaged || cluster.mayExceedBuffer(startMs))),
           "%s reports %s",
           host,
           verifications.getLast());

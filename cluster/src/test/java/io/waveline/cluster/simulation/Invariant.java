@@ -19,6 +19,7 @@ enum Invariant {
   P5_SEQUENCES_INCREASE,
   P5_FEED_EQUALS_OFFLINE,
   READY_NODE_IS_CAUGHT_UP,
+  MEMORY_IS_BOUNDED,
   CONVERGES_AFTER_HEALING;
 
   @SuppressWarnings("AnnotateFormatMethod")

@@ -100,6 +100,7 @@ final class RelayHost extends SenderHost {
     Invariant.P1_CONNECTED_SENDER_LOSES_NOTHING.require(
         outcome != Outcome.LATE
             || stragglers.get(message.index())
+            || cluster.mayExceedBuffer(windowStartMs)
             || windowStartMs < protectedFromMs,
         "%s was told that the message of rack %d at %d ms is late",
         this,

@@ -2,6 +2,7 @@ package io.waveline.cluster.simulation;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -104,9 +105,20 @@ public final class SimulateClusterCommand implements Callable<Integer> {
         "windows: %d published, %d compared with the offline analysis%n",
         results.stream().mapToLong(ClusterRun.Result::windowCount).sum(),
         results.stream().mapToLong(ClusterRun.Result::comparedWindowCount).sum());
+    System.out.println(
+        "runs that shed messages: "
+            + results.stream().filter(result -> result.shedMessageCount() > 0).count());
     printDistribution("analyzers", ClusterRun.Result::analyzerCount);
     printDistribution("longest publication delay, ms", ClusterRun.Result::maxPublicationDelayMs);
     printDistribution("time to name, ms", ClusterRun.Result::timeToNameMs);
+    System.out.println(
+        "seeds with the longest delays: "
+            + results.stream()
+                .sorted(
+                    Comparator.comparingLong(ClusterRun.Result::maxPublicationDelayMs).reversed())
+                .limit(8)
+                .map(result -> result.seed() + " (" + result.maxPublicationDelayMs() + " ms)")
+                .toList());
   }
 
   private void printDistribution(String name, ToLongFunction<ClusterRun.Result> measure) {

@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 
 /** The machines of one run, and the records of what they did. */
 final class SimulatedCluster {
+  private static final long LARGE_BUFFER_BYTES = 64 << 20;
+
+  /** Holds a few normal windows, but less than one of the surge. */
+  private static final long SMALL_BUFFER_BYTES = 64 << 10;
+
   final Simulation simulation;
   final Workload workload;
 
@@ -28,6 +33,9 @@ final class SimulatedCluster {
   final Publications publications = new Publications(this);
   final Ledger ledger;
   final Availability availability;
+
+  /** Each analyzer's memory for messages. */
+  final long maxBufferedBytes;
 
   /** Whether the voters may differ from {@link #analyzers} by one. */
   boolean membershipChanging;
@@ -45,6 +53,8 @@ final class SimulatedCluster {
     this.traceSink = traceSink;
     topologies =
         Stream.of(0, 1).map(workload.fabric::createTopology).map(EncodedTopology::of).toList();
+    maxBufferedBytes =
+        simulation.getRandom().nextInt(6) == 0 ? SMALL_BUFFER_BYTES : LARGE_BUFFER_BYTES;
     ledger = new Ledger(this);
     availability = new Availability(this);
     for (int id = 0; id < analyzerCount; id++) {
@@ -80,6 +90,11 @@ final class SimulatedCluster {
   /** Returns whether all relays send the rack's messages. */
   boolean isRedundantlyExported(int rack) {
     return rack % 5 == 4;
+  }
+
+  /** Returns whether the window may exceed an analyzer's memory, which then sheds the rest. */
+  boolean mayExceedBuffer(long windowStartMs) {
+    return maxBufferedBytes == SMALL_BUFFER_BYTES && workload.overlapsSurge(windowStartMs);
   }
 
   List<Member> getMembers() {

@@ -46,6 +46,7 @@ final class Workload {
 
   private final RandomGenerator random;
 
+  private final long surgeStartMs;
   private final int rackCount;
   private final int faultyRack;
   private final int faultySpine;
@@ -66,7 +67,7 @@ final class Workload {
     faultySpine = random.nextInt(SPINE_COUNT);
     faultyLink = LeafSpineFabric.getUplinkId(faultyRack, faultySpine);
     sequences = new long[rackCount];
-    long surgeStartMs = random.nextLong(Simulation.START_WALL_CLOCK_MS, endMs);
+    surgeStartMs = random.nextLong(Simulation.START_WALL_CLOCK_MS, endMs);
     int flowCount = Math.max(MIN_FLOWS_PER_MESSAGE, FLOWS_PER_SECOND / rackCount);
     for (long timeMs = startMs; timeMs < endMs; timeMs += 1_000) {
       int changedRack = random.nextInt(rackCount);
@@ -79,6 +80,11 @@ final class Workload {
         addMessage(rack, timeMs, surge ? SURGE_FACTOR * flowCount : flowCount);
       }
     }
+  }
+
+  boolean overlapsSurge(long windowStartMs) {
+    return windowStartMs < surgeStartMs + SURGE_DURATION_MS
+        && windowStartMs + Windows.LENGTH_MS > surgeStartMs;
   }
 
   /** Returns the index of the message that {@code message} is a copy of. */
