@@ -20,6 +20,33 @@ public interface Disk {
   /** Opens a file for reading and writing, creating it if it does not exist. */
   File open(String path) throws IOException;
 
+  /**
+   * Opens an existing file to write bulk data that is rarely read, from {@code position} on, which
+   * must not exceed its size. What follows the written bytes in the file becomes undefined.
+   */
+  default Output openOutput(String path, long position) throws IOException {
+    File file = open(path);
+    return new Output() {
+      private long nextPosition = position;
+
+      @Override
+      public void write(byte[] data, int offset, int length) throws IOException {
+        file.write(nextPosition, data, offset, length);
+        nextPosition += length;
+      }
+
+      @Override
+      public void finish() throws IOException {
+        file.sync();
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
   /** Returns a whole file; throws {@code NoSuchFileException} if it does not exist. */
   byte[] readAll(String path) throws IOException;
 
@@ -65,6 +92,14 @@ public interface Disk {
 
   static String getDirectory(String path) {
     return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  /** Sequential writes to a file. */
+  interface Output extends Closeable {
+    void write(byte[] data, int offset, int length) throws IOException;
+
+    /** Makes everything written durable. Only {@link #close} may follow. */
+    void finish() throws IOException;
   }
 
   /** An open file. A failed write may have written a prefix. */

@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /** A {@link Disk} in a directory of the file system. */
@@ -19,16 +22,48 @@ public final class FileDisk implements Disk {
   /** The JDK copies through a per-thread direct buffer as large as the largest transfer. */
   private static final int TRANSFER_BYTES = 256 << 10;
 
+  private static final int OUTPUT_BUFFER_BYTES = 2 << 20;
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
+
+  private static final OpenOption DIRECT = loadDirectOption();
+
   private final Path root;
+  private final long blockBytes;
+
+  /** One buffer for each output that was ever open at the same time. */
+  private final Queue<ByteBuffer> outputBuffers = new ConcurrentLinkedQueue<>();
 
   public FileDisk(Path root) throws IOException {
     this.root = root.toAbsolutePath();
     createDirectoryDurably(this.root);
+    blockBytes = Files.getFileStore(this.root).getBlockSize();
   }
 
   @Override
   public File open(String path) throws IOException {
     return new OpenFile(path, FileChannel.open(prepareTarget(path), CREATE, READ, WRITE));
+  }
+
+  /** Bypasses the page cache where the file system allows it; see journal/segment-copies.md. */
+  @Override
+  public Output openOutput(String path, long position) throws IOException {
+    if (MAX_BLOCK_BYTES % blockBytes != 0) {
+      return Disk.super.openOutput(path, position);
+    }
+    FileChannel channel;
+    try {
+      channel = FileChannel.open(root.resolve(path), READ, WRITE, DIRECT);
+    } catch (IOException | UnsupportedOperationException _) {
+      // Any cause other than the option recurs here.
+      return Disk.super.openOutput(path, position);
+    }
+    ByteBuffer buffer = outputBuffers.poll();
+    if (buffer == null) {
+      buffer =
+          ByteBuffer.allocateDirect(OUTPUT_BUFFER_BYTES + MAX_BLOCK_BYTES)
+              .alignedSlice(MAX_BLOCK_BYTES);
+    }
+    return new UncachedOutput(channel, position, (int) blockBytes, buffer, outputBuffers::add);
   }
 
   @Override
@@ -81,6 +116,16 @@ public final class FileDisk implements Disk {
   @Override
   public long getFreeBytes() throws IOException {
     return root.toFile().getUsableSpace();
+  }
+
+  /** Naming the class in source causes a compiler warning that cannot be suppressed. */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("the module jdk.unsupported is missing", failure);
+    }
   }
 
   private Path prepareTarget(String path) throws IOException {

@@ -91,22 +91,22 @@ record SegmentFile(Disk disk, String directory, long number) {
   /** Writes {@code contents} from {@code offset} on and syncs them. */
   List<Entry> writeEntries(long offset, List<Content> contents) throws IOException {
     List<Entry> entries = new ArrayList<>();
-    try (Disk.File file = disk.open(getPath())) {
+    try (Disk.Output output = disk.openOutput(getPath(), offset)) {
       for (Content content : contents) {
         BinaryWriter header = new BinaryWriter(2 * HEADER_BYTES).writeLong(number);
         content.id().writeTo(header).writeInt(content.getLength());
         header.writeLong(computeChecksum(header.getBuffer()));
-        file.write(offset, header.getBuffer(), 0, HEADER_BYTES);
+        output.write(header.getBuffer(), 0, HEADER_BYTES);
         offset += HEADER_BYTES;
         entries.add(new Entry(content.id(), this, offset, content.getLength()));
         int skippedBytes = content.skippedBytes();
         for (byte[] part : content.parts()) {
-          file.write(offset, part, skippedBytes, part.length - skippedBytes);
+          output.write(part, skippedBytes, part.length - skippedBytes);
           offset += part.length - skippedBytes;
           skippedBytes = 0;
         }
       }
-      file.sync();
+      output.finish();
     }
     return entries;
   }
