@@ -102,9 +102,10 @@ final class SessionPool {
       }
       sessions.put(endpoint, sessionFactory.apply(endpoint));
     }
-    for (int index = 0; index < spareCount - SPARE_SESSION_COUNT; index++) {
-      spareSessions.get(index).close();
-      sessions.remove(spareSessions.get(index).getEndpoint());
+    for (NodeSession surplus :
+        spareSessions.stream().limit(Math.max(0, spareCount - SPARE_SESSION_COUNT)).toList()) {
+      surplus.close();
+      sessions.remove(surplus.getEndpoint());
     }
   }
 

@@ -16,7 +16,7 @@ final class SimulatedCluster {
   private static final long LARGE_BUFFER_BYTES = 64 << 20;
 
   /** Holds a few normal windows, but less than one of the surge. */
-  private static final long SMALL_BUFFER_BYTES = 64 << 10;
+  private static final long SMALL_BUFFER_BYTES = 40 << 10;
 
   final Simulation simulation;
   final Workload workload;
