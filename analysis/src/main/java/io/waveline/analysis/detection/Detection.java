@@ -5,10 +5,5 @@ import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Findings;
 import java.util.List;
 
-/**
- * The detector's output for one window.
- *
- * @param state the detector's part of the next checkpoint, uncompressed
- */
-public record Detection(
-    List<AlarmChange> alarmChanges, Findings findings, Details details, byte[] state) {}
+/** The detector's output for one window. */
+public record Detection(List<AlarmChange> alarmChanges, Findings findings, Details details) {}

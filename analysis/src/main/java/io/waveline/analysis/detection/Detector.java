@@ -26,6 +26,7 @@ import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Diagnostics;
 import io.waveline.analysis.verdict.Findings;
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -57,10 +58,12 @@ public final class Detector {
   private record CountedWindow(
       Observation observation, CounterMap statistics, EvidenceQuery query) {}
 
-  /** {@code state} is empty before the first window. */
-  public Detector(WindowContext context, byte[] state) {
+  /**
+   * {@code state} is at the detector's part of the checkpoint, or empty before the first window.
+   */
+  public Detector(WindowContext context, BinaryReader state) {
     this.context = context;
-    this.state = DetectorState.decode(state, context);
+    this.state = DetectorState.readFrom(state, context);
     model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
     slowHostLinks = model.findSlowHostLinks();
     maskedLinks = this.state.watchlist().findEstablishedCauses();
@@ -84,8 +87,7 @@ public final class Detector {
           new Detection(
               List.of(),
               Findings.NONE,
-              new Details(List.of(), 0, 0, createDiagnostics(new CounterMap())),
-              state.encode());
+              new Details(List.of(), 0, 0, createDiagnostics(new CounterMap())));
       return null;
     }
     return switch (round) {
@@ -107,6 +109,11 @@ public final class Detector {
 
   public Detection getDetection() {
     return Objects.requireNonNull(detection, "the detector has rounds left");
+  }
+
+  /** Returns the next checkpoint: the bytes of {@code prefix}, then the detector's state. */
+  public byte[] encodeCheckpoint(BinaryWriter prefix) {
+    return state.encode(prefix);
   }
 
   private CountQuery createCountQuery(SampleSummary sample, WindowCoverage coverage) {
@@ -183,7 +190,7 @@ public final class Detector {
             .learnRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
       }
     }
-    return new Detection(inference.getAlarmChanges(), findings, details, state.encode());
+    return new Detection(inference.getAlarmChanges(), findings, details);
   }
 
   /** A drained link keeps its baseline for its return. */

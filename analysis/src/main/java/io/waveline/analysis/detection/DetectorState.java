@@ -24,11 +24,12 @@ record DetectorState(
     LinkBaselines baselines) {
 
   /**
-   * Decodes {@code encoded}, which is empty before the first window, for the context's topology.
+   * Decodes the rest of {@code reader}, nothing before the first window, for the context's
+   * topology.
    */
-  static DetectorState decode(byte[] encoded, WindowContext context) {
+  static DetectorState readFrom(BinaryReader reader, WindowContext context) {
     Topology topology = context.topology();
-    if (encoded.length == 0) {
+    if (reader.getRemaining() == 0) {
       return new DetectorState(
           new ServicePorts(),
           new PeerModel(),
@@ -38,7 +39,7 @@ record DetectorState(
           new HostOffsets(topology.getHostCount()),
           new LinkBaselines(topology.getLinkCount()));
     }
-    BinaryReader reader = new BinaryReader(encoded);
+
     DetectorState state =
         new DetectorState(
             ServicePorts.readFrom(reader),
@@ -47,23 +48,27 @@ record DetectorState(
             ExportProfile.readFrom(reader),
             Watchlist.readFrom(reader),
             HostOffsets.readFrom(reader),
-            LinkBaselines.readFrom(reader, encoded));
+            LinkBaselines.readFrom(reader));
     Topology previous = context.previousTopology();
     return previous.getContentHash().equals(topology.getContentHash())
         ? state
         : state.changeTopology(previous, topology);
   }
 
-  byte[] encode() {
-    BinaryWriter writer = new BinaryWriter(1 << 16);
+  /** Returns the bytes of {@code writer} followed by the state. */
+  byte[] encode(BinaryWriter writer) {
     ports.writeTo(writer);
     peers.writeTo(writer);
     rates.writeTo(writer);
     exports.writeTo(writer);
     watchlist.writeTo(writer);
     hosts.writeTo(writer);
-    baselines.writeTo(writer);
-    return writer.toByteArray();
+    // The baselines are most of the bytes, so they go straight into an array of the final size.
+    BinaryWriter whole =
+        new BinaryWriter(writer.size() + baselines.getEncodedSize())
+            .writeRaw(writer.getBuffer(), 0, writer.size());
+    baselines.writeTo(whole);
+    return whole.getBuffer();
   }
 
   /** A link keeps its baseline if it has the same id and connects the same devices. */

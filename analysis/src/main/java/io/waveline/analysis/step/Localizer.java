@@ -37,7 +37,7 @@ public final class Localizer {
     this.context = context;
     if (previousCheckpoint.length == 0) {
       coverageEstimator = new CoverageEstimator();
-      detector = new Detector(context, previousCheckpoint);
+      detector = new Detector(context, new BinaryReader(previousCheckpoint));
     } else {
       BinaryReader reader =
           new BinaryReader(previousCheckpoint)
@@ -49,7 +49,7 @@ public final class Localizer {
                 .formatted(checkpointEndMs, context.startMs()));
       }
       coverageEstimator = CoverageEstimator.readFrom(reader);
-      detector = new Detector(context, reader.readBytes());
+      detector = new Detector(context, reader);
     }
     BinaryWriter writer = new BinaryWriter().writeBoolean(true);
     coverageEstimator.getCountedSequences().writeTo(writer);
@@ -60,9 +60,15 @@ public final class Localizer {
     return query;
   }
 
-  /** Consumes the answers to the present query, of which any may have been merged. */
+  /**
+   * Consumes the answers to the present query, of which any may have been merged. Workers without
+   * messages need not answer.
+   */
   public void accept(List<byte[]> summaries) {
-    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
+    List<BinaryReader> readers =
+        summaries.isEmpty()
+            ? List.of(new BinaryReader(new WindowWorker(context, List.of()).answer(query)))
+            : summaries.stream().map(BinaryReader::new).toList();
     InputSummary input = Summaries.readInput(readers);
     if (input != null) {
       input.messageDigest().writeTo(digestInput);
@@ -98,7 +104,7 @@ public final class Localizer {
             .writeByte(AnalysisSettings.ANALYSIS_VERSION)
             .writeLong(context.getEndMs());
     coverageEstimator.writeTo(writer);
-    byte[] checkpoint = writer.writeBytes(detection.state()).toByteArray();
+    byte[] checkpoint = detector.encodeCheckpoint(writer);
 
     WindowLine line =
         new WindowLine(

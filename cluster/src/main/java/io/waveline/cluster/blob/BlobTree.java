@@ -9,54 +9,49 @@ import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
-import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
  * Sends blobs to all members through a tree, and collects who has synced them.
  *
- * <p>A node that receives blobs with a list of descendants splits the list into {@link #FAN_OUT}
- * ranges and hands each to its first member. If that one sends no receipt, the next takes its
- * place. Reports flow back as sets of member ids, so a slow node delays nobody and a repeated
- * report does no harm. The root sends again to whoever is missing until a majority has reported.
+ * <p>The blobs travel in pieces, which a {@link PieceSender} forwards as they arrive, so all levels
+ * of the tree work at the same time. Reports flow back as sets of member ids, so a slow node delays
+ * nobody and a repeated report does no harm. The root sends again to whoever is missing until a
+ * majority has reported.
  */
 final class BlobTree {
   static final int PUSH = 0;
   static final int REPORT = 1;
 
-  private static final int FAN_OUT = 4;
-  private static final long RECEIPT_TIMEOUT_MS = 1_000;
-  private static final long MIN_BYTES_PER_MS = 5_000;
   private static final long REPORT_DELAY_MS = 10;
   private static final int MAX_ROUNDS = 4;
 
-  /** The blobs of one push, and how long a child may take to receive them. */
-  private record Payload(Lease lease, Map<ContentHash, byte[]> blobs, long timeoutMs) {
-    static Payload create(Lease lease, List<byte[]> contents, PeerMessenger messenger) {
-      Map<ContentHash, byte[]> blobs = new LinkedHashMap<>();
-      contents.forEach(content -> blobs.put(ContentHash.of(content), content));
-      long size = contents.stream().mapToLong(content -> content.length).sum();
-      return new Payload(
-          lease,
-          blobs,
-          messenger.scaleTimeout(RECEIPT_TIMEOUT_MS) + FAN_OUT * size / MIN_BYTES_PER_MS);
-    }
-  }
+  /** Up to this size, members that seem to be down are tried from the first round on. */
+  private static final int MAX_SMALL_CLUSTER_SIZE = PieceSender.FAN_OUT + 1;
+
+  /** Beyond this, the oldest incomplete transfer is dropped. */
+  private static final int MAX_TRANSFER_COUNT = 8;
+
+  private record TransferId(int parentId, long parentKey) {}
+
+  /** A bundle of which some pieces have arrived. */
+  private record Transfer(PieceSender sender, Relay relay) {}
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
   private final Membership membership;
   private final LocalBlobs localBlobs;
   private final Map<Long, Consumer<BitSet>> reportHandlers = new HashMap<>();
+  private final SequencedMap<TransferId, Transfer> transfers = new LinkedHashMap<>();
 
   BlobTree(EventLoop loop, PeerMessenger messenger, Membership membership, LocalBlobs localBlobs) {
     this.loop = loop;
@@ -66,31 +61,49 @@ final class BlobTree {
   }
 
   void replicate(List<byte[]> blobs, Lease lease, Runnable onSuccess, Consumer<String> onFailure) {
-    new Root(Payload.create(lease, blobs, messenger), onSuccess, onFailure).startRound();
+    new Root(BlobBundle.indexByHash(blobs), lease, onSuccess, onFailure).startRound();
   }
 
   void handlePush(PeerMessage message, BinaryReader reader) {
-    long parentKey = reader.readLong();
-    Lease lease = new Lease(reader.readVarLong());
-    List<Integer> descendantIds = reader.readList(BinaryReader::readVarInt);
-    List<byte[]> contents = new ArrayList<>();
-    List<Long> checksums = new ArrayList<>();
-    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      checksums.add(reader.readLong());
-      contents.add(reader.readBytes());
+    TransferId id = new TransferId(message.senderId(), reader.readLong());
+    int index = reader.readVarInt();
+    if (index == 0) {
+      startTransfer(id, reader);
     }
-    Payload payload = Payload.create(lease, contents, messenger);
-    if (!checksums.equals(payload.blobs().keySet().stream().map(ContentHash::low).toList())) {
-      throw new InvalidInputException("a pushed blob does not match its hash");
+    Transfer transfer = transfers.get(id);
+    // After a lost piece there is no receipt, so that the parent replaces this node.
+    if (transfer == null || transfer.sender.getPieces().size() != index) {
+      return;
+    }
+    PieceSender sender = transfer.sender;
+    sender.addPiece(reader.readBytes());
+    if (sender.isComplete()) {
+      transfers.remove(id);
+      writeLocally(
+          BlobBundle.decodePieces(sender.getPieces()),
+          sender.getLease(),
+          transfer.relay::addSyncedIds);
     }
     message.respond();
-    Relay relay = new Relay(message.senderId(), parentKey, descendantIds.size() + 1);
-    if (!descendantIds.isEmpty()) {
-      long key = registerReportHandler(relay::addSyncedIds);
-      loop.schedule(2 * MAX_ROUNDS * payload.timeoutMs(), () -> reportHandlers.remove(key));
-      pushToRanges(key, payload, descendantIds);
+  }
+
+  private void startTransfer(TransferId id, BinaryReader reader) {
+    Lease lease = new Lease(reader.readVarLong());
+    int pieceCount = reader.readVarInt();
+    List<Integer> descendantIds = reader.readList(BinaryReader::readVarInt);
+    Relay relay = new Relay(id.parentId, id.parentKey, descendantIds.size() + 1);
+    long key = registerReportHandler(relay::addSyncedIds);
+    transfers.put(
+        id, new Transfer(new PieceSender(messenger, key, lease, pieceCount, descendantIds), relay));
+    if (transfers.size() > MAX_TRANSFER_COUNT) {
+      transfers.pollFirstEntry();
     }
-    writeLocally(payload, relay::addSyncedIds);
+    loop.schedule(
+        2 * MAX_ROUNDS * PieceSender.computeTimeoutMs(messenger, pieceCount),
+        () -> {
+          reportHandlers.remove(key);
+          transfers.remove(id);
+        });
   }
 
   void handleReport(BinaryReader reader) {
@@ -105,10 +118,11 @@ final class BlobTree {
     return key;
   }
 
-  private void writeLocally(Payload payload, Consumer<BitSet> onSynced) {
+  private void writeLocally(
+      Map<ContentHash, byte[]> blobs, Lease lease, Consumer<BitSet> onSynced) {
     localBlobs.write(
-        payload.blobs(),
-        payload.lease(),
+        blobs,
+        lease,
         synced -> {
           if (synced) {
             BitSet localId = new BitSet();
@@ -116,58 +130,6 @@ final class BlobTree {
             onSynced.accept(localId);
           }
         });
-  }
-
-  private void pushToRanges(long key, Payload payload, List<Integer> memberIds) {
-    int rangeCount = Math.min(FAN_OUT, memberIds.size());
-    for (int range = 0; range < rangeCount; range++) {
-      List<Integer> rangeIds =
-          new ArrayList<>(
-              memberIds.subList(
-                  range * memberIds.size() / rangeCount,
-                  (range + 1) * memberIds.size() / rangeCount));
-      rangeIds.sort(Comparator.comparing(messenger::isSuspected));
-      pushToRange(key, payload, rangeIds, FAN_OUT);
-    }
-  }
-
-  private void pushToRange(long key, Payload payload, List<Integer> memberIds, int attemptCount) {
-    if (memberIds.isEmpty() || attemptCount == 0) {
-      return;
-    }
-    List<Integer> descendantIds = memberIds.subList(1, memberIds.size());
-    List<byte[]> parts = new ArrayList<>();
-    parts.add(
-        new BinaryWriter()
-            .writeByte(PUSH)
-            .writeLong(key)
-            .writeVarLong(payload.lease().expiryLogTimeMs())
-            .writeList(descendantIds, (id, writer) -> writer.writeVarLong(id))
-            .writeVarLong(payload.blobs().size())
-            .toByteArray());
-    payload
-        .blobs()
-        .forEach(
-            (hash, content) -> {
-              parts.add(
-                  new BinaryWriter()
-                      .writeLong(hash.low())
-                      .writeVarLong(content.length)
-                      .toByteArray());
-              parts.add(content);
-            });
-    messenger.sendRequest(
-        memberIds.getFirst(),
-        Channel.BLOB,
-        payload.timeoutMs(),
-        _ -> {},
-        () -> {
-          // Failures are correlated by zone, and so often by id: continue from the middle.
-          List<Integer> remainingIds = new ArrayList<>(descendantIds);
-          Collections.rotate(remainingIds, remainingIds.size() / 2);
-          pushToRange(key, payload, remainingIds, attemptCount - 1);
-        },
-        parts.toArray(byte[][]::new));
   }
 
   /** An inner node or leaf, which reports to its parent. */
@@ -208,7 +170,8 @@ final class BlobTree {
 
   /** The node that waits for a majority. */
   private final class Root {
-    private final Payload payload;
+    private final Map<ContentHash, byte[]> blobs;
+    private final Lease lease;
     private final Runnable onSuccess;
     private final Consumer<String> onFailure;
     private final long key;
@@ -216,8 +179,13 @@ final class BlobTree {
     private EventLoop.Timer roundTimer = () -> {};
     private int roundCount;
 
-    Root(Payload payload, Runnable onSuccess, Consumer<String> onFailure) {
-      this.payload = payload;
+    Root(
+        Map<ContentHash, byte[]> blobs,
+        Lease lease,
+        Runnable onSuccess,
+        Consumer<String> onFailure) {
+      this.blobs = blobs;
+      this.lease = lease;
       this.onSuccess = onSuccess;
       this.onFailure = onFailure;
       this.key = registerReportHandler(this::addSyncedIds);
@@ -242,18 +210,21 @@ final class BlobTree {
       if (roundCount > 1) {
         Collections.shuffle(missingIds, loop.getRandom());
       }
-      roundTimer = loop.schedule(2 * payload.timeoutMs(), this::startRound);
-      pushToRanges(key, payload, missingIds);
+      List<byte[]> pieces = BlobBundle.encodePieces(blobs);
+      roundTimer =
+          loop.schedule(
+              2 * PieceSender.computeTimeoutMs(messenger, pieces.size()), this::startRound);
       if (!syncedIds.get(localId)) {
-        writeLocally(payload, this::addSyncedIds);
+        writeLocally(blobs, lease, this::addSyncedIds);
       }
+      pieces.forEach(new PieceSender(messenger, key, lease, pieces.size(), missingIds)::addPiece);
     }
 
     /** The hint dates from the last log entry, which may be long ago, so later rounds ignore it. */
     private boolean isWorthTrying(int memberId) {
       return membership.isProbablyAlive(memberId)
           || roundCount > 2
-          || membership.getMembers().size() <= FAN_OUT + 1;
+          || membership.getMembers().size() <= MAX_SMALL_CLUSTER_SIZE;
     }
 
     private void addSyncedIds(BitSet memberIds) {

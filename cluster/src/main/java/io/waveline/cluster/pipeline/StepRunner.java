@@ -144,17 +144,17 @@ final class StepRunner {
     awaitingSummary = true;
 
     window.logProgress("query", step.getQuery().length);
-    root.executeRequest(
+    root.gatherResults(
         new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery()),
-        answer -> answer.ifPresent(summary -> acceptSummary(window, step, summary)));
+        answer -> answer.ifPresent(summaries -> acceptSummaries(window, step, summaries)));
   }
 
-  private void acceptSummary(WindowCommit window, Localizer step, byte[] summary) {
+  private void acceptSummaries(WindowCommit window, Localizer step, List<byte[]> summaries) {
     awaitingSummary = false;
-    window.logProgress("summary", summary.length);
+    window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
     offload(
         () -> {
-          step.accept(List.of(summary));
+          step.accept(summaries);
           return step;
         },
         _ -> runRound(window, step));

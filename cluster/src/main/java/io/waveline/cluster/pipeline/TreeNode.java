@@ -37,7 +37,7 @@ final class TreeNode {
   private final PipelineChannel channel;
   private final ShardOwner owner;
   private final long attempt;
-  private final boolean isRoot;
+
   private final List<Integer> childIds;
   private final long stragglerTimeoutMs;
   private final Set<Gather> gathers = new LinkedHashSet<>();
@@ -55,12 +55,12 @@ final class TreeNode {
   /** One request, and the results that have arrived for it. */
   private final class Gather {
     final TreeRequest request;
-    final Consumer<Optional<byte[]>> responder;
+    final Consumer<Optional<List<byte[]>>> responder;
     final Set<Integer> pendingIds = new LinkedHashSet<>(childIds);
     final List<byte[]> results = new ArrayList<>();
     final Map<Integer, Long> lagsMs;
 
-    Gather(TreeRequest request, Consumer<Optional<byte[]>> responder) {
+    Gather(TreeRequest request, Consumer<Optional<List<byte[]>>> responder) {
       this.request = request;
       this.responder = responder;
       this.lagsMs = request.type() == TreeRequest.Type.QUERY ? stepLagsMs : new HashMap<>();
@@ -78,15 +78,7 @@ final class TreeNode {
         return;
       }
       gathers.remove(this);
-      if (results.size() == 1) {
-        responder.accept(Optional.of(results.getFirst()));
-      } else if (request.type() == TreeRequest.Type.QUERY && !results.isEmpty()) {
-        services.loop().offload(() -> Optional.of(Summaries.merge(results)), responder);
-      } else {
-        BinaryWriter concatenation = new BinaryWriter();
-        results.forEach(parts -> concatenation.writeRaw(parts, 0, parts.length));
-        responder.accept(Optional.of(concatenation.toByteArray()));
-      }
+      responder.accept(Optional.of(results));
     }
   }
 
@@ -107,7 +99,7 @@ final class TreeNode {
     this.channel = channel;
     this.owner = owner;
     this.attempt = assignment.attempt();
-    this.isRoot = position == 0;
+
     List<Assignment.Node> participants = assignment.listParticipants();
     TreePosition location = TreePosition.locate(position, participants.size());
     this.childIds =
@@ -127,6 +119,29 @@ final class TreeNode {
 
   /** Executes a request in this subtree. {@code responder} gets empty if the attempt ends first. */
   void executeRequest(TreeRequest request, Consumer<Optional<byte[]>> responder) {
+    gatherResults(
+        request,
+        answer ->
+            answer.ifPresentOrElse(
+                results -> combineResults(request, results, responder),
+                () -> responder.accept(Optional.empty())));
+  }
+
+  private void combineResults(
+      TreeRequest request, List<byte[]> results, Consumer<Optional<byte[]>> responder) {
+    if (results.size() == 1) {
+      responder.accept(Optional.of(results.getFirst()));
+    } else if (request.type() == TreeRequest.Type.QUERY && !results.isEmpty()) {
+      services.loop().offload(() -> Optional.of(Summaries.merge(results)), responder);
+    } else {
+      BinaryWriter concatenation = new BinaryWriter();
+      results.forEach(concatenation::writeRaw);
+      responder.accept(Optional.of(concatenation.toByteArray()));
+    }
+  }
+
+  /** Like {@link #executeRequest}, but leaves the nonempty results of the participants apart. */
+  void gatherResults(TreeRequest request, Consumer<Optional<List<byte[]>>> responder) {
     if (request.type() == TreeRequest.Type.QUERY && request.windowStartMs() != stepWindowMs) {
       stepWindowMs = request.windowStartMs();
       stepLagsMs.clear();
@@ -214,7 +229,7 @@ final class TreeNode {
       // The freeze request was lost with its connection, which the parent is reporting.
       return;
     }
-    if (batches.isEmpty() && !isRoot) {
+    if (batches.isEmpty()) {
       onResult.accept(new byte[0]);
     } else if (analysis != null && analysis.getWindowStartMs() == startMs) {
       analysis.answerQuery(request.query(), onResult);

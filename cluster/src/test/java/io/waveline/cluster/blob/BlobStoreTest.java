@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStoreTest {
   private static final byte[] BLOB = createBlob(1);
@@ -27,13 +29,35 @@ class BlobStoreTest {
   }
 
   @Test
-  void sendsAtMostFourCopiesFromEachNode() {
+  void sendsAtMostThreeCopiesFromEachNode() {
     ControlCluster cluster = ControlCluster.startReady(2, 61);
     assertThat(replicateBlob(cluster, 7, BLOB)).isTrue();
     cluster.simulation.runFor(1_000);
     assertThat(IntStream.range(0, 61)).allMatch(id -> hasFile(cluster, id, BLOB));
     assertThat(cluster.getRunningNodes())
-        .allMatch(node -> node.messenger().getSentBytes(Channel.BLOB) < 5L * BLOB.length);
+        .allMatch(node -> node.messenger().getSentBytes(Channel.BLOB) < 4L * BLOB.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 4, 8})
+  void replacesInnerNodesThatFailBetweenPieces(int delayMs) throws IOException {
+    ControlCluster cluster = ControlCluster.startReady(8, 13);
+    byte[] blob = new byte[5 * BlobBundle.PIECE_BYTES];
+    new Random(1).nextBytes(blob);
+    List<Boolean> outcome = new ArrayList<>();
+    BlobStore store = cluster.getNode(0).blobs();
+    store.replicate(List.of(BLOB, blob), _ -> outcome.add(true), _ -> outcome.add(false));
+    cluster.simulation.runFor(delayMs);
+    List<Integer> childIds = List.of(1, 5, 9);
+    childIds.forEach(id -> cluster.getMachine(id).cutPower());
+    cluster.simulation.runFor(20_000);
+    assertThat(outcome).containsExactly(true);
+    int copyCount = 0;
+    for (int id = 0; id < 13; id++) {
+      BlobFiles files = new BlobFiles(cluster.getMachine(id).getDisk());
+      copyCount += files.read(ContentHash.of(blob)).isPresent() ? 1 : 0;
+    }
+    assertThat(copyCount).isGreaterThanOrEqualTo(7);
   }
 
   @Test

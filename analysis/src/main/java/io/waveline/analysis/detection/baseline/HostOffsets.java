@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.baseline;
 
+import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.SampleQuery;
 import io.waveline.analysis.detection.scoring.LogThroughput;
@@ -40,9 +41,10 @@ public final class HostOffsets {
   /** Returns the offsets in the units of {@link SampleQuery#hostOffsets}. */
   public byte[] quantizeOffsets() {
     int step = UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE * SampleQuery.OFFSET_STEP;
+    int shift = Integer.numberOfTrailingZeros(step);
     byte[] quantized = new byte[offsets.length];
     for (int index = 0; index < offsets.length; index++) {
-      quantized[index] = (byte) Math.floorDiv(offsets[index] + step / 2, step);
+      quantized[index] = (byte) ((offsets[index] + step / 2) >> shift);
     }
     return quantized;
   }
@@ -98,17 +100,12 @@ public final class HostOffsets {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(offsets.length / 2);
-    for (short offset : offsets) {
-      writer.writeSignedVarLong(offset);
-    }
+    Codecs.writeShorts(writer.writeVarLong(offsets.length / 2), offsets);
   }
 
   public static HostOffsets readFrom(BinaryReader reader) {
     HostOffsets hosts = new HostOffsets(reader.readVarInt());
-    for (int index = 0; index < hosts.offsets.length; index++) {
-      hosts.offsets[index] = (short) reader.readSignedVarLong();
-    }
+    Codecs.readShorts(reader, hosts.offsets);
     return hosts;
   }
 }

@@ -2,13 +2,16 @@ package io.waveline.analysis.detection.baseline;
 
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
+import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.rounds.LinkCounts;
+import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The means per window of each directed link's data flows, as half-precision floats, and the state
@@ -42,15 +45,20 @@ public final class LinkBaselines {
   private static final float SURGE_FACTOR = 1.5f;
   private static final float SURGE_SLACK = 10;
 
+  /** The directed links that are learned together; their temporary columns stay in the L1 cache. */
+  private static final int CHUNK_ROWS = 512;
+
   /** By link: the cumulative sums of {@link Screen}. */
   final byte[] screenStatistics;
 
-  private final short[] means;
+  /** By column and directed link, so that the passes over all links are vectorized. */
+  private final short[][] means;
+
   private final byte[] ages;
 
   public LinkBaselines(int linkCount) {
     screenStatistics = new byte[linkCount * SCREEN_STATISTIC_COUNT];
-    means = new short[2 * linkCount * COLUMN_COUNT];
+    means = new short[COLUMN_COUNT][2 * linkCount];
     ages = new byte[linkCount];
   }
 
@@ -93,46 +101,70 @@ public final class LinkBaselines {
         (float)
             StrictMath.pow(
                 Math.max(MIN_TRAFFIC_FACTOR, model.getLoadFactor()), -RELATIVE_TRAFFIC_SHARE);
-    for (int link = frozenLinks.nextClearBit(0);
-        link < ages.length;
-        link = frozenLinks.nextClearBit(link + 1)) {
-      float capacityBytes = (float) getWindowCapacityBytes(topology, link);
-      for (int direction = 0; direction < 2; direction++) {
-        int directedLink = 2 * link + direction;
-        float scored = counts.getExposure(link, direction, Severity.MILD);
-        float recordCount = counts.getExposure(link, direction, Severity.STALLED);
-        // A surge would outweigh all earlier windows, so its window is learned at a lower rate.
-        float usualCount =
-            SURGE_FACTOR * getMeanExposure(directedLink, Severity.STALLED) + SURGE_SLACK;
-        float surge = ages[link] < 2 ? 1 : Math.max(1, recordCount / usualCount);
-        float rate = FabricRates.getLearningRate(ages[link]) / (surge * surge);
-        updateMean(directedLink, SCORED, scored, rate, 0);
-        updateMean(directedLink, UNSCORED, recordCount - scored, rate, MIN_OUTLIER_MEAN);
-        updateMean(
-            directedLink,
-            ARRIVALS,
-            counts.getArrivalCount(directedLink)
-                * (ages[link] < MIN_RELATIVE_AGE ? 1 : arrivalScale),
-            rate,
-            0);
-        updateMean(
-            directedLink,
-            UTILIZATION,
-            counts.getLoadBytes(directedLink)
-                / capacityBytes
-                * (ages[link] < MIN_RELATIVE_AGE ? 1 : loadScale),
-            rate,
-            0);
-        for (int band = 0; band < BAND_COUNT; band++) {
-          updateMean(
-              directedLink,
-              OUTLIERS + band,
-              counts.getOutlierCount(link, direction, band),
-              rate,
-              MIN_OUTLIER_MEAN);
-        }
+    float[] rates = new float[CHUNK_ROWS];
+    float[] chunk = new float[CHUNK_ROWS];
+    float[][] values = new float[COLUMN_COUNT][CHUNK_ROWS];
+    for (int firstRow = 0; firstRow < 2 * ages.length; firstRow += CHUNK_ROWS) {
+      int rowCount = Math.min(CHUNK_ROWS, 2 * ages.length - firstRow);
+      gatherCounts(counts, firstRow, rowCount, values);
+      for (int index = 0; index < rowCount; index += 2) {
+        int link = (firstRow + index) >> 1;
+        boolean isRelative = ages[link] >= MIN_RELATIVE_AGE;
+        scaleTraffic(
+            values,
+            index,
+            isRelative ? arrivalScale : 1,
+            (isRelative ? loadScale : 1) / (float) getWindowCapacityBytes(topology, link));
       }
-      ages[link] = (byte) Math.min(ages[link] + 1, FabricRates.MEMORY_WINDOWS);
+      advanceAges(values, firstRow, rowCount, frozenLinks, rates);
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        float minMean = column == UNSCORED || column >= OUTLIERS ? MIN_OUTLIER_MEAN : 0;
+        decodeMeans(means[column], firstRow, rowCount, chunk);
+        updateMeans(chunk, values[column], rates, minMean);
+        encodeMeans(chunk, means[column], firstRow, rowCount);
+      }
+    }
+  }
+
+  private static void gatherCounts(
+      LinkCounts counts, int firstRow, int rowCount, float[][] values) {
+    counts.copyColumn(LinkRows.SCORED, firstRow, rowCount, values[SCORED]);
+    counts.copyColumn(LinkRows.UNSCORED, firstRow, rowCount, values[UNSCORED]);
+    for (int band = 0; band < BAND_COUNT; band++) {
+      counts.copyColumn(LinkRows.OUTLIERS + band, firstRow, rowCount, values[OUTLIERS + band]);
+    }
+    float[] arrivals = values[ARRIVALS];
+    float[] loads = values[UTILIZATION];
+    for (int index = 0; index < rowCount; index++) {
+      arrivals[index] = counts.getArrivalCount(firstRow + index);
+      loads[index] = counts.getLoadBytes(firstRow + index);
+    }
+  }
+
+  private static void scaleTraffic(
+      float[][] values, int index, float arrivalScale, float utilizationScale) {
+    for (int direction = 0; direction < 2; direction++) {
+      values[ARRIVALS][index + direction] *= arrivalScale;
+      values[UTILIZATION][index + direction] *= utilizationScale;
+    }
+  }
+
+  /** Sets the learning rates of a chunk, which are 0 for frozen links, and ages the others. */
+  private void advanceAges(
+      float[][] values, int firstRow, int rowCount, BitSet frozenLinks, float[] rates) {
+    for (int index = 0; index < rowCount; index++) {
+      int link = (firstRow + index) >> 1;
+      int age = ages[link];
+      // A surge would outweigh all earlier windows, so its window is learned at a lower rate.
+      float usualCount =
+          SURGE_FACTOR * getMeanExposure(firstRow + index, Severity.STALLED) + SURGE_SLACK;
+      float recordCount = values[SCORED][index] + values[UNSCORED][index];
+      float surge = age < 2 || recordCount <= usualCount ? 1 : recordCount / usualCount;
+      boolean isFrozen = frozenLinks.get(link);
+      rates[index] = isFrozen ? 0 : FabricRates.getLearningRate(age) / (surge * surge);
+      if (!isFrozen && age < FabricRates.MEMORY_WINDOWS) {
+        ages[link] += (byte) (index & 1);
+      }
     }
   }
 
@@ -141,55 +173,61 @@ public final class LinkBaselines {
     ages[targetLink] = source.ages[sourceLink];
     for (int direction = 0; direction < 2; direction++) {
       int targetDirection = isReversed ? 1 - direction : direction;
-      System.arraycopy(
-          source.means,
-          (2 * sourceLink + direction) * COLUMN_COUNT,
-          means,
-          (2 * targetLink + targetDirection) * COLUMN_COUNT,
-          COLUMN_COUNT);
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        means[column][2 * targetLink + targetDirection] =
+            source.means[column][2 * sourceLink + direction];
+      }
     }
   }
 
   private float getMean(int directedLink, int column) {
-    return Float.float16ToFloat(means[directedLink * COLUMN_COUNT + column]) * SCALE;
+    return Float.float16ToFloat(means[column][directedLink]) * SCALE;
   }
 
-  private void updateMean(int directedLink, int column, float value, float rate, float minMean) {
-    float mean = getMean(directedLink, column);
-    mean += rate * (value - mean);
-    means[directedLink * COLUMN_COUNT + column] =
-        mean < minMean ? 0 : Float.floatToFloat16(Math.min(mean / SCALE, 65_000));
-  }
-
-  /** Writes one byte plane at a time, which compresses better than rows. */
-  public void writeTo(BinaryWriter writer) {
-    writer.writeBytes(ages).writeRaw(screenStatistics, 0, screenStatistics.length);
-    byte[] plane = new byte[2 * ages.length];
-    for (int planeIndex = 0; planeIndex < 2 * COLUMN_COUNT; planeIndex++) {
-      for (int row = 0; row < plane.length; row++) {
-        plane[row] =
-            (byte)
-                (means[row * COLUMN_COUNT + (planeIndex >> 1)] >> ((planeIndex & 1) * Byte.SIZE));
-      }
-      writer.writeRaw(plane, 0, plane.length);
+  /** The compiler vectorizes the conversions and the update only as separate loops. */
+  private static void decodeMeans(short[] column, int firstRow, int rowCount, float[] chunk) {
+    for (int index = 0; index < rowCount; index++) {
+      chunk[index] = Float.float16ToFloat(column[firstRow + index]);
     }
   }
 
-  /** {@code data} is the array that {@code reader} reads. */
-  public static LinkBaselines readFrom(BinaryReader reader, byte[] data) {
-    byte[] ages = reader.readBytes();
-    LinkBaselines baselines = new LinkBaselines(ages.length);
-    System.arraycopy(ages, 0, baselines.ages, 0, ages.length);
-    int statisticCount = baselines.screenStatistics.length;
-    System.arraycopy(
-        data, reader.skipBytes(statisticCount), baselines.screenStatistics, 0, statisticCount);
-    int rowCount = 2 * ages.length;
-    for (int column = 0; column < COLUMN_COUNT; column++) {
-      int offset = reader.skipBytes(2 * rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        baselines.means[row * COLUMN_COUNT + column] =
-            (short) ((data[offset + row] & 0xff) | data[offset + rowCount + row] << Byte.SIZE);
-      }
+  private static void updateMeans(float[] chunk, float[] values, float[] rates, float minMean) {
+    for (int index = 0; index < chunk.length; index++) {
+      float mean = chunk[index] * SCALE;
+      mean += rates[index] * (values[index] - mean);
+      // Zero below minMean, without a branch, which would prevent vectorization.
+      float limit = Math.max(0, (mean - minMean) * 0x1p40f);
+      chunk[index] = Math.min(Math.min(mean, limit) / SCALE, 65_000);
+    }
+  }
+
+  private static void encodeMeans(float[] chunk, short[] column, int firstRow, int rowCount) {
+    for (int index = 0; index < rowCount; index++) {
+      column[firstRow + index] = Float.floatToFloat16(chunk[index]);
+    }
+  }
+
+  /** Returns the number of bytes that {@link #writeTo} writes. */
+  public int getEncodedSize() {
+    return Integer.BYTES
+        + ages.length * (1 + SCREEN_STATISTIC_COUNT + 2 * COLUMN_COUNT * Short.BYTES);
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeInt(ages.length).writeRaw(ages).writeRaw(screenStatistics);
+    for (short[] column : means) {
+      Codecs.writeShorts(writer, column);
+    }
+  }
+
+  public static LinkBaselines readFrom(BinaryReader reader) {
+    LinkBaselines baselines = new LinkBaselines(reader.readInt());
+    for (byte[] target : List.of(baselines.ages, baselines.screenStatistics)) {
+      System.arraycopy(
+          reader.getBuffer(), reader.skipBytes(target.length), target, 0, target.length);
+    }
+    for (short[] column : baselines.means) {
+      Codecs.readShorts(reader, column);
     }
     return baselines;
   }

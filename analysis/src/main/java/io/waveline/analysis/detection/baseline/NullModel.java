@@ -52,6 +52,10 @@ public final class NullModel {
   private final double[] levelRates = new double[Severity.LEVEL_COUNT];
   private final double[] bandRates = new double[BAND_COUNT];
   private final float[] excessRates;
+
+  /** The few links with an excess rate. Unlike the rates, this set stays in the cache. */
+  private final BitSet excessLinks = new BitSet();
+
   private final int hostCount;
 
   /** By band: of host links, then of other links. */
@@ -150,10 +154,17 @@ public final class NullModel {
 
   /** Returns the rate that the link's baseline adds in {@code channel}, tolerance included. */
   public float getExcessRate(int link, int channel, int band) {
+    if (!hasExcess(link)) {
+      return 0;
+    }
     int offset = 2 * link * BAND_COUNT + band;
     return channel < 2
         ? excessRates[offset + channel * BAND_COUNT]
         : Math.max(excessRates[offset], excessRates[offset + BAND_COUNT]);
+  }
+
+  boolean hasExcess(int link) {
+    return excessLinks.get(link);
   }
 
   public double getRate(int link, int channel, int band) {
@@ -179,12 +190,13 @@ public final class NullModel {
    */
   public BitSet findSlowHostLinks() {
     BitSet links = new BitSet();
-    for (int directedLink = 0; directedLink < 2 * topology.getHostCount(); directedLink++) {
+    for (int directedLink = 0; directedLink < 2 * hostCount; directedLink++) {
       int offset = directedLink * BAND_COUNT;
-      if (excessRates[offset + Severity.MEDIUM]
-              + excessRates[offset + Severity.SEVERE]
-              + excessRates[offset + Severity.STALLED]
-          > SLOW_HOST_RATE) {
+      if (hasExcess(directedLink >> 1)
+          && excessRates[offset + Severity.MEDIUM]
+                  + excessRates[offset + Severity.SEVERE]
+                  + excessRates[offset + Severity.STALLED]
+              > SLOW_HOST_RATE) {
         links.set(directedLink >> 1);
       }
     }
@@ -286,18 +298,20 @@ public final class NullModel {
     boolean hasExcess = false;
     for (int band = 0; band < BAND_COUNT; band++) {
       double count = baselines.getMeanOutlierCount(directedLink, band) * age;
-      if (count > 1) {
-        double exposure = baselines.getMeanExposure(directedLink, band) * age;
-        double expected = exposure * bandRates[band];
-        if (FastLog.computeExcessEvidence(count - 1, expected) > MIN_EXCESS_EVIDENCE
-            && exposure > 0) {
-          excessRates[offset + band] =
-              (float) Math.min(1, (count - expected) / exposure * MIN_TOLERANCES[band]);
-          hasExcess = true;
-        }
+      double exposure = baselines.getMeanExposure(directedLink, band) * age;
+      double expected = exposure * bandRates[band];
+      // The Gaussian approximation bounds the evidence, and saves nearly all logarithms.
+      double surplus = count - 1 - expected;
+      if (surplus * Math.abs(surplus) > 2 * MIN_EXCESS_EVIDENCE * expected
+          && FastLog.computeExcessEvidence(count - 1, expected) > MIN_EXCESS_EVIDENCE
+          && exposure > 0) {
+        excessRates[offset + band] =
+            (float) Math.min(1, (count - expected) / exposure * MIN_TOLERANCES[band]);
+        hasExcess = true;
       }
     }
     if (hasExcess) {
+      excessLinks.set(directedLink >> 1);
       float mild = excessRates[offset + Severity.MILD];
       float medium = excessRates[offset + Severity.MEDIUM];
       float severe = excessRates[offset + Severity.SEVERE];

@@ -5,6 +5,7 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.LittleEndian;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,7 +33,26 @@ public final class Screen {
    */
   private static final double MAX_RARE_BAND_COST = 0.2;
 
-  private Screen() {}
+  /** Links of one class without an excess rate share their lines up to this exposure. */
+  private static final int CACHED_EXPOSURE_COUNT = 8192;
+
+  private static final int UNCACHED_SLOT = 2 * 2 * BAND_COUNT * CACHED_EXPOSURE_COUNT;
+
+  private final LinkCounts counts;
+  private final NullModel model;
+  private final byte[] statistics;
+  private final double entryScore;
+  private final List<Hit> hits = new ArrayList<>();
+  private final double[] lines = new double[UNCACHED_SLOT + 2];
+  private final double[] ratios = new double[BAND_COUNT];
+  private final double[] sums = new double[LinkBaselines.SCREEN_STATISTIC_COUNT];
+
+  private Screen(Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
+    this.counts = counts;
+    this.model = model;
+    statistics = baselines.screenStatistics;
+    entryScore = computeEntryScore(topology);
+  }
 
   /**
    * A link above the entry score.
@@ -44,40 +64,44 @@ public final class Screen {
   /** Advances the sums by one window and returns the links above the entry score. */
   public static List<Hit> screenLinks(
       Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
-    List<Hit> hits = new ArrayList<>();
-    double entryScore = computeEntryScore(topology);
-    byte[] statistics = baselines.screenStatistics;
-    double[] ratios = new double[BAND_COUNT];
-    double[] sums = new double[LinkBaselines.SCREEN_STATISTIC_COUNT];
-    double[] previousSums = new double[LinkBaselines.SCREEN_STATISTIC_COUNT];
+    Screen screen = new Screen(topology, counts, model, baselines);
     for (int link = 0; link < topology.getLinkCount(); link++) {
-      int offset = link * LinkBaselines.SCREEN_STATISTIC_COUNT;
-      // Host links come first, so the sums of the ACK channels are still zero for them.
-      for (int channel = 0;
-          channel < (topology.isHostLink(link) ? 2 : LinkCounts.CHANNEL_COUNT);
-          channel++) {
-        for (int band = 0; band < BAND_COUNT; band++) {
-          ratios[band] = computeLogRatio(counts, model, link, channel, band);
-        }
-        for (int shape = 0; shape < 2; shape++) {
-          int index = 2 * channel + shape;
-          double increment =
-              shape == 0
-                  ? ratios[Severity.MILD] + Math.max(ratios[Severity.MEDIUM], 0) / 2
-                  : ratios[Severity.MEDIUM]
-                      + Math.max(
-                          -MAX_RARE_BAND_COST, ratios[Severity.SEVERE] + ratios[Severity.STALLED]);
-          previousSums[index] = (statistics[offset + index] & 0xff) / UNITS_PER_NAT;
-          sums[index] = Math.max(0, previousSums[index] + increment);
-          statistics[offset + index] = (byte) (int) Math.min(255, sums[index] * UNITS_PER_NAT);
-        }
-      }
-      double score = combineChannels(sums);
-      if (score >= entryScore) {
-        hits.add(new Hit(link, score, combineChannels(previousSums)));
-      }
+      screen.screenLink(link, topology.isHostLink(link));
     }
-    return hits;
+    return screen.hits;
+  }
+
+  private void screenLink(int link, boolean isHostLink) {
+    int offset = link * LinkBaselines.SCREEN_STATISTIC_COUNT;
+    long previousUnits = LittleEndian.getLong(statistics, offset);
+    double total = 0;
+    // Host links come first, so the sums of the ACK channels are still zero for them.
+    for (int channel = 0; channel < (isHostLink ? 2 : LinkCounts.CHANNEL_COUNT); channel++) {
+      computeLogRatios(link, channel, isHostLink);
+      double shallow = ratios[Severity.MILD] + clampToPositive(ratios[Severity.MEDIUM]) / 2;
+      double rare = ratios[Severity.SEVERE] + ratios[Severity.STALLED];
+      double deep =
+          ratios[Severity.MEDIUM] + clampToPositive(rare + MAX_RARE_BAND_COST) - MAX_RARE_BAND_COST;
+      total += advanceSum(offset, 2 * channel, shallow) + advanceSum(offset, 2 * channel + 1, deep);
+    }
+    double score = total < entryScore ? 0 : combineChannels(sums);
+    if (score >= entryScore) {
+      double[] previousSums = new double[sums.length];
+      Arrays.setAll(
+          previousSums, index -> (previousUnits >>> (Byte.SIZE * index) & 0xff) / UNITS_PER_NAT);
+      hits.add(new Hit(link, score, combineChannels(previousSums)));
+    }
+  }
+
+  private double advanceSum(int offset, int index, double increment) {
+    sums[index] = clampToPositive((statistics[offset + index] & 0xff) / UNITS_PER_NAT + increment);
+    statistics[offset + index] = (byte) Math.min(255, (int) (sums[index] * UNITS_PER_NAT));
+    return sums[index];
+  }
+
+  /** Cheaper than {@link Math#max}, which must handle NaN and signed zeros. */
+  private static double clampToPositive(double value) {
+    return (value + Math.abs(value)) / 2;
   }
 
   public static double computeEntryScore(Topology topology) {
@@ -94,22 +118,35 @@ public final class Screen {
         (byte) 0);
   }
 
-  private static double computeLogRatio(
-      LinkCounts counts, NullModel model, int link, int channel, int band) {
-    double exposure = counts.getExposure(link, channel, band);
-    if (exposure == 0) {
-      return 0;
-    }
-    double expected = exposure * model.getRate(link, channel, band);
+  /** Sets {@link #ratios} to the channel's log-likelihood ratio of each band. */
+  private void computeLogRatios(int link, int channel, boolean isHostLink) {
     double multiplicity = counts.getMultiplicity(link, channel);
+    boolean isTypical = multiplicity == 1 && !model.hasExcess(link);
+    for (int band = 0; band < BAND_COUNT; band++) {
+      float exposure = counts.getExposure(link, channel, band);
+      int slot = UNCACHED_SLOT;
+      if (isTypical && exposure < CACHED_EXPOSURE_COUNT && exposure == (int) exposure) {
+        slot = 2 * ((2 * (int) exposure + (isHostLink ? 0 : 1)) * BAND_COUNT + band);
+      }
+      if (slot == UNCACHED_SLOT || lines[slot] == 0) {
+        computeLine(link, channel, band, exposure, multiplicity, slot);
+      }
+      ratios[band] = counts.getOutlierCount(link, channel, band) * lines[slot] - lines[slot + 1];
+    }
+  }
+
+  /** The ratio is linear in the outlier count: stores its slope and its cost at {@code slot}. */
+  private void computeLine(
+      int link, int channel, int band, double exposure, double multiplicity, int slot) {
+    double expected = exposure * model.getRate(link, channel, band);
     double excess =
         Math.min(
             MAX_EXCESS_RATE * exposure,
             0.2 / multiplicity + 0.8 * Math.sqrt(expected / multiplicity));
-    double count = counts.getOutlierCount(link, channel, band);
-    return ((count == 0 ? 0 : count * FastLog.log(1 + excess / expected)) - excess)
-        * multiplicity
-        / model.getDispersion(link, band);
+    double scale = multiplicity / model.getDispersion(link, band);
+    // A slope of 0 would mark the slot as empty.
+    lines[slot] = exposure == 0 ? Float.MIN_NORMAL : scale * FastLog.log(1 + excess / expected);
+    lines[slot + 1] = scale * excess;
   }
 
   /** Returns, for the better shape, the best channel plus half of the second best. */

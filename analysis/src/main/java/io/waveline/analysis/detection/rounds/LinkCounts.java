@@ -93,6 +93,11 @@ public final class LinkCounts {
     return Math.sqrt(getValue(directedLink, LinkRows.LOAD_VARIANCE)) * 0x1p20;
   }
 
+  /** Copies a column of {@link LinkRows} for {@code count} directed links to {@code target}. */
+  public void copyColumn(int column, int firstRow, int count, float[] target) {
+    System.arraycopy(table, column * rowCount + firstRow, target, 0, count);
+  }
+
   private float getValue(int directedLink, int column) {
     return table[column * rowCount + directedLink];
   }

@@ -1,0 +1,114 @@
+package io.waveline.cluster.blob;
+
+import io.waveline.cluster.control.Lease;
+import io.waveline.cluster.peer.Channel;
+import io.waveline.cluster.peer.PeerMessenger;
+import io.waveline.common.BinaryWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Passes the pieces of one {@link BlobBundle} on to a node's descendants as they arrive. It splits
+ * the descendants into {@link #FAN_OUT} ranges and hands each to its first member. If that one
+ * misses a receipt, another takes its place and gets all pieces.
+ */
+final class PieceSender {
+  static final int FAN_OUT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final long RECEIPT_TIMEOUT_MS = 1_000;
+  private static final long MIN_BYTES_PER_MS = 5_000;
+
+  private final PeerMessenger messenger;
+  private final long key;
+  private final Lease lease;
+  private final int pieceCount;
+  private final List<byte[]> pieces = new ArrayList<>();
+  private final List<Range> ranges = new ArrayList<>();
+
+  /** {@code key} identifies the transfer to the children, and their reports to this node. */
+  PieceSender(
+      PeerMessenger messenger, long key, Lease lease, int pieceCount, List<Integer> descendantIds) {
+    this.messenger = messenger;
+    this.key = key;
+    this.lease = lease;
+    this.pieceCount = pieceCount;
+    int size = descendantIds.size();
+    int rangeCount = Math.min(FAN_OUT, size);
+    for (int range = 0; range < rangeCount; range++) {
+      List<Integer> memberIds =
+          new ArrayList<>(
+              descendantIds.subList(range * size / rangeCount, (range + 1) * size / rangeCount));
+      memberIds.sort(Comparator.comparing(messenger::isSuspected));
+      ranges.add(new Range(memberIds));
+    }
+  }
+
+  /** Returns how long a child may take to receive {@code pieceCount} pieces. */
+  static long computeTimeoutMs(PeerMessenger messenger, int pieceCount) {
+    return messenger.scaleTimeout(RECEIPT_TIMEOUT_MS)
+        + (long) FAN_OUT * pieceCount * BlobBundle.PIECE_BYTES / MIN_BYTES_PER_MS;
+  }
+
+  Lease getLease() {
+    return lease;
+  }
+
+  List<byte[]> getPieces() {
+    return pieces;
+  }
+
+  boolean isComplete() {
+    return pieces.size() == pieceCount;
+  }
+
+  void addPiece(byte[] piece) {
+    pieces.add(piece);
+    ranges.forEach(range -> range.sendPiece(pieces.size() - 1));
+  }
+
+  /** A child, followed by its descendants. */
+  private final class Range {
+    private final List<Integer> memberIds;
+    private int failureCount;
+
+    Range(List<Integer> memberIds) {
+      this.memberIds = memberIds;
+    }
+
+    void sendPiece(int index) {
+      if (memberIds.isEmpty() || failureCount == MAX_ATTEMPT_COUNT) {
+        return;
+      }
+      BinaryWriter header =
+          new BinaryWriter().writeByte(BlobTree.PUSH).writeLong(key).writeVarLong(index);
+      if (index == 0) {
+        header
+            .writeVarLong(lease.expiryLogTimeMs())
+            .writeVarLong(pieceCount)
+            .writeList(memberIds.subList(1, memberIds.size()), (id, _) -> header.writeVarLong(id));
+      }
+      int childId = memberIds.getFirst();
+      messenger.sendRequest(
+          childId,
+          Channel.BLOB,
+          computeTimeoutMs(messenger, pieceCount),
+          _ -> {},
+          () -> replaceChild(childId),
+          header.writeVarLong(pieces.get(index).length).toByteArray(),
+          pieces.get(index));
+    }
+
+    private void replaceChild(int childId) {
+      if (memberIds.remove(Integer.valueOf(childId))) {
+        failureCount++;
+        // Failures are correlated by zone, and so often by id: continue from the middle.
+        Collections.rotate(memberIds, memberIds.size() / 2);
+        for (int index = 0; index < pieces.size(); index++) {
+          sendPiece(index);
+        }
+      }
+    }
+  }
+}
