@@ -84,7 +84,8 @@ final class Accumulator {
     LoadMonitor.addLoad(evidence, observation);
     if (candidate.getScore() > 0) {
       addRivals(episode.rivals, Hypotheses.getPattern(best));
-      siblings.countSiblings(evidence);
+      episode.rivalLinks.addWindow(evidence);
+      siblings.compareSiblings(evidence);
       if (bestIncrement >= SUPPORT_EVIDENCE / 2) {
         episode.supportingWindowCount++;
         new Timing(evidence, Hypotheses.getPattern(best), observation)
@@ -236,9 +237,7 @@ final class Accumulator {
                   * evidence.getExposure(cell)
                   * observation.model().getRate(candidate.link, channel, band));
     }
-    rivals.linkGains.getOrCreateCounts(candidate.link)[0] += (float) evidence.conditionalEvidence;
-    evidence.replacementGains.forEach(
-        (link, gain) -> rivals.linkGains.getOrCreateCounts(link)[0] += gain.floatValue());
+
     rivals.truncateTables();
   }
 }

@@ -20,19 +20,18 @@ final class AlarmGate {
   }
 
   static List<Decision> testCauses(
-      Candidate candidate, Observation observation, Set<Integer> slowPorts) {
+      Candidate candidate, Siblings siblings, Observation observation, Set<Integer> slowPorts) {
     Topology topology = observation.getTopology();
     Episode episode = candidate.episode;
     int pattern = candidate.getPattern();
     TrafficTests traffic = new TrafficTests(episode, pattern, episode.findStrongestBand(pattern));
-    LocationTests location = new LocationTests(candidate, observation);
+    LocationTests location = new LocationTests(candidate, siblings, observation);
     VariationTests variation = new VariationTests(candidate, observation);
     LoadTests load = new LoadTests(candidate, observation);
     List<Decision> decisions = new ArrayList<>();
-    Siblings.listGroups(topology, candidate.link)
-        .forEach(group -> decisions.add(location.testSiblings(group)));
+    decisions.addAll(location.testSiblings());
     if (topology.isHostLink(candidate.link)) {
-      decisions.add(traffic.testService(slowPorts, band -> location.computeSiblingExcess(1, band)));
+      decisions.add(traffic.testService(slowPorts, location::computeRackExcess));
     }
     decisions.addAll(
         List.of(

@@ -28,6 +28,9 @@ final class Candidate {
   /** Whether the link explained slow flows in the latest window that no stronger cause did. */
   boolean isCause;
 
+  /** Whether many of the link's flows in the latest window may have taken another link. */
+  boolean isOpaque;
+
   Episode episode = new Episode();
 
   /** Consecutive windows without evidence for a fault. */
@@ -80,6 +83,10 @@ final class Candidate {
     return Hypotheses.getPattern(findBestHypothesis());
   }
 
+  List<Integer> findTiedLinks() {
+    return episode.rivalLinks.findTiedLinks(isOpaque);
+  }
+
   boolean isCongested() {
     return congestionHolds[0] > 0 || congestionHolds[1] > 0;
   }
@@ -124,6 +131,7 @@ final class Candidate {
         .writeVarLong(link)
         .writeFloat(priority)
         .writeBoolean(isCause)
+        .writeBoolean(isOpaque)
         .writeVarLong(quietWindowCount)
         .writeVarLong(frozenWindowCount);
     Codecs.writeFloats(writer, scores);
@@ -153,6 +161,7 @@ final class Candidate {
     Candidate candidate = new Candidate(reader.readVarInt());
     candidate.priority = reader.readFloat();
     candidate.isCause = reader.readBoolean();
+    candidate.isOpaque = reader.readBoolean();
     candidate.quietWindowCount = reader.readVarInt();
     candidate.frozenWindowCount = reader.readVarInt();
     Codecs.readFloats(reader, candidate.scores);

@@ -13,9 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 final class Episode {
   static final int CELL_COUNT = CHANNEL_COUNT * BAND_COUNT;
 
-  /**
-   * The kinds of counts. The sibling kinds exist for each group of {@link Siblings}: add its index.
-   */
+  /** The kinds of counts. */
   static final int EXPOSURE = 0;
 
   static final int OUTLIERS = 1;
@@ -30,9 +28,11 @@ final class Episode {
   /** The part of the excess that is small flows delayed by a timeout, in the first band. */
   static final int TIMEOUTS = 5;
 
+  /** Of a host link: the exposure and the excess of the other hosts of its rack. */
   static final int SIBLING_EXPOSURE = 6;
-  static final int SIBLING_EXCESS = SIBLING_EXPOSURE + Siblings.GROUP_COUNT;
-  private static final int KIND_COUNT = SIBLING_EXCESS + Siblings.GROUP_COUNT;
+
+  static final int SIBLING_EXCESS = SIBLING_EXPOSURE + 1;
+  private static final int KIND_COUNT = SIBLING_EXCESS + 1;
 
   /** All counts are halved after this many windows, so that old evidence fades. */
   private static final int HALVING_WINDOWS = 24;
@@ -40,6 +40,8 @@ final class Episode {
   static final long NO_TIME = 0;
 
   final Rivals rivals;
+  final RivalLinks rivalLinks = new RivalLinks();
+  final SiblingEvidence siblings = new SiblingEvidence();
   int windowCount;
 
   /** Whether the fabric's traffic was far from its baseline in any of the windows. */
@@ -86,6 +88,8 @@ final class Episode {
         counts[index] /= 2;
       }
       rivals.halveCounts();
+      rivalLinks.halveSums();
+      siblings.halveSums();
     }
   }
 
@@ -136,6 +140,8 @@ final class Episode {
 
   void writeTo(BinaryWriter writer) {
     rivals.writeTo(writer);
+    rivalLinks.writeTo(writer);
+    siblings.writeTo(writer);
     writer
         .writeBoolean(hasShiftedTraffic)
         .writeVarLong(windowCount)
@@ -150,6 +156,8 @@ final class Episode {
 
   static Episode readFrom(BinaryReader reader) {
     Episode episode = new Episode(Rivals.readFrom(reader));
+    episode.rivalLinks.addFrom(reader);
+    episode.siblings.addFrom(reader);
     episode.hasShiftedTraffic = reader.readBoolean();
     episode.windowCount = reader.readVarInt();
     episode.supportingWindowCount = reader.readVarInt();

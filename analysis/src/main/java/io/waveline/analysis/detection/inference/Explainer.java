@@ -10,8 +10,6 @@ import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.fabric.Topology;
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -33,11 +31,6 @@ final class Explainer {
 
   private static final int REFIT_PASSES = 3;
 
-  /** A link that could carry this share of a cause's slow flows is tried in its place. */
-  private static final double RIVAL_SHARE = 0.5;
-
-  private static final double MIN_RIVAL_TEST_GAIN = 1;
-  private static final int MAX_RIVAL_TEST_COUNT = 8192;
   private static final Comparator<WindowEvidence> STRONGEST_FIRST =
       Comparator.comparingDouble((WindowEvidence evidence) -> -getStrength(evidence))
           .thenComparingInt(evidence -> evidence.candidate.link);
@@ -80,22 +73,18 @@ final class Explainer {
                     observation));
     for (WindowEvidence evidence : evidences) {
       markRepeats(evidence);
-      evidence.computeScales();
-      evidence.marginalEvidence = evidence.fitRates();
-      evidence.conditionalEvidence = evidence.marginalEvidence;
+      evidence.fitAlone();
       evidence.candidate.priority *= PRIORITY_RETENTION;
     }
-    refitCauses(selectCauses(evidences));
-    int rivalTestCount = 0;
+    List<WindowEvidence> causes = selectCauses(evidences);
+    ReroutedFlows.explainFlows(causes, candidates, observation);
+    refitCauses(causes);
     evidences.sort(STRONGEST_FIRST);
-    for (WindowEvidence evidence : evidences) {
-      if (evidence.candidate.alarm == null && rivalTestCount < MAX_RIVAL_TEST_COUNT) {
-        rivalTestCount += testReplacements(evidence, evidenceByLink);
-      }
-    }
+    new RivalFits(evidenceByLink).compareCandidates(evidences);
     for (WindowEvidence evidence : evidences) {
       evidence.removeRates();
       evidence.conditionalEvidence = evidence.fitRates();
+      evidence.assignResponsibilities();
       evidence.testEffects();
       evidence.restoreRates();
       evidence.candidate.priority += (float) evidence.conditionalEvidence;
@@ -135,60 +124,6 @@ final class Explainer {
         }
       }
     }
-  }
-
-  /**
-   * Fits each link that could carry most of the slow flows in place of {@code evidence}; returns
-   * their number.
-   */
-  private static int testReplacements(
-      WindowEvidence evidence, Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink) {
-    evidence.removeRates();
-    double gain = evidence.fitRates();
-    for (int link : gain < MIN_RIVAL_TEST_GAIN ? List.<Integer>of() : findRivals(evidence)) {
-      WindowEvidence rival = evidenceByLink.get(link);
-      if (rival == null) {
-        continue;
-      }
-      rival.removeRates();
-      double replacementGain = rival.fitRates();
-      if (rival.isSelected()) {
-        // The rival is a cause already: subtract what both links gain together, less this link's
-        // share.
-        replacementGain += gain - evidence.fitRates();
-        evidence.restoreRates();
-        replacementGain -= rival.fitRates();
-        evidence.removeRates();
-      }
-      rival.restoreRates();
-      evidence.replacementGains.put(link, replacementGain);
-    }
-    evidence.restoreRates();
-    return evidence.replacementGains.size();
-  }
-
-  private static List<Integer> findRivals(WindowEvidence evidence) {
-    Int2DoubleOpenHashMap shares = new Int2DoubleOpenHashMap();
-    Int2IntOpenHashMap lastMembers = new Int2IntOpenHashMap();
-    double total = 0;
-    for (int index = 0; index < evidence.members.size(); index++) {
-      Member member = evidence.members.get(index);
-      double weight = member.responsibility * member.responsibility;
-      total += weight;
-      for (int hop : member.flow.record.hops()) {
-        if (weight > 0 && lastMembers.put(hop >> 2, index + 1) != index + 1) {
-          shares.addTo(hop >> 2, weight);
-        }
-      }
-    }
-    double minShare = RIVAL_SHARE * total;
-    return shares
-        .keySet()
-        .intStream()
-        .filter(link -> link != evidence.candidate.link && shares.get(link) >= minShare)
-        .sorted()
-        .boxed()
-        .toList();
   }
 
   /**

@@ -49,21 +49,24 @@ public final class Inference {
   private final List<AlarmChange> alarmChanges = new ArrayList<>();
   private final List<Assessment> assessments = new ArrayList<>();
   private final BitSet frozenLinks = new BitSet();
+  private final BitSet tiedLinks = new BitSet();
 
   public Inference(
       Watchlist watchlist, Observation observation, EvidenceQuery query, EvidenceSummary summary) {
     this.watchlist = watchlist;
     this.observation = observation;
-    siblings = new Siblings(watchlist.candidates, observation);
+
     alarmChanges.addAll(watchlist.supersedeRemovedLinks());
     List<WindowEvidence> evidences =
         Explainer.explainOutliers(
             List.copyOf(watchlist.candidates.values()), query, summary, observation);
+    siblings = new Siblings(watchlist, evidences, observation);
     evidences.forEach(this::accumulateEvidence);
     addServiceCounts(summary.getServiceCounts());
     slowPorts = findSlowPorts();
     evidences.forEach(this::assessCandidate);
     evidences.forEach(this::freezeCrossedLinks);
+    evidences.forEach(this::markTiedLinks);
     evidences.forEach(evidence -> retainOrDismiss(evidence.candidate));
   }
 
@@ -85,6 +88,7 @@ public final class Inference {
     int previousQuietCount = candidate.quietWindowCount;
     candidate.isCause =
         evidence.conditionalEvidence >= CAUSE_EVIDENCE && !evidence.isExplainedByOthers();
+    candidate.isOpaque = evidence.isOpaque();
     LoadMonitor.updateLoad(evidence, observation);
     new Accumulator(evidence, observation).addWindow(siblings);
     AlarmReason reason =
@@ -141,7 +145,7 @@ public final class Inference {
         new Assessment(
             evidence,
             score >= ASSESSMENT_SCORE
-                ? AlarmGate.testCauses(candidate, observation, slowPorts)
+                ? AlarmGate.testCauses(candidate, siblings, observation, slowPorts)
                 : List.of());
     assessments.add(assessment);
     if (candidate.alarm == null
@@ -200,6 +204,14 @@ public final class Inference {
     }
   }
 
+  /** A link that is tied with a cause has no score, but must stay to be compared with it. */
+  private void markTiedLinks(WindowEvidence evidence) {
+    Candidate candidate = evidence.candidate;
+    if (candidate.alarm == null && candidate.getScore() >= ASSESSMENT_SCORE) {
+      candidate.findTiedLinks().forEach(tiedLinks::set);
+    }
+  }
+
   private void retainOrDismiss(Candidate candidate) {
     VariationTests variation = new VariationTests(candidate, observation);
     int age = observation.baselines().getAge(candidate.link);
@@ -218,6 +230,7 @@ public final class Inference {
         && candidate.getScore()
             < Screen.computeEntryScore(observation.getTopology()) - RETENTION_SLACK
         && candidate.priority < MIN_RETAINED_PRIORITY
+        && !tiedLinks.get(candidate.link)
         && !candidate.isCongested()) {
       watchlist.candidates.remove(candidate.link);
     } else if (candidate.alarm == null && candidate.isCongested() && candidate.priority < 1) {

@@ -1,124 +1,131 @@
 package io.waveline.analysis.detection.inference;
 
-import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
-
 import io.waveline.analysis.detection.inference.Decision.Cause;
+import io.waveline.analysis.detection.inference.RivalLinks.Comparison;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 
 /** Tests whether a whole switch, a pair of regions or another link explains the slow flows. */
 final class LocationTests {
-  /** The margins, in nats, by which the fault must beat each competing cause. */
-  private static final double SWITCH_MARGIN = 8;
+  /**
+   * The most that one sibling's evidence counts, in nats. Weak evidence is thus pooled over the
+   * siblings, and strong evidence is a majority vote.
+   */
+  private static final double MAX_SIBLING_EVIDENCE = 6;
 
-  private static final double LINK_MARGIN = 6;
-
-  /** Siblings with this share of the link's excess rate have the same cause. */
-  private static final double SIBLING_RATE_SHARE = 0.3;
-
-  private static final double HOST_SIBLING_RATE_SHARE = 0.2;
-  private static final double RAW_SHARE_WEIGHT = 0.6;
-
-  private static final double RELATIVE_LINK_MARGIN = 0.03;
-  private static final double RELATIVE_OPAQUE_MARGIN = 0.25;
+  /** A sibling is reported as slow from this evidence on. */
+  private static final double SLOW_SIBLING_EVIDENCE = 2;
 
   private final Candidate candidate;
   private final Episode episode;
-  private final Observation observation;
+  private final Siblings siblings;
   private final Topology topology;
-  private final int pattern;
-  private final int strongestBand;
 
-  LocationTests(Candidate candidate, Observation observation) {
+  /** The compared siblings, those that are slow, and the evidence that they are healthy. */
+  private record Vote(int siblingCount, int slowCount, double evidence) {}
+
+  LocationTests(Candidate candidate, Siblings siblings, Observation observation) {
     this.candidate = candidate;
-    this.observation = observation;
+    this.siblings = siblings;
     episode = candidate.episode;
     topology = observation.getTopology();
-    pattern = candidate.getPattern();
-    strongestBand = episode.findStrongestBand(pattern);
   }
 
-  Decision testSiblings(int group) {
-    double evidence = 0;
-    double siblingShare = 0;
-    for (int band = 0; band < BAND_COUNT; band++) {
-      double expected = episode.sumCounts(Episode.EXPECTED, pattern, band);
-      double excess = episode.sumCounts(Episode.EXCESS, pattern, band);
-      double explained =
-          Math.max(0, episode.sumCounts(Episode.OUTLIERS, pattern, band) - expected - excess);
-      double siblingExcess = computeSiblingExcess(group, band);
-      double shared = Math.max(0, siblingExcess - explained);
-      evidence += episode.computeEvidence(pattern, band, excess - shared, expected + shared);
-      if (band == strongestBand) {
-        // Siblings that are causes themselves explain part of the excess, so the raw excess is
-        // compared too.
-        siblingShare =
-            Math.max(
-                shared / Math.max(1e-6, excess),
-                RAW_SHARE_WEIGHT * siblingExcess / Math.max(1e-6, excess + explained));
-      }
-    }
-    boolean isRejected =
-        siblingShare
-                < (topology.isHostLink(candidate.link)
-                    ? HOST_SIBLING_RATE_SHARE
-                    : SIBLING_RATE_SHARE)
-            && (evidence >= SWITCH_MARGIN || siblingShare < 0.01);
-    String figures =
-        String.format(
-            Locale.ROOT, " have %.0f%% of this link's excess of slow flows", 100 * siblingShare);
-    if (group == Siblings.REGION_GROUP) {
-      // These few links fail independently, unless a surge has changed the traffic that they share.
-      return new Decision(
-          Cause.REGIONS,
-          isRejected || !episode.hasShiftedTraffic,
-          List.of(),
-          "the other links between these regions" + figures);
-    }
-    int device = Siblings.getEndDevice(topology, candidate.link, group);
+  List<Decision> testSiblings() {
+    return Siblings.listGroups(topology, candidate.link)
+        .mapToObj(group -> group == Siblings.REGION_GROUP ? testRegions() : testSwitch(group))
+        .toList();
+  }
+
+  /** These few links fail independently, unless a surge has changed the traffic that they share. */
+  private Decision testRegions() {
+    Vote vote = countVotes(Siblings.REGION_GROUP, _ -> true);
+    return new Decision(
+        Cause.REGIONS,
+        vote.evidence >= 0 || !episode.hasShiftedTraffic,
+        List.of(),
+        describeVote(vote, "other links between these regions"));
+  }
+
+  /**
+   * A failing switch slows most of its links. A cause in the traffic slows most of the links that
+   * share that traffic with the candidate, so those are also counted by themselves.
+   */
+  private Decision testSwitch(int end) {
+    int device = Siblings.getEndDevice(topology, candidate.link, end);
+    int neighbor = Siblings.getEndDevice(topology, candidate.link, 1 - end);
+    Vote all = countVotes(end, _ -> true);
+    Vote peers =
+        countVotes(
+            end,
+            directedLink -> {
+              int other = topology.getTargetDevice(directedLink ^ end);
+              return (topology.isHost(neighbor)
+                      || topology.getTier(neighbor) >= topology.getTier(device))
+                  && topology.getTier(other) == topology.getTier(neighbor)
+                  && topology.getRegionIndex(other) == topology.getRegionIndex(neighbor);
+            });
+    boolean arePeersDecisive = all.evidence >= 0 && peers.evidence < 0;
+    String name = topology.getDeviceName(device);
     return new Decision(
         Cause.SWITCH,
-        isRejected,
-        List.of(device),
-        "the other links of " + topology.getDeviceName(device) + figures);
+        all.evidence >= 0 && peers.evidence >= 0,
+        List.of(device, 1 + all.slowCount),
+        arePeersDecisive
+            ? describeVote(peers, "other links of " + name + " to the same tier")
+            : describeVote(all, "other links of " + name));
   }
 
-  /** Returns the excess that the link would have at the rate of its siblings. */
-  double computeSiblingExcess(int group, int band) {
+  private Vote countVotes(int group, IntPredicate isIncluded) {
+    int[] directedLinks = siblings.listSiblings(candidate.link, group);
+    int siblingCount = 0;
+    int slowCount = 0;
+    double sum = 0;
+    for (int index = 0; index < directedLinks.length; index++) {
+      if (siblings.isCompared(candidate.link, directedLinks[index] >> 1)
+          && isIncluded.test(directedLinks[index])) {
+        double evidence = episode.siblings.getEvidence(group, index);
+        siblingCount++;
+        slowCount += evidence <= -SLOW_SIBLING_EVIDENCE ? 1 : 0;
+        sum += Math.clamp(evidence, -MAX_SIBLING_EVIDENCE, MAX_SIBLING_EVIDENCE);
+      }
+    }
+    return new Vote(siblingCount, slowCount, sum);
+  }
+
+  private static String describeVote(Vote vote, String subject) {
+    return String.format(
+        Locale.ROOT,
+        "%d of the %d %s are slow too; %.1f nats say that most are healthy",
+        vote.slowCount,
+        vote.siblingCount,
+        subject,
+        vote.evidence);
+  }
+
+  /** Returns the excess that a host link would have at the rate of its rack's other hosts. */
+  double computeRackExcess(int band) {
+    int pattern = candidate.getPattern();
     double rate =
-        episode.sumCounts(Episode.SIBLING_EXCESS + group, pattern, band)
-            / Math.max(1e-6, episode.sumCounts(Episode.SIBLING_EXPOSURE + group, pattern, band));
+        episode.sumCounts(Episode.SIBLING_EXCESS, pattern, band)
+            / Math.max(1e-6, episode.sumCounts(Episode.SIBLING_EXPOSURE, pattern, band));
     return Math.max(0, rate) * episode.sumCounts(Episode.EXPOSURE, pattern, band);
   }
 
   Decision testOtherLinks() {
-    double gain = episode.rivals.linkGains.getOrCreateCounts(candidate.link)[0];
-    List<Rivals.Entry> rivals =
-        episode.rivals.linkGains.rankEntries().stream()
-            .filter(entry -> entry.id() != candidate.link)
-            .toList();
-    double minMargin =
-        Math.max(
-            LINK_MARGIN,
-            (observation.counts().getMultiplicity(candidate.link, 0) > 1.1
-                        || observation.counts().getMultiplicity(candidate.link, 1) > 1.1
-                    ? RELATIVE_OPAQUE_MARGIN
-                    : RELATIVE_LINK_MARGIN)
-                * gain);
-    List<Integer> tied =
-        rivals.stream()
-            .filter(entry -> gain - entry.counts()[0] < minMargin)
-            .map(Rivals.Entry::id)
-            .toList();
+    double gain = episode.rivalLinks.getGain();
+    List<Comparison> rivals = episode.rivalLinks.rankRivals();
+    List<Integer> tied = candidate.findTiedLinks();
     String detail =
         rivals.isEmpty()
             ? "no other link carries most of the slow flows"
             : String.format(
                 Locale.ROOT,
-                "%s in its place gains %.1f nats instead of %.1f",
-                topology.getLinkId(rivals.getFirst().id()),
-                rivals.getFirst().counts()[0],
+                "a fault on %s could explain %.1f of the link's %.1f nats",
+                topology.getLinkId(rivals.getFirst().link()),
+                Math.min(gain, rivals.getFirst().sharedGain()),
                 gain);
     return new Decision(Cause.OTHER_LINK, tied.isEmpty(), tied, detail);
   }

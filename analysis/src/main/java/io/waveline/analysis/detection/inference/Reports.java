@@ -70,7 +70,7 @@ public final class Reports {
         congestion.add(
             new Findings.Congestion(topology.getLinkId(candidate.link), getUtilization(candidate)));
       } else if (status == Status.EXPLAINED && cause == Cause.SWITCH) {
-        linkCountsBySwitch.merge(subjects.getFirst(), 1, Integer::sum);
+        linkCountsBySwitch.merge(subjects.getFirst(), subjects.getLast(), Math::max);
       } else if (status == Status.EXPLAINED && cause == Cause.SERVICE) {
         services.add(
             new Findings.SlowService(

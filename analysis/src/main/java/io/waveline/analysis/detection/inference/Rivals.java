@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * What a candidate's distinct slow flows have in common besides the link: for the most frequent
- * host pairs, links and services, how many of them each could account for, by severity band.
+ * host pairs and services, how many of them each could account for, by severity band.
  */
 final class Rivals {
   /** The weight of a band when rivals are ranked; deep outliers carry more evidence. */
@@ -32,9 +32,6 @@ final class Rivals {
   final Table hostPairs = new Table();
 
   final Table services = new Table();
-
-  /** In the first band: the gain in nats of each link as the cause, the candidate included. */
-  final Table linkGains = new Table();
 
   /** All records of a host link by service port, in the first band. */
   final Table serviceRecords = new Table();
@@ -56,7 +53,6 @@ final class Rivals {
     hostPairs.retainLargest(MIN_RETAINED_COUNT);
     services.retainLargest(MIN_RETAINED_COUNT);
     serviceRecords.retainLargest(MAX_RETAINED_COUNT);
-    linkGains.retainLargest(MAX_RETAINED_COUNT);
   }
 
   void halveCounts() {
@@ -73,7 +69,7 @@ final class Rivals {
   }
 
   private List<Table> getTables() {
-    return List.of(hostPairs, linkGains, services, serviceRecords);
+    return List.of(hostPairs, services, serviceRecords);
   }
 
   void writeTo(BinaryWriter writer) {
@@ -100,7 +96,7 @@ final class Rivals {
     return rivals;
   }
 
-  /** The hash of a host pair, a link or port with its counts by band. */
+  /** The hash of a host pair or a port with its counts by band. */
   record Entry(int id, float[] counts) {}
 
   /** The rivals of one kind. */

@@ -4,45 +4,89 @@ import static io.waveline.analysis.detection.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.inference.WindowEvidence.Member;
+import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
+import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.fabric.Topology;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Links that carry the same kind of traffic as a candidate. If they have the same excess of
- * outliers, the cause is not the link. Groups 0 and 1 are the other links from that end of the
- * candidate to the same tier; group 2 is the other links between the same two regions.
+ * Links that a cause wider than the candidate would slow too. Groups 0 and 1 are the links of the
+ * switch at that end of the candidate; group 2 is the links between the same two regions. Each
+ * sibling is tested by itself, without the slow flows of the candidate and of causes outside the
+ * group, so that a few siblings with faults of their own do not outweigh the healthy ones.
  */
 final class Siblings {
   static final int REGION_GROUP = 2;
   static final int GROUP_COUNT = 3;
 
-  /** The share of the siblings that may have faults of their own. */
-  private static final double HOST_TRIM_SHARE = 0.25;
+  /** The two hypotheses for a sibling, as shares of the candidate's excess rate. */
+  private static final double HEALTHY_RATE_SHARE = 0.07;
 
-  private static final double CORE_TRIM_SHARE = 0.55;
+  private static final double SLOW_RATE_SHARE = 0.5;
 
-  /** Trimming siblings with less evidence would select by chance. */
-  private static final double MIN_TRIMMED_PRIORITY = 25;
+  /** The share of a sibling's explained outliers that counts as its background, for their noise. */
+  private static final double EXPLAINED_NOISE_SHARE = 0.3;
 
+  private static final double MIN_COMPARED_GAIN = 1;
+  private static final double MIN_RESPONSIBILITY = 0.05;
   private static final int MAX_REGION_SIBLING_COUNT = 128;
+  private static final int MAX_SAMPLED_HOST_COUNT = 2000;
 
-  private final Map<Integer, Candidate> candidates;
+  private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
+
+  /** By band: this window's share of outliers, those of all causes included. */
+  private final double[] fabricRates = new double[BAND_COUNT];
+
   private final Map<List<Integer>, int[]> linksByRegions = new HashMap<>();
 
-  Siblings(Map<Integer, Candidate> candidates, Observation observation) {
-    this.candidates = candidates;
+  private final Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink =
+      new Int2ObjectOpenHashMap<>();
+
+  /** By link: what each selected cause without an alarm explains on it. */
+  private final Int2ObjectOpenHashMap<List<Overlap>> overlaps = new Int2ObjectOpenHashMap<>();
+
+  /** By cell of another link: the outliers that {@code cause} explains. */
+  private record Overlap(int cause, float[] counts) {}
+
+  Siblings(Watchlist watchlist, List<WindowEvidence> evidences, Observation observation) {
+    this.watchlist = watchlist;
     this.observation = observation;
     topology = observation.getTopology();
+    Arrays.setAll(fabricRates, this::estimateFabricRate);
+    for (WindowEvidence cause : evidences) {
+      evidenceByLink.put(cause.candidate.link, cause);
+      if (cause.isSelected() && cause.candidate.alarm == null) {
+        countOverlaps(cause)
+            .forEach(
+                (link, counts) ->
+                    overlaps
+                        .computeIfAbsent((int) link, _ -> new ArrayList<>())
+                        .add(new Overlap(cause.candidate.link, counts)));
+      }
+    }
+  }
+
+  private double estimateFabricRate(int band) {
+    double outlierCount = 0;
+    double exposure = 1;
+    int step = 1 + topology.getHostCount() / MAX_SAMPLED_HOST_COUNT;
+    for (int link = 0; link < topology.getHostCount(); link += step) {
+      outlierCount += observation.counts().getOutlierCount(link, 0, band);
+      exposure += observation.counts().getExposure(link, 0, band);
+    }
+    return outlierCount / exposure;
   }
 
   /** Returns the device at {@code end} 0 or 1 of {@code link}. */
@@ -61,74 +105,198 @@ final class Siblings {
     return IntStream.range(0, isInterRegion ? GROUP_COUNT : REGION_GROUP);
   }
 
-  /** Adds the exposure and excess of each group of siblings to the candidate's episode. */
-  void countSiblings(WindowEvidence evidence) {
-    listGroups(topology, evidence.candidate.link).forEach(group -> countGroup(evidence, group));
-  }
-
-  private void countGroup(WindowEvidence evidence, int group) {
-    Episode episode = evidence.candidate.episode;
-    // By sibling link: 1 if its directions are the reverse of the candidate's.
-    Int2IntOpenHashMap reversals = new Int2IntOpenHashMap();
-    for (int directedLink :
-        trimSiblings(evidence.candidate.link, listSiblings(evidence.candidate.link, group))) {
-      int link = directedLink >> 1;
-      int reversal = directedLink & 1;
-      reversals.put(link, reversal);
-      for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-        for (int band = 0; band < BAND_COUNT; band++) {
-          double exposure = observation.counts().getExposure(link, channel, band);
-          episode.addCount(Episode.SIBLING_EXPOSURE + group, channel ^ reversal, band, exposure);
-          episode.addCount(
-              Episode.SIBLING_EXCESS + group,
-              channel ^ reversal,
-              band,
-              observation.counts().getOutlierCount(link, channel, band)
-                  - exposure * observation.model().getRate(link, channel, band));
-        }
-      }
-    }
-    Member previous = null;
-    for (Member member : evidence.members) {
-      OutlierFlow record = member.flow.record;
-      if (!record.isMasked()
-          && (previous == null || previous.flow != member.flow)
-          && member.responsibility > 0) {
-        for (int index = 0; index < record.hops().length; index++) {
-          int reversal = reversals.getOrDefault(record.hops()[index] >> 2, -1);
-          if (reversal >= 0) {
-            double count =
-                evidence.getScale(member)
-                    * member.responsibility
-                    * record.weights()[index]
-                    / LinkRows.FULL_WEIGHT;
-            episode.addCount(
-                Episode.SIBLING_EXCESS + group,
-                (record.hops()[index] & 3) ^ reversal,
-                record.getBand(),
-                -count);
-          }
-        }
-        previous = member;
-      }
-    }
-  }
-
   /**
    * Returns the direction of each link of the group that corresponds to the candidate's direction
-   * 0.
+   * 0. The candidate is among them.
    */
-  private int[] listSiblings(int link, int group) {
+  int[] listSiblings(int link, int group) {
     if (group == REGION_GROUP) {
       return linksByRegions.computeIfAbsent(getRegions(2 * link), this::findLinksBetween);
     }
     int device = getEndDevice(topology, link, group);
-    int neighborTier = topology.getTier(getEndDevice(topology, link, 1 - group));
     return IntStream.range(0, topology.getPortCount(device))
-        .map(port -> topology.getEgressLink(device, port))
-        .filter(egress -> topology.getTier(topology.getTargetDevice(egress)) == neighborTier)
-        .map(egress -> egress ^ group)
+        .map(port -> topology.getEgressLink(device, port) ^ group)
         .toArray();
+  }
+
+  /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
+  boolean isCompared(int link, int sibling) {
+    return sibling != link && !watchlist.hasOpenAlarm(sibling);
+  }
+
+  /** Adds this window's evidence on each sibling to the candidate's episode. */
+  void compareSiblings(WindowEvidence evidence) {
+    int link = evidence.candidate.link;
+    boolean isCompared = evidence.conditionalEvidence >= MIN_COMPARED_GAIN;
+    Int2ObjectOpenHashMap<float[]> shared =
+        isCompared ? countOverlaps(evidence) : new Int2ObjectOpenHashMap<>(0);
+    if (topology.isHostLink(link)) {
+      countRack(evidence, shared);
+    }
+    if (isCompared) {
+      listGroups(topology, link).forEach(group -> compareGroup(evidence, group, shared));
+    }
+  }
+
+  private void compareGroup(
+      WindowEvidence evidence, int group, Int2ObjectOpenHashMap<float[]> shared) {
+    Candidate candidate = evidence.candidate;
+    int[] directedLinks = listSiblings(candidate.link, group);
+    IntSet links = IntOpenHashSet.toSet(IntStream.of(directedLinks).map(link -> link >> 1));
+    links.remove(candidate.link);
+    int pattern = candidate.getPattern();
+    int firstBand = candidate.episode.findStrongestBand(pattern);
+    float[] increments = new float[directedLinks.length];
+    float[] noCounts = new float[Episode.CELL_COUNT];
+    for (int index = 0; index < increments.length; index++) {
+      int link = directedLinks[index] >> 1;
+      if (isCompared(candidate.link, link)) {
+        increments[index] =
+            testSibling(
+                evidence,
+                pattern,
+                firstBand,
+                directedLinks[index],
+                shared.getOrDefault(link, noCounts),
+                countUnexplained(link, links, shared.getOrDefault(link, noCounts)));
+      }
+    }
+    candidate.episode.siblings.addEvidence(group, increments);
+  }
+
+  /**
+   * Returns the Poisson log-likelihood ratio of a healthy over a slow sibling, for the outliers
+   * from {@code firstBand} on.
+   *
+   * @param shared by cell of the sibling: the outliers that the candidate explains
+   * @param unexplained by cell: the excess that neither it nor a cause outside the group explains
+   */
+  private float testSibling(
+      WindowEvidence evidence,
+      int pattern,
+      int firstBand,
+      int directedLink,
+      float[] shared,
+      float[] unexplained) {
+    LinkCounts counts = observation.counts();
+    int link = directedLink >> 1;
+    double count = 0;
+    double background = 0;
+    double fullExcess = 0;
+    for (int ownChannel = 0; ownChannel < CHANNEL_COUNT; ownChannel++) {
+      double weight = Hypotheses.getChannelWeight(pattern, ownChannel);
+      int channel = ownChannel ^ (directedLink & 1);
+      for (int band = firstBand; band < BAND_COUNT && weight > 0; band++) {
+        int cell = Episode.getCell(channel, band);
+        double exposure = counts.getExposure(link, channel, band);
+        double outlierCount = counts.getOutlierCount(link, channel, band);
+        double expected = exposure * observation.model().getRate(link, channel, band);
+        double explained = Math.max(0, outlierCount - expected - unexplained[cell]);
+        count += weight * (outlierCount - (1 - EXPLAINED_NOISE_SHARE) * explained);
+        background += weight * (expected + EXPLAINED_NOISE_SHARE * explained);
+        double otherExposure = Math.max(0, exposure - Math.max(0, explained - shared[cell]));
+        fullExcess +=
+            weight
+                * (evidence.rates[Episode.getCell(ownChannel, band)] * otherExposure
+                    - shared[cell]);
+      }
+    }
+    if (fullExcess <= 0) {
+      return 0;
+    }
+    double healthyCount = background + HEALTHY_RATE_SHARE * fullExcess;
+    double slowCount = background + SLOW_RATE_SHARE * fullExcess;
+    return (float)
+        ((slowCount - healthyCount - Math.max(0, count) * FastLog.log(slowCount / healthyCount))
+            / observation.model().getDispersion(link, firstBand));
+  }
+
+  /**
+   * Returns, by cell, the excess of {@code link} that is its own or that of another of {@code
+   * groupLinks}. A link that is not on the watchlist has no fit; it passed the screen, which
+   * expects the fabric's rates.
+   */
+  private float[] countUnexplained(int link, IntSet groupLinks, float[] shared) {
+    float[] counts = new float[Episode.CELL_COUNT];
+    WindowEvidence sibling = evidenceByLink.get(link);
+    for (int cell = 0; cell < counts.length; cell++) {
+      int channel = cell / BAND_COUNT;
+      int band = cell % BAND_COUNT;
+      double exposure = observation.counts().getExposure(link, channel, band);
+      counts[cell] =
+          (float)
+              (sibling != null
+                  ? sibling.rates[cell] * exposure
+                  : observation.counts().getOutlierCount(link, channel, band)
+                      - exposure
+                          * Math.max(
+                              fabricRates[band], observation.model().getRate(link, channel, band))
+                      - shared[cell]);
+    }
+    for (Overlap overlap : overlaps.getOrDefault(link, List.of())) {
+      if (sibling != null && overlap.cause != link && groupLinks.contains(overlap.cause)) {
+        for (int cell = 0; cell < counts.length; cell++) {
+          counts[cell] += overlap.counts[cell];
+        }
+      }
+    }
+    return counts;
+  }
+
+  /** Returns, by link and cell, the counted outliers of other links that {@code cause} explains. */
+  private Int2ObjectOpenHashMap<float[]> countOverlaps(WindowEvidence cause) {
+    Int2ObjectOpenHashMap<float[]> counts = new Int2ObjectOpenHashMap<>();
+    List<Member> members = cause.members;
+    for (int next = 0; next < members.size(); ) {
+      // A flow that crosses the cause in two channels is two adjacent members.
+      Member first = members.get(next);
+      double count = 0;
+      for (; next < members.size() && members.get(next).flow == first.flow; next++) {
+        Member member = members.get(next);
+        if (member.responsibility >= MIN_RESPONSIBILITY) {
+          count = Math.max(count, cause.getScale(member) * member.responsibility);
+        }
+      }
+      OutlierFlow record = first.flow.record;
+      for (int index = 0; index < record.hops().length && count > 0; index++) {
+        int hop = record.hops()[index];
+        if (!record.isMasked() || observation.maskedLinks().get(hop >> 2)) {
+          counts
+                  .computeIfAbsent(hop >> 2, _ -> new float[Episode.CELL_COUNT])[
+                  Episode.getCell(hop & 3, record.getBand())] +=
+              (float) (count * record.weights()[index] / LinkRows.FULL_WEIGHT);
+        }
+      }
+    }
+    return counts;
+  }
+
+  /** Adds the exposure and excess of the rack's other hosts, without those that are causes. */
+  private void countRack(WindowEvidence evidence, Int2ObjectOpenHashMap<float[]> shared) {
+    Episode episode = evidence.candidate.episode;
+    for (int directedLink : listSiblings(evidence.candidate.link, 1)) {
+      int link = directedLink >> 1;
+      Candidate sibling = watchlist.candidates.get(link);
+      if (!topology.isHostLink(link)
+          || !isCompared(evidence.candidate.link, link)
+          || (sibling != null && sibling.isCause)) {
+        continue;
+      }
+      float[] sharedCounts = shared.get(link);
+      for (int cell = 0; cell < 2 * BAND_COUNT; cell++) {
+        int channel = cell / BAND_COUNT;
+        int band = cell % BAND_COUNT;
+        double exposure = observation.counts().getExposure(link, channel, band);
+        episode.addCount(Episode.SIBLING_EXPOSURE, channel, band, exposure);
+        episode.addCount(
+            Episode.SIBLING_EXCESS,
+            channel,
+            band,
+            observation.counts().getOutlierCount(link, channel, band)
+                - exposure * observation.model().getRate(link, channel, band)
+                - (sharedCounts == null ? 0 : sharedCounts[cell]));
+      }
+    }
   }
 
   private List<Integer> getRegions(int directedLink) {
@@ -142,29 +310,5 @@ final class Siblings {
         .filter(directedLink -> getRegions(directedLink).equals(regions))
         .limit(MAX_REGION_SIBLING_COUNT)
         .toArray();
-  }
-
-  /** Removes the candidate, open alarms, and the siblings with the most evidence of their own. */
-  private List<Integer> trimSiblings(int link, int[] directedLinks) {
-    List<Integer> siblings = new ArrayList<>();
-    List<Map.Entry<Integer, Float>> watched = new ArrayList<>();
-    for (int directedLink : directedLinks) {
-      Candidate sibling = candidates.get(directedLink >> 1);
-      if (sibling == null
-          || (sibling.link != link
-              && sibling.alarm == null
-              && sibling.priority < MIN_TRIMMED_PRIORITY)) {
-        siblings.add(directedLink);
-      } else if (sibling.alarm == null && sibling.link != link) {
-        watched.add(Map.entry(directedLink, sibling.priority));
-      }
-    }
-    watched.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
-    long trimCount =
-        (long)
-            ((siblings.size() + watched.size())
-                * (topology.isHostLink(link) ? HOST_TRIM_SHARE : CORE_TRIM_SHARE));
-    watched.stream().skip(trimCount).forEach(entry -> siblings.add(entry.getKey()));
-    return siblings;
   }
 }

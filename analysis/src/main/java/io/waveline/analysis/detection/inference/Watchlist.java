@@ -54,9 +54,12 @@ public final class Watchlist {
   public BitSet findEstablishedCauses() {
     BitSet links = new BitSet();
     for (Candidate candidate : candidates.values()) {
-      if (candidate.alarm != null
-          ? !candidate.alarm.isRecovering()
-          : candidate.isCongested() && candidate.isCause) {
+      // Behind an opaque hash, the flows that may cross a link are explained by its fitted rates,
+      // which would be too low if only the flows that certainly cross it were masked.
+      if (!candidate.isOpaque
+          && (candidate.alarm != null
+              ? !candidate.alarm.isRecovering()
+              : candidate.isCongested() && candidate.isCause)) {
         links.set(candidate.link);
       }
     }

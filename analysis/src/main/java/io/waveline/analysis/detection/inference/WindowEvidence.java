@@ -9,8 +9,7 @@ import io.waveline.analysis.detection.scoring.Severity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +22,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class WindowEvidence {
   private static final int FIT_ITERATIONS = 4;
+  private static final int[][] CHANNEL_PAIRS = {{0, 1}, {0, 2}, {1, 3}};
+  private static final double OPAQUE_MULTIPLICITY = 1.1;
   private static final float MIN_TIMEOUT_MS = 150;
+
+  /** Below this, a rate is the rounding error of causes that were added and withdrawn. */
+  private static final double NEGLIGIBLE_RATE = 1e-12;
 
   /**
    * Another cause's fitted rate is inflated by this factor, because it does not hurt all flows
    * alike.
    */
-  private static final double CAUSE_RATE_FACTOR = 1.3;
+  static final double CAUSE_RATE_FACTOR = 1.3;
+
+  /** The same for a flow that only may cross the cause, since that probability is an estimate. */
+  private static final double UNCERTAIN_RATE_FACTOR = 1.7;
 
   /**
    * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
@@ -58,6 +65,7 @@ final class WindowEvidence {
   /** By cell: the number of outliers that a fetched one stands for. */
   private final double[] scales = new double[Episode.CELL_COUNT];
 
+  private final double[] exposures = new double[Episode.CELL_COUNT];
   private final Observation observation;
   private double @Nullable [] appliedRates;
 
@@ -66,26 +74,41 @@ final class WindowEvidence {
 
   double conditionalEvidence;
 
-  /** By competing link: its gain in nats if it replaces this link as a cause. */
-  final Map<Integer, Double> replacementGains = new TreeMap<>();
+  /** The outliers that the link explains in the latest fit, after division by the dispersion. */
+  double hurtCount;
+
+  /**
+   * By cell: the share of the link's excess in this and the adjacent bands that is in this band.
+   */
+  private final double[] bandShares = new double[Episode.CELL_COUNT];
+
+  /** The comparisons with the links that could carry most of the slow flows. */
+  final List<RivalLinks.Comparison> comparisons = new ArrayList<>();
 
   WindowEvidence(Candidate candidate, Observation observation) {
     this.candidate = candidate;
     this.observation = observation;
+    Arrays.setAll(
+        exposures,
+        cell ->
+            observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT));
   }
 
   /** An outlier and the rates that the baselines and the selected causes add to its band. */
   static final class SlowFlow {
     final OutlierFlow record;
     double baselineRate;
-    double causeRate;
+
+    /** By band, tolerance included. Null until a selected cause crosses the flow. */
+    private double @Nullable [] causeRates;
 
     SlowFlow(OutlierFlow record) {
       this.record = record;
     }
 
-    double getAddedRate() {
-      return baselineRate + CAUSE_RATE_FACTOR * Math.max(0, causeRate);
+    /** Returns the probability that the selected causes hurt a flow on these paths. */
+    double getHurtProbability() {
+      return causeRates == null ? 0 : Math.clamp(sumBands(causeRates, 0, 0, BAND_COUNT - 1), 0, 1);
     }
   }
 
@@ -111,7 +134,13 @@ final class WindowEvidence {
     /** The probability that no other cause, and no other link's baseline, made it an outlier. */
     double unexplainedShare;
 
+    private final int cell;
+
+    /** The rate of the flow's band without the link, in the latest fit. */
+    private double background;
+
     Member(SlowFlow flow, int channel, double countedWeight, double weight) {
+      cell = Episode.getCell(channel, flow.record.getBand());
       this.countedWeight = countedWeight;
       this.flow = flow;
       this.channel = channel;
@@ -119,7 +148,7 @@ final class WindowEvidence {
     }
 
     int getCell() {
-      return Episode.getCell(channel, flow.record.getBand());
+      return cell;
     }
   }
 
@@ -128,7 +157,7 @@ final class WindowEvidence {
   }
 
   double getExposure(int cell) {
-    return observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+    return exposures[cell];
   }
 
   /**
@@ -150,7 +179,7 @@ final class WindowEvidence {
   }
 
   /** Scales the fetched outliers of each cell to its exact count. */
-  void computeScales() {
+  private void computeScales() {
     for (Member member : members) {
       scales[member.getCell()] += member.countedWeight;
     }
@@ -165,78 +194,137 @@ final class WindowEvidence {
     }
   }
 
+  /** Fits the link as the only cause, which also gives the shape of its excess over the bands. */
+  void fitAlone() {
+    computeScales();
+    marginalEvidence = fitRates();
+    conditionalEvidence = marginalEvidence;
+    for (int cell = 0; cell < rates.length; cell++) {
+      int band = cell % BAND_COUNT;
+      bandShares[cell] =
+          rates[cell] == 0 ? 0 : rates[cell] / sumBands(rates, cell - band, band - 1, band + 1);
+    }
+  }
+
+  private static double sumBands(double[] values, int offset, int firstBand, int lastBand) {
+    double sum = 0;
+    for (int band = Math.max(0, firstBand); band <= Math.min(BAND_COUNT - 1, lastBand); band++) {
+      sum += values[offset + band];
+    }
+    return sum;
+  }
+
+  /**
+   * Returns the rate that baselines and the selected causes add to the member's band. One fault
+   * moves different kinds of flows into different bands, and this link may carry one kind, so the
+   * causes' rates of adjacent bands are also redistributed in the shape of this link's excess.
+   */
+  double getAddedRate(Member member) {
+    double[] causeRates = member.flow.causeRates;
+    if (causeRates == null) {
+      return member.flow.baselineRate;
+    }
+    int band = member.cell % BAND_COUNT;
+    double reshapedRate = bandShares[member.cell] * sumBands(causeRates, 0, band - 1, band + 1);
+    return member.flow.baselineRate + Math.max(0, Math.max(causeRates[band], reshapedRate));
+  }
+
   /** Fits {@link #rates} given the flows' present added rates, and returns the gain in nats. */
   double fitRates() {
+    double[] bandRates = new double[BAND_COUNT];
+    Arrays.setAll(bandRates, band -> observation.model().getBandRate(candidate.link, band));
+    // Certain members without an added rate have equal terms, so they are only counted.
+    int[] plainCounts = new int[Episode.CELL_COUNT];
+    List<Member> others = new ArrayList<>();
+    for (Member member : members) {
+      double addedRate = getAddedRate(member);
+      member.background = bandRates[member.cell % BAND_COUNT] + addedRate;
+      if (addedRate < NEGLIGIBLE_RATE && member.weight == 1) {
+        plainCounts[member.cell]++;
+      } else if (member.weight > 0) {
+        others.add(member);
+      }
+    }
     double[] gradients = new double[Episode.CELL_COUNT];
     double[] curvatures = new double[Episode.CELL_COUNT];
-    double[] backgrounds = new double[members.size()];
     Arrays.fill(rates, 0);
-    for (int index = 0; index < backgrounds.length; index++) {
-      Member member = members.get(index);
-      backgrounds[index] =
-          observation.model().getBandRate(candidate.link, member.flow.record.getBand())
-              + member.flow.getAddedRate();
-    }
     // Newton's method on the reciprocal of the score equation, which is exact for equal flows.
-    for (int iteration = 0; iteration < FIT_ITERATIONS; iteration++) {
-      Arrays.fill(gradients, 0);
-      Arrays.fill(curvatures, 0);
-      for (int index = 0; index < backgrounds.length; index++) {
-        Member member = members.get(index);
-        int cell = member.getCell();
-        double term = member.weight / (backgrounds[index] + rates[cell] * member.weight);
-        gradients[cell] += scales[cell] * term;
-        curvatures[cell] += scales[cell] * term * term;
+    for (int iteration = 0; iteration < (others.isEmpty() ? 1 : FIT_ITERATIONS); iteration++) {
+      for (int cell = 0; cell < rates.length; cell++) {
+        double term = plainCounts[cell] == 0 ? 0 : 1 / (bandRates[cell % BAND_COUNT] + rates[cell]);
+        gradients[cell] = plainCounts[cell] * term;
+        curvatures[cell] = gradients[cell] * term;
+      }
+      for (Member member : others) {
+        double term = member.weight / (member.background + rates[member.cell] * member.weight);
+        gradients[member.cell] += term;
+        curvatures[member.cell] += term * term;
       }
       for (int cell = 0; cell < rates.length; cell++) {
         if (curvatures[cell] > 0) {
-          double exposure = Math.max(1e-3, getExposure(cell));
-          rates[cell] =
-              Math.max(
-                  0,
-                  rates[cell]
-                      + (gradients[cell] / exposure - 1) * gradients[cell] / curvatures[cell]);
+          double ratio = scales[cell] * gradients[cell] / Math.max(1e-3, exposures[cell]);
+          rates[cell] = Math.max(0, rates[cell] + (ratio - 1) * gradients[cell] / curvatures[cell]);
         }
       }
     }
-    double[] gains = new double[Episode.CELL_COUNT];
-    for (int index = 0; index < backgrounds.length; index++) {
-      Member member = members.get(index);
-      double added = rates[member.getCell()] * member.weight;
-      member.responsibility = added / (added + backgrounds[index]);
-      member.unexplainedShare =
-          Math.min(
-              1,
-              (added
-                      + observation
-                          .model()
-                          .getRate(candidate.link, member.channel, member.flow.record.getBand()))
-                  / (added + backgrounds[index]));
-      gains[member.getCell()] += getScale(member) * FastLog.log(1 + added / backgrounds[index]);
+    double[] logSums = new double[Episode.CELL_COUNT];
+    for (int cell = 0; cell < rates.length; cell++) {
+      if (plainCounts[cell] > 0) {
+        logSums[cell] =
+            plainCounts[cell] * FastLog.log(1 + rates[cell] / bandRates[cell % BAND_COUNT]);
+      }
     }
-    return sumBestPattern(gains);
+    for (Member member : others) {
+      if (rates[member.cell] > 0) {
+        logSums[member.cell] +=
+            FastLog.log(1 + rates[member.cell] * member.weight / member.background);
+      }
+    }
+    return sumBestPattern(logSums);
+  }
+
+  /** Sets each member's responsibility and unexplained share from the latest fit. */
+  void assignResponsibilities() {
+    double[] nullRates = new double[Episode.CELL_COUNT];
+    Arrays.setAll(
+        nullRates,
+        cell -> observation.model().getRate(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT));
+    for (Member member : members) {
+      double added = rates[member.cell] * member.weight;
+      member.responsibility = added / (added + member.background);
+      member.unexplainedShare =
+          Math.min(1, (added + nullRates[member.cell]) / (added + member.background));
+    }
   }
 
   /** Adds the fitted rates to the link's flows, which makes the link a selected cause. */
   void addRates() {
     appliedRates = rates.clone();
-    applyRates(1);
+    restoreRates();
   }
 
   /** Withdraws the rates of the last {@link #addRates}. */
   void removeRates() {
-    applyRates(-1);
+    applyRates(appliedRates, -1);
   }
 
   /** Adds the withdrawn rates again. */
   void restoreRates() {
-    applyRates(1);
+    applyRates(appliedRates, 1);
   }
 
-  private void applyRates(int sign) {
-    if (appliedRates != null) {
-      for (Member member : crossings) {
-        member.flow.causeRate += sign * appliedRates[member.getCell()] * member.weight;
+  /** Adds {@code sign} times {@code cellRates}, with their tolerance, to the link's flows. */
+  void applyRates(double @Nullable [] cellRates, int sign) {
+    if (cellRates == null) {
+      return;
+    }
+    for (Member member : crossings) {
+      if (member.flow.causeRates == null) {
+        member.flow.causeRates = new double[BAND_COUNT];
+      }
+      double factor = sign * Math.min(CAUSE_RATE_FACTOR, UNCERTAIN_RATE_FACTOR * member.weight);
+      for (int band = 0; band < BAND_COUNT; band++) {
+        member.flow.causeRates[band] += factor * cellRates[Episode.getCell(member.channel, band)];
       }
     }
   }
@@ -248,6 +336,15 @@ final class WindowEvidence {
         : member.isSameFlow && candidate.alarm == null
             ? MAX_SAME_FLOW_EVIDENCE
             : MAX_REPEAT_EVIDENCE;
+  }
+
+  /** Returns whether a notable share of the link's counted flows may have taken another link. */
+  boolean isOpaque() {
+    return IntStream.range(0, CHANNEL_COUNT)
+        .anyMatch(
+            channel ->
+                observation.counts().getMultiplicity(candidate.link, channel)
+                    > OPAQUE_MULTIPLICITY);
   }
 
   boolean isSelected() {
@@ -268,14 +365,14 @@ final class WindowEvidence {
       OutlierFlow record = member.flow.record;
       double nullRate =
           observation.model().getLevelRate(link, record.level()) + member.flow.baselineRate;
-      double scale =
-          member.weight / (nullRate - member.flow.baselineRate + member.flow.getAddedRate());
+      double scale = member.weight / (nullRate - member.flow.baselineRate + getAddedRate(member));
+      double unhurtShare = 1 - member.flow.getHurtProbability();
       double precision = 1.0 / observation.model().getDispersion(link, record.getBand());
       for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
         double evidence =
             FastLog.log(
                 1
-                    + (Hypotheses.getLevelRate(effect, record.level())
+                    + (unhurtShare * Hypotheses.getLevelRate(effect, record.level())
                             - Hypotheses.getHurtShare(effect) * Math.min(1, nullRate))
                         * scale);
         logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
@@ -319,17 +416,28 @@ final class WindowEvidence {
   /**
    * Each fitted cell pays one nat. A flow can be in two channels, so two channels count at most.
    */
-  private double sumBestPattern(double[] gains) {
-    double[] channelGains = new double[CHANNEL_COUNT];
-    for (int cell = 0; cell < gains.length; cell++) {
-      double gain =
-          (gains[cell] - rates[cell] * getExposure(cell))
-              / observation.model().getDispersion(candidate.link, cell % BAND_COUNT);
-      channelGains[cell / BAND_COUNT] +=
-          Math.max(0, gain - 1 / Math.max(1e-6, fractions[cell % BAND_COUNT]));
+  private double sumBestPattern(double[] logSums) {
+    double[] gains = new double[CHANNEL_COUNT];
+    double[] hurtCounts = new double[CHANNEL_COUNT];
+    for (int cell = 0; cell < logSums.length; cell++) {
+      if (rates[cell] > 0) {
+        double dispersion = observation.model().getDispersion(candidate.link, cell % BAND_COUNT);
+        double count = rates[cell] * exposures[cell] / dispersion;
+        double gain =
+            scales[cell] * logSums[cell] / dispersion
+                - count
+                - 1 / Math.max(1e-6, fractions[cell % BAND_COUNT]);
+        gains[cell / BAND_COUNT] += Math.max(0, gain);
+        hurtCounts[cell / BAND_COUNT] += gain > 0 ? count : 0;
+      }
     }
-    double dataGain = channelGains[0] + channelGains[1];
-    return Math.max(
-        dataGain, Math.max(channelGains[0] + channelGains[2], channelGains[1] + channelGains[3]));
+    double bestGain = -1;
+    for (int[] pair : CHANNEL_PAIRS) {
+      if (gains[pair[0]] + gains[pair[1]] > bestGain) {
+        bestGain = gains[pair[0]] + gains[pair[1]];
+        hurtCount = hurtCounts[pair[0]] + hurtCounts[pair[1]];
+      }
+    }
+    return bestGain;
   }
 }

@@ -1,0 +1,110 @@
+package io.waveline.analysis.detection.inference;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** An episode's comparisons of its link with the links that could carry most of its slow flows. */
+final class RivalLinks {
+  private static final int MAX_RETAINED_COUNT = 128;
+
+  /** The gain that must remain when another link is the cause, in nats and as a share. */
+  private static final double MARGIN = 6;
+
+  private static final double RELATIVE_MARGIN = 0.005;
+
+  /** Route changes bias the probabilities of a slow flow's possible links, as it lasts longer. */
+  private static final double RELATIVE_OPAQUE_MARGIN = 0.12;
+
+  /** The same if the other link has the higher gain, so that there would be two faults. */
+  private static final double SECOND_FAULT_MARGIN = 14;
+
+  /** The candidate's gain over the episode, in nats. */
+  private float gain;
+
+  /** By link: the sums over the windows. */
+  private final Map<Integer, Comparison> sums = new TreeMap<>();
+
+  /**
+   * One rival link fitted in place of the candidate.
+   *
+   * @param sharedGain the part of the candidate's gain that a fault on the rival could explain
+   * @param advantage the rival's gain minus the candidate's
+   */
+  record Comparison(int link, float sharedGain, float advantage) {
+    private Comparison addComparison(Comparison other) {
+      return new Comparison(link, sharedGain + other.sharedGain, advantage + other.advantage);
+    }
+  }
+
+  /**
+   * Behind an opaque hash, a link that is compared for the first time may have been as good in the
+   * earlier windows, in which it was not on the watchlist and so not among the flows' hops.
+   */
+  void addWindow(WindowEvidence evidence) {
+    double windowGain = evidence.conditionalEvidence;
+    for (Comparison comparison : evidence.comparisons) {
+      if (evidence.candidate.isOpaque && windowGain > 0 && !sums.containsKey(comparison.link)) {
+        float share = (float) Math.min(1, comparison.sharedGain / windowGain);
+        sums.put(comparison.link, new Comparison(comparison.link, share * gain, 0));
+      }
+      sums.merge(comparison.link, comparison, Comparison::addComparison);
+    }
+    gain += (float) windowGain;
+    if (sums.size() > MAX_RETAINED_COUNT) {
+      rankRivals().stream().skip(MAX_RETAINED_COUNT).forEach(rival -> sums.remove(rival.link));
+    }
+  }
+
+  double getGain() {
+    return gain;
+  }
+
+  double getAdvantage(int link) {
+    Comparison sum = sums.get(link);
+    return sum == null ? 0 : sum.advantage;
+  }
+
+  /** Returns the sums, from the rival that could explain most. */
+  List<Comparison> rankRivals() {
+    return sums.values().stream()
+        .sorted(Comparator.comparingDouble(rival -> -rival.sharedGain))
+        .toList();
+  }
+
+  /** Returns the links that the evidence does not tell from the candidate. */
+  List<Integer> findTiedLinks(boolean isOpaque) {
+    double relativeMargin = isOpaque ? RELATIVE_OPAQUE_MARGIN : RELATIVE_MARGIN;
+    return rankRivals().stream()
+        .filter(
+            rival ->
+                gain - rival.sharedGain
+                    < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN) + relativeMargin * gain)
+        .map(Comparison::link)
+        .toList();
+  }
+
+  void halveSums() {
+    gain /= 2;
+    sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain / 2, sum.advantage / 2));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer
+        .writeFloat(gain)
+        .writeList(
+            sums.values(),
+            (sum, _) ->
+                writer.writeVarLong(sum.link).writeFloat(sum.sharedGain).writeFloat(sum.advantage));
+  }
+
+  void addFrom(BinaryReader reader) {
+    gain = reader.readFloat();
+    reader
+        .readList(_ -> new Comparison(reader.readVarInt(), reader.readFloat(), reader.readFloat()))
+        .forEach(sum -> sums.put(sum.link, sum));
+  }
+}
