@@ -22,14 +22,6 @@ final class Accumulator {
   /** Without a score to test, this much evidence for any hypothesis ends a quiet period. */
   private static final double ACTIVITY_EVIDENCE = 7;
 
-  /** Congestion stalls a smaller share of the connections than this. */
-  private static final double BLACKHOLE_STALL_RATE = 0.15;
-
-  /** Nor does it cause this many timeouts in the direction that is not congested. */
-  private static final double REVERSE_TIMEOUT_RATE = 0.08;
-
-  private static final double MIN_REVERSE_TIMEOUT_COUNT = 5;
-  private static final int OUTAGE_HOLD_WINDOWS = 4;
   private static final double ONSET_SCORE = 10;
   private static final int RESTART_QUIET_WINDOWS = 2;
   private static final int[] DEPTH_BINS = {0, 5, 7};
@@ -49,10 +41,6 @@ final class Accumulator {
   }
 
   void addWindow(Siblings siblings) {
-    candidate.outageHold =
-        candidate.isCongested() && hasOutage()
-            ? OUTAGE_HOLD_WINDOWS
-            : Math.max(0, candidate.outageHold - 1);
     double previousScore = candidate.getScore();
     boolean hadOnset = candidate.episode.onsetMs != Episode.NO_TIME;
     double maxIncrement = updateScores();
@@ -66,7 +54,9 @@ final class Accumulator {
     if (candidate.quietWindowCount >= RESTART_QUIET_WINDOWS && maxIncrement >= ONSET_SCORE) {
       // This may be a new event, whose own load has not been exported yet.
       candidate.episode.onsetMs = Episode.NO_TIME;
+      candidate.episode.isRecurring = previousScore >= AlarmGate.computeThreshold(observation.getTopology());
     }
+    Timing.trackMissingWindows(candidate, observation);
     candidate.quietWindowCount = isActive ? 0 : candidate.quietWindowCount + 1;
     if (candidate.quietWindowCount == STALE_WINDOWS && candidate.getScore() >= 2 * ONSET_SCORE) {
       candidate.resetEvidence();
@@ -87,7 +77,6 @@ final class Accumulator {
       episode.rivalLinks.addWindow(evidence);
       siblings.compareSiblings(evidence);
       if (bestIncrement >= SUPPORT_EVIDENCE / 2) {
-        episode.supportingWindowCount++;
         new Timing(evidence, Hypotheses.getPattern(best), observation)
             .addTimes(episode, candidate.getScore() >= ONSET_SCORE);
       }
@@ -118,30 +107,8 @@ final class Accumulator {
     return maxIncrement;
   }
 
-  /** Returns whether the link drops packets in a way that its congestion does not explain. */
-  private boolean hasOutage() {
-    int reverse = candidate.congestionHolds[0] > 0 ? 1 : 0;
-    // Without TCP flags, the sparse ACKs of congested flows look like stalled flows of the reverse
-    // direction.
-    double stalledRate = evidence.rates[Episode.getCell(1 - reverse, Severity.STALLED)];
-    double reverseStalledCount =
-        evidence.rates[Episode.getCell(reverse, Severity.STALLED)]
-            * evidence.getExposure(Episode.getCell(reverse, Severity.STALLED));
-    double timeoutCount =
-        candidate.congestionHolds[reverse] > 0
-            ? 0
-            : evidence.countTimeouts(reverse) - reverseStalledCount;
-    return stalledRate >= BLACKHOLE_STALL_RATE
-        || timeoutCount
-            >= Math.max(
-                MIN_REVERSE_TIMEOUT_COUNT,
-                REVERSE_TIMEOUT_RATE
-                    * evidence.getExposure(Episode.getCell(reverse, Severity.STALLED)));
-  }
-
   /**
-   * A queue delays ACKs too, so congestion rules out both directions. A drained direction has only
-   * the late records of long flows.
+   * A drained direction has only the late records of long flows.
    */
   private boolean isRuledOut(int hypothesis) {
     int pattern = Hypotheses.getPattern(hypothesis);
@@ -151,7 +118,7 @@ final class Accumulator {
           Hypotheses.hasDirection(pattern, direction)
               && observation.context().routing().isRouted(2 * candidate.link + direction);
     }
-    return !isRouted || (candidate.isCongested() && candidate.outageHold == 0);
+    return !isRouted || LoadMonitor.explainsPattern(candidate, pattern);
   }
 
   private void addCounts(Episode episode) {
@@ -160,7 +127,6 @@ final class Accumulator {
     double outlierCount = 0;
     double expectedCount = 0;
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-      episode.addCount(Episode.TIMEOUTS, channel, 0, evidence.countTimeouts(channel));
       for (int band = 0; band < BAND_COUNT; band++) {
         double exposure = observation.counts().getExposure(link, channel, band);
         double outliers = observation.counts().getOutlierCount(link, channel, band);

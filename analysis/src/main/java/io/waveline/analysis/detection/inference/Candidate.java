@@ -42,11 +42,10 @@ final class Candidate {
   /** By direction: the windows for which slow flows are still attributed to congestion. */
   final int[] congestionHolds = new int[2];
 
-  /**
-   * The windows for which a congested link is still tested, because it also lost its flows'
-   * packets.
-   */
-  int outageHold;
+  final Signature signature = new Signature();
+
+  /** The windows by which a hold may still be extended while the slowdown continues unchanged. */
+  int holdExtension;
 
   /** The signs of the present congestion, up to 2. */
   int congestionSignCount;
@@ -139,9 +138,10 @@ final class Candidate {
     writer
         .writeVarLong(congestionHolds[0])
         .writeVarLong(congestionHolds[1])
-        .writeVarLong(outageHold)
+        .writeVarLong(holdExtension)
         .writeVarLong(congestionSignCount);
     Codecs.writeFloats(writer, utilizations);
+    Codecs.writeFloats(writer, signature.sums);
     writer.writeBoolean(alarm != null);
     if (alarm != null) {
       alarm.writeTo(writer);
@@ -168,9 +168,10 @@ final class Candidate {
     candidate.episode = Episode.readFrom(reader);
     candidate.congestionHolds[0] = reader.readVarInt();
     candidate.congestionHolds[1] = reader.readVarInt();
-    candidate.outageHold = reader.readVarInt();
+    candidate.holdExtension = reader.readVarInt();
     candidate.congestionSignCount = reader.readVarInt();
     Codecs.readFloats(reader, candidate.utilizations);
+    Codecs.readFloats(reader, candidate.signature.sums);
     candidate.alarm = reader.readBoolean() ? OpenAlarm.readFrom(reader) : null;
     candidate.history.addAll(
         reader.readList(

@@ -25,11 +25,8 @@ final class Episode {
   /** The exposure after thinning and division by the dispersion, which sets the significance. */
   static final int EFFECTIVE_EXPOSURE = 4;
 
-  /** The part of the excess that is small flows delayed by a timeout, in the first band. */
-  static final int TIMEOUTS = 5;
-
   /** Of a host link: the exposure and the excess of the other hosts of its rack. */
-  static final int SIBLING_EXPOSURE = 6;
+  static final int SIBLING_EXPOSURE = 5;
 
   static final int SIBLING_EXCESS = SIBLING_EXPOSURE + 1;
   private static final int KIND_COUNT = SIBLING_EXCESS + 1;
@@ -47,11 +44,14 @@ final class Episode {
   /** Whether the fabric's traffic was far from its baseline in any of the windows. */
   boolean hasShiftedTraffic;
 
-  /** The windows that gave evidence for a fault by themselves. */
-  int supportingWindowCount;
-
   /** A time at which the link was already impaired. */
   long onsetMs = NO_TIME;
+
+  /** Whether a slowdown with the score for an alarm has returned after a pause. */
+  boolean isRecurring;
+
+  /** A bit for each window of an active timeout that has been incomplete since the onset. */
+  long missedSlicePhases;
 
   /** The impaired time slots, as indexes since the epoch; only the latest are kept. */
   final LongAVLTreeSet impairedSlots = new LongAVLTreeSet();
@@ -60,7 +60,7 @@ final class Episode {
   final float[] coverageSums = new float[2];
 
   /** Sums over the windows, by direction: see {@link LoadMonitor#addLoad}. */
-  final float[] loadSums = new float[10];
+  final float[] loadSums = new float[LoadMonitor.SUM_COUNT];
 
   /**
    * The slow flows that the link explains: all, those at half of their peers' median, and at a
@@ -145,8 +145,9 @@ final class Episode {
     writer
         .writeBoolean(hasShiftedTraffic)
         .writeVarLong(windowCount)
-        .writeVarLong(supportingWindowCount)
         .writeLong(onsetMs)
+        .writeVarLong(missedSlicePhases)
+        .writeBoolean(isRecurring)
         .writeList(impairedSlots, (slot, _) -> writer.writeVarLong(slot));
     Codecs.writeFloats(writer, coverageSums);
     Codecs.writeFloats(writer, loadSums);
@@ -160,8 +161,9 @@ final class Episode {
     episode.siblings.addFrom(reader);
     episode.hasShiftedTraffic = reader.readBoolean();
     episode.windowCount = reader.readVarInt();
-    episode.supportingWindowCount = reader.readVarInt();
     episode.onsetMs = reader.readLong();
+    episode.missedSlicePhases = reader.readVarLong();
+    episode.isRecurring = reader.readBoolean();
     episode.impairedSlots.addAll(reader.readList(BinaryReader::readVarLong));
     Codecs.readFloats(reader, episode.coverageSums);
     Codecs.readFloats(reader, episode.loadSums);

@@ -18,6 +18,7 @@ import java.util.List;
 final class LoadMonitor {
   private static final double SURGE_FACTOR = 2;
 
+  private static final double USUAL_ARRIVAL_FACTOR = 1.2;
   private static final double SURGE_EVIDENCE = 8;
   private static final double HIGH_UTILIZATION = 0.6;
   private static final double FULL_UTILIZATION = 0.85;
@@ -30,9 +31,6 @@ final class LoadMonitor {
   private static final double MIN_BURST_ARRIVAL_FACTOR = 1.05;
   private static final double LONG_FLOW_UTILIZATION = 0.3;
 
-  /** One sampled flow counts as at most this share of the capacity, so that it takes several. */
-  private static final double MAX_FLOW_UTILIZATION = 0.2;
-
   private static final double CONCURRENT_UTILIZATION = 0.45;
   private static final double MIN_CONCURRENT_SHARE = 0.25;
 
@@ -43,11 +41,36 @@ final class LoadMonitor {
 
   private static final int MAX_HOLD_WINDOWS = 8;
 
+  /** A surge of this factor is seen in every window, so its hold does not grow. */
+  private static final double OBVIOUS_SURGE_FACTOR = 4;
+
+  /** Slices can be lost or traced elsewhere while the long flows still fill the link. */
+  private static final int MAX_HOLD_EXTENSION = 12;
+
+  private static final float LONG_RECORD_MS = 4000;
+
+  /** On a link that is known to be congested, a second cause needs this many times the flows. */
+  private static final double SECOND_CAUSE_FACTOR = 3;
+
+  /** Bursts raise the load around the slow flows to this utilization and these factors. */
+  private static final double MIN_BURST_UTILIZATION = 0.12;
+
+  private static final double MIN_BURST_CLUSTERING = 1.45;
+
+  /** A rise of the utilization that is large enough to need only this many standard errors. */
+  private static final double LARGE_RISE_UTILIZATION = 0.1;
+
+  private static final double LARGE_RISE_ERRORS = 1.4;
+
   private static final int LOAD = 0;
   private static final int VARIANCE = 2;
   private static final int BASELINE = 4;
   private static final int ARRIVALS = 6;
   private static final int EXPECTED_ARRIVALS = 8;
+  private static final int SLOW_FLOWS = 10;
+  private static final int SLOW_LOAD = 12;
+  private static final int CONCURRENT_LOAD = 14;
+  static final int SUM_COUNT = 16;
 
   private final WindowEvidence evidence;
   private final Observation observation;
@@ -65,29 +88,63 @@ final class LoadMonitor {
   /** Updates the candidate's utilizations and congestion holds. */
   static void updateLoad(WindowEvidence evidence, Observation observation) {
     Candidate candidate = evidence.candidate;
-    int sliceWindowCount = (int) (observation.sliceLatencyMs() / Windows.LENGTH_MS);
+    candidate.signature.addWindow(evidence, observation);
     for (int direction = 0; direction < 2; direction++) {
       LoadMonitor monitor = new LoadMonitor(evidence, direction, observation);
       candidate.utilizations[direction] = (float) monitor.getUtilization();
-      int hold = Math.max(0, candidate.congestionHolds[direction] - 1);
-      if (monitor.hasArrivalSurge()
-          || monitor.hasHighLoad()
-          || monitor.hasLongFlowLoad()
-          || monitor.hasConcurrentLoad()) {
-        // Long flows show their load only once per active timeout.
-        hold =
-            Math.min(
-                Math.max(hold + HOLD_WINDOWS, sliceWindowCount + 1),
-                sliceWindowCount + MAX_HOLD_WINDOWS);
-        candidate.congestionSignCount = Math.min(2, candidate.congestionSignCount + 1);
-      } else if (hold == 1 && monitor.hasBacklog()) {
-        hold++;
-      }
-      candidate.congestionHolds[direction] = hold;
+      candidate.congestionHolds[direction] = monitor.advanceHold();
     }
     if (!candidate.isCongested()) {
       candidate.congestionSignCount = 0;
+      candidate.holdExtension = 0;
     }
+  }
+
+  /**
+   * Returns whether the link's congestion accounts for a fault of {@code pattern}. A queue delays
+   * ACKs too, so it accounts for both directions unless the signature shows more.
+   */
+  static boolean explainsPattern(Candidate candidate, int pattern) {
+    for (int direction = 0; direction < 2; direction++) {
+      if (candidate.congestionHolds[direction] > 0
+          && !candidate.signature.hasOutage(direction)
+          && (Hypotheses.hasDirection(pattern, direction)
+              || !candidate.signature.hasUnrelatedFlows(direction, SECOND_CAUSE_FACTOR))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int advanceHold() {
+    Candidate candidate = evidence.candidate;
+    int direction = directedLink & 1;
+    int hold = Math.max(0, candidate.congestionHolds[direction] - 1);
+    boolean hasLongFlowLoad = hasLongFlowLoad();
+    if (hasLongFlowLoad || hasArrivalSurge(directedLink, observation) || hasHighLoad() || hasConcurrentLoad()) {
+      if (hasLongFlowLoad && candidate.congestionSignCount > 0) {
+        candidate.holdExtension = MAX_HOLD_EXTENSION;
+      }
+      candidate.congestionSignCount = Math.min(2, candidate.congestionSignCount + 1);
+      // Long flows show their load only once per active timeout.
+      int minHold = (int) (observation.sliceLatencyMs() / Windows.LENGTH_MS) + 1;
+      return getArrivalCount() >= OBVIOUS_SURGE_FACTOR * getExpectedArrivalCount()
+          ? minHold
+          : Math.clamp(hold + HOLD_WINDOWS, minHold, minHold + MAX_HOLD_WINDOWS - 1);
+    }
+    if (!candidate.isCause) {
+      candidate.holdExtension = 0;
+    }
+    if (hold == 1 && hasBacklog()) {
+      return 2;
+    }
+    if (hold == 1
+        && candidate.holdExtension > 0
+        && !candidate.signature.hasDelayedAcks(direction)) {
+      candidate.holdExtension--;
+      return 2;
+    }
+    return hold;
   }
 
   /** Adds each direction's utilization, its sampling variance and its baseline to the episode. */
@@ -100,7 +157,38 @@ final class LoadMonitor {
       sums[LOAD + direction] += (float) monitor.getUtilization();
       sums[VARIANCE + direction] += (float) (monitor.getError() * monitor.getError());
       sums[BASELINE + direction] += (float) monitor.getBaseline();
+      if (evidence.conditionalEvidence > 0) {
+        ConcurrentLoad load = new ConcurrentLoad(evidence, direction, monitor.capacityBytes);
+        sums[SLOW_FLOWS + direction] += (float) load.countFlows(0);
+        sums[SLOW_LOAD + direction] += (float) load.getMeanUtilization();
+        sums[CONCURRENT_LOAD + direction] += (float) load.sumUtilizations();
+      }
     }
+  }
+
+  /** Returns the mean utilization by the other slow flows while one of the episode's lasted. */
+  static double getConcurrentUtilization(Episode episode, int direction) {
+    return episode.loadSums[CONCURRENT_LOAD + direction]
+        / Math.max(1, episode.loadSums[SLOW_FLOWS + direction]);
+  }
+
+  /**
+   * The slow flows of a fault are some of the link's usual flows, so their concurrent load is their
+   * mean load and below the baseline. Those of a burst occur together with its load.
+   */
+  static boolean hasBursts(Episode episode, int direction) {
+    float[] sums = episode.loadSums;
+    double usualLoad =
+        Math.min(
+            LOAD_RISE_FACTOR * sums[BASELINE + direction],
+            MIN_BURST_CLUSTERING * sums[SLOW_LOAD + direction]);
+    double rise = sums[LOAD + direction] - sums[BASELINE + direction];
+    return sums[BASELINE + direction] > 0
+        && (getConcurrentUtilization(episode, direction)
+                >= Math.max(MIN_BURST_UTILIZATION, usualLoad / episode.windowCount)
+            || (rise >= LARGE_RISE_UTILIZATION * episode.windowCount
+                && rise >= LARGE_RISE_ERRORS * Math.sqrt(sums[VARIANCE + direction])
+                && sums[LOAD + direction] >= LOAD_RISE_FACTOR * sums[BASELINE + direction]));
   }
 
   /**
@@ -135,9 +223,25 @@ final class LoadMonitor {
             episode.loadSums[EXPECTED_ARRIVALS + direction]);
   }
 
+  /** Returns whether the episode has significantly more new flows than usual. */
+  static boolean hasMoreFlows(Episode episode, int direction) {
+    return FastLog.computeExcessEvidence(
+            episode.loadSums[ARRIVALS + direction],
+            USUAL_ARRIVAL_FACTOR * episode.loadSums[EXPECTED_ARRIVALS + direction] + 0.5)
+        >= SURGE_EVIDENCE / 2;
+  }
+
+  /** Returns whether {@code directedLink} has far more new flows than usual in this window. */
+  static boolean hasArrivalSurge(int directedLink, Observation observation) {
+    return observation.baselines().getAge(directedLink >> 1) > 0
+        && isSurge(
+            observation.counts().getArrivalCount(directedLink),
+            observation.getExpectedArrivalCount(directedLink));
+  }
+
   private static boolean isSurge(double arrivalCount, double expectedCount) {
     return arrivalCount >= SURGE_FACTOR * expectedCount
-        && FastLog.computeExcessEvidence(arrivalCount, 1.2 * expectedCount + 0.5) >= SURGE_EVIDENCE;
+        && FastLog.computeExcessEvidence(arrivalCount, USUAL_ARRIVAL_FACTOR * expectedCount + 0.5) >= SURGE_EVIDENCE;
   }
 
   private double getUtilization() {
@@ -159,13 +263,7 @@ final class LoadMonitor {
   }
 
   private double getExpectedArrivalCount() {
-    return observation.baselines().getMeanArrivalCount(directedLink)
-        * observation.model().getArrivalFactor();
-  }
-
-  private boolean hasArrivalSurge() {
-    return observation.baselines().getAge(directedLink >> 1) > 0
-        && isSurge(getArrivalCount(), getExpectedArrivalCount());
+    return observation.getExpectedArrivalCount(directedLink);
   }
 
   /** The flows of an incast are exported in slices for as long as its backlog lasts. */
@@ -173,9 +271,19 @@ final class LoadMonitor {
     double usualCount =
         observation.baselines().getMeanExposure(directedLink, Severity.STALLED)
             * observation.model().getArrivalFactor();
+    double balance = 0;
+    for (Member member : evidence.members) {
+      balance +=
+          member.responsibility
+              * evidence.getScale(member)
+              * (member.flow.record.durationMs() >= LONG_RECORD_MS ? 1 : -1);
+    }
     return evidence.candidate.congestionSignCount >= 2
-        && observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED)
-            >= SURGE_FACTOR * usualCount;
+        && ((evidence.candidate.isCause && balance > 0)
+            || observation
+                    .counts()
+                    .getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED)
+                >= SURGE_FACTOR * usualCount);
   }
 
   private boolean hasHighLoad() {
@@ -193,12 +301,11 @@ final class LoadMonitor {
             / capacityBytes
             * Math.min(1, 2.3 * Windows.LENGTH_MS / observation.sliceLatencyMs());
     return longUtilization >= LONG_FLOW_UTILIZATION
-        && getUtilization() >= LOAD_RISE_FACTOR * getBaseline() + LONG_FLOW_UTILIZATION * 0.8;
+        && getUtilization()
+            >= LONG_FLOW_UTILIZATION * 0.8
+                + Math.max(getBaseline(), Math.min(HIGH_UTILIZATION, LOAD_RISE_FACTOR * getBaseline()));
   }
 
-  /**
-   * Sweeps over the slow flows in time and weighs the load of the others at the midpoint of each.
-   */
   private boolean hasConcurrentLoad() {
     boolean hasMoreTraffic =
         getArrivalCount() >= MIN_BURST_ARRIVAL_FACTOR * getExpectedArrivalCount()
@@ -207,42 +314,8 @@ final class LoadMonitor {
     if (evidence.conditionalEvidence == 0 || !hasMoreTraffic) {
       return false;
     }
-    List<Step> steps = new ArrayList<>();
-    for (Member member : evidence.members) {
-      OutlierFlow record = member.flow.record;
-      if (member.channel == (directedLink & 1) && record.level() != Severity.STALLED_LEVEL) {
-        double durationMs =
-            record.durationMs()
-                + (record.durationMs() % 1000 == 0 && record.endOffsetMs() % 1000 == 0 ? 1000 : 1);
-        double bytesPerWindow =
-            record.octets() * record.samplingInterval() / durationMs * Windows.LENGTH_MS;
-        double utilization =
-            Math.min(
-                MAX_FLOW_UTILIZATION,
-                bytesPerWindow * member.weight * evidence.getScale(member) / capacityBytes);
-        steps.add(new Step(record.endOffsetMs() - durationMs, utilization, 0, 0));
-        steps.add(
-            new Step(
-                record.endOffsetMs() - durationMs / 2,
-                0,
-                utilization,
-                member.responsibility * evidence.getScale(member)));
-        steps.add(new Step(record.endOffsetMs(), -utilization, 0, 0));
-      }
-    }
-    steps.sort(Comparator.comparingDouble(Step::timeMs));
-    double threshold = Math.max(CONCURRENT_UTILIZATION, 2 * getBaseline());
-    double utilization = 0;
-    double totalWeight = 0;
-    double congestedWeight = 0;
-    for (Step step : steps) {
-      utilization += step.increment;
-      totalWeight += step.weight;
-      congestedWeight += utilization - step.ownUtilization >= threshold ? step.weight : 0;
-    }
-    return congestedWeight >= Math.max(2, MIN_CONCURRENT_SHARE * totalWeight);
+    ConcurrentLoad load = new ConcurrentLoad(evidence, directedLink & 1, capacityBytes);
+    return load.countFlows(Math.max(CONCURRENT_UTILIZATION, 2 * getBaseline()))
+        >= Math.max(2, MIN_CONCURRENT_SHARE * load.countFlows(0));
   }
-
-  /** The start or end of a flow, which has an increment, or its midpoint, which has a weight. */
-  private record Step(double timeMs, double increment, double ownUtilization, double weight) {}
 }

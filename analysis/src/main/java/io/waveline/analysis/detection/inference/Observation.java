@@ -26,6 +26,11 @@ public record Observation(
     return context.topology();
   }
 
+  /** Returns the new flows that a window has at the fabric's present traffic. */
+  double getExpectedArrivalCount(int directedLink) {
+    return baselines.getMeanArrivalCount(directedLink) * model.getArrivalFactor();
+  }
+
   boolean isRouted(int link) {
     return context.routing().isRouted(2 * link) || context.routing().isRouted(2 * link + 1);
   }

@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.inference.WindowEvidence.Member;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.Windows;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -24,8 +25,10 @@ final class Timing {
 
   private static final double MIN_SLOT_SHARE = 0.15;
 
-  /** The weight of the flows that must have ended before the onset is taken as certain. */
-  private static final double ONSET_WEIGHT = 5;
+  /** The onset is the latest time whose likelihood is within this many nats of the highest. */
+  private static final double ONSET_CONFIDENCE = 3;
+
+  private static final int ONSET_STEP_MS = 200;
 
   private final List<Member> members;
   private final long windowStartMs;
@@ -40,6 +43,23 @@ final class Timing {
             .sorted(Comparator.comparingInt(member -> member.flow.record.endOffsetMs()))
             .toList();
     windowStartMs = observation.context().startMs();
+  }
+
+  /**
+   * A long flow is exported at one phase of the active timeout, so each phase that fell into an
+   * incomplete window must be seen in a later one. Call this before the window enters the history.
+   */
+  static void trackMissingWindows(Candidate candidate, Observation observation) {
+    Episode episode = candidate.episode;
+    long phaseCount = Math.max(1, observation.sliceLatencyMs() / Windows.LENGTH_MS);
+    long windowIndex = observation.context().startMs() / Windows.LENGTH_MS;
+    if (episode.onsetMs != Episode.NO_TIME && !candidate.history.isEmpty()) {
+      long firstMissedIndex = candidate.history.getLast().startMs() / Windows.LENGTH_MS + 1;
+      for (long index = Math.max(firstMissedIndex, windowIndex - phaseCount); index < windowIndex; index++) {
+        episode.missedSlicePhases |= 1L << (index % phaseCount);
+      }
+    }
+    episode.missedSlicePhases &= ((1L << phaseCount) - 1) & ~(1L << (windowIndex % phaseCount));
   }
 
   /**
@@ -92,20 +112,26 @@ final class Timing {
     }
   }
 
-  /** Skips the outliers that chance could have produced before the onset, and then a few more. */
+  /**
+   * Fits a change point to the flows' end times. The fitted rates are means over the window, so
+   * after an onset they are higher by the inverse of the share of the window that is left.
+   */
   private long findOnsetMs() {
-    double totalWeight = 0;
-    double chanceWeight = 0;
-    for (Member member : members) {
-      totalWeight += getWeight(member);
-      chanceWeight += getWeight(member) * (1 - member.responsibility);
+    int lastEndMs = members.getLast().flow.record.endOffsetMs();
+    double maxLikelihood = 0;
+    long bestSpanMs = 0;
+    for (long spanMs = Windows.LENGTH_MS; spanMs > 0; spanMs -= ONSET_STEP_MS) {
+      double likelihood = 0;
+      for (Member member : members) {
+        if (member.flow.record.endOffsetMs() >= lastEndMs - spanMs) {
+          double odds = member.responsibility / Math.max(1e-4, 1 - member.responsibility);
+          likelihood += FastLog.log(1 + odds * Windows.LENGTH_MS / spanMs);
+        }
+      }
+      maxLikelihood = Math.max(maxLikelihood, likelihood);
+      bestSpanMs = likelihood >= maxLikelihood - ONSET_CONFIDENCE ? spanMs : bestSpanMs;
     }
-    double remaining = Math.min(0.9 * totalWeight, chanceWeight + ONSET_WEIGHT);
-    int index = 0;
-    while (index < members.size() - 1 && remaining > getWeight(members.get(index))) {
-      remaining -= getWeight(members.get(index++));
-    }
-    return windowStartMs + members.get(index).flow.record.endOffsetMs();
+    return windowStartMs + lastEndMs - bestSpanMs;
   }
 
   private static double getWeight(Member member) {

@@ -40,6 +40,11 @@ public record OutlierFlow(
     return Severity.getBand(level);
   }
 
+  /** Returns the flow's throughput over its peers' median, at most 1. */
+  public double getThroughputShare() {
+    return Math.scalb(1 - 0.135 * (depthBins & 3), -(depthBins >> 2));
+  }
+
   public boolean isCertain(int hopIndex) {
     return weights[hopIndex] == LinkRows.FULL_WEIGHT;
   }
