@@ -27,7 +27,7 @@ class DetectorTest {
 
   @Test
   void namesAnUplinkWithItsEvidenceAndNothingElse() {
-    warmUp().runWindows(2, slowLink(UPLINK));
+    warmUp().runWindows(1, slowLink(UPLINK));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     AlarmChange alarm = fabric.verdicts.getLast().alarmChanges().getFirst();
     assertThat(alarm.safeToDrain()).isTrue();

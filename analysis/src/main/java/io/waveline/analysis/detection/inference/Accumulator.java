@@ -54,7 +54,8 @@ final class Accumulator {
     if (candidate.quietWindowCount >= RESTART_QUIET_WINDOWS && maxIncrement >= ONSET_SCORE) {
       // This may be a new event, whose own load has not been exported yet.
       candidate.episode.onsetMs = Episode.NO_TIME;
-      candidate.episode.isRecurring = previousScore >= AlarmGate.computeThreshold(observation.getTopology());
+      candidate.episode.isRecurring =
+          previousScore >= AlarmGate.computeThreshold(observation.getTopology());
     }
     Timing.trackMissingWindows(candidate, observation);
     candidate.quietWindowCount = isActive ? 0 : candidate.quietWindowCount + 1;
@@ -107,9 +108,7 @@ final class Accumulator {
     return maxIncrement;
   }
 
-  /**
-   * A drained direction has only the late records of long flows.
-   */
+  /** A drained direction has only the late records of long flows. */
   private boolean isRuledOut(int hypothesis) {
     int pattern = Hypotheses.getPattern(hypothesis);
     boolean isRouted = false;

@@ -20,7 +20,12 @@ final class AlarmGate {
   }
 
   static List<Decision> testCauses(
-      Candidate candidate, Siblings siblings, Observation observation, Set<Integer> slowPorts) {
+      WindowEvidence evidence,
+      Siblings siblings,
+      Misrouting misrouting,
+      Observation observation,
+      Set<Integer> slowPorts) {
+    Candidate candidate = evidence.candidate;
     Topology topology = observation.getTopology();
     Episode episode = candidate.episode;
     int pattern = candidate.getPattern();
@@ -32,6 +37,8 @@ final class AlarmGate {
     decisions.addAll(location.testSiblings());
     if (topology.isHostLink(candidate.link)) {
       decisions.add(traffic.testService(slowPorts, location::computeRackExcess));
+    } else {
+      decisions.add(misrouting.testCandidate(evidence));
     }
     decisions.addAll(
         List.of(

@@ -15,6 +15,7 @@ record Decision(Cause cause, boolean isRejected, List<Integer> subjects, String 
     SWITCH("a whole switch"),
     REGIONS("all traffic between two regions"),
     SERVICE("one slow service"),
+    MISROUTING("congestion on a wrongly traced path"),
     OTHER_LINK("another link"),
     LOAD_RISE("bursts of load"),
     PEER("one or two pairs of hosts"),

@@ -45,6 +45,7 @@ public final class Inference {
   private final Watchlist watchlist;
   private final Observation observation;
   private final Siblings siblings;
+  private final Misrouting misrouting;
   private final Set<Integer> slowPorts;
   private final List<AlarmChange> alarmChanges = new ArrayList<>();
   private final List<Assessment> assessments = new ArrayList<>();
@@ -63,6 +64,7 @@ public final class Inference {
     siblings = new Siblings(watchlist, evidences, observation);
     evidences.forEach(this::accumulateEvidence);
     addServiceCounts(summary.getServiceCounts());
+    misrouting = new Misrouting(watchlist.candidates.values(), observation);
     slowPorts = findSlowPorts();
     evidences.forEach(this::assessCandidate);
     evidences.forEach(this::freezeCrossedLinks);
@@ -145,7 +147,7 @@ public final class Inference {
         new Assessment(
             evidence,
             score >= ASSESSMENT_SCORE
-                ? AlarmGate.testCauses(candidate, siblings, observation, slowPorts)
+                ? AlarmGate.testCauses(evidence, siblings, misrouting, observation, slowPorts)
                 : List.of());
     assessments.add(assessment);
     if (candidate.alarm == null

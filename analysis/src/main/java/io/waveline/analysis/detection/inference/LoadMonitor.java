@@ -2,13 +2,12 @@ package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.inference.WindowEvidence.Member;
-import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.Windows;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import io.waveline.fabric.Topology;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Recognizes congestion. The sampled load of a window has a wide error when a few large flows carry
@@ -121,7 +120,10 @@ final class LoadMonitor {
     int direction = directedLink & 1;
     int hold = Math.max(0, candidate.congestionHolds[direction] - 1);
     boolean hasLongFlowLoad = hasLongFlowLoad();
-    if (hasLongFlowLoad || hasArrivalSurge(directedLink, observation) || hasHighLoad() || hasConcurrentLoad()) {
+    if (hasLongFlowLoad
+        || hasArrivalSurge(directedLink, observation)
+        || hasHighLoad()
+        || hasConcurrentLoad()) {
       if (hasLongFlowLoad && candidate.congestionSignCount > 0) {
         candidate.holdExtension = MAX_HOLD_EXTENSION;
       }
@@ -231,6 +233,24 @@ final class LoadMonitor {
         >= SURGE_EVIDENCE / 2;
   }
 
+  /**
+   * Returns the links that a surge of arrivals fills. Its flows can be a peer group of their own,
+   * in which none is an outlier, so these links need not be candidates.
+   */
+  static Map<Integer, Double> findFloodedLinks(Observation observation) {
+    Topology topology = observation.getTopology();
+    Map<Integer, Double> utilizations = new TreeMap<>();
+    for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
+      float loadBytes = observation.counts().getLoadBytes(directedLink);
+      double capacityBytes = LinkBaselines.getWindowCapacityBytes(topology, directedLink >> 1);
+      if (loadBytes >= HIGH_UTILIZATION * capacityBytes
+          && hasArrivalSurge(directedLink, observation)) {
+        utilizations.merge(directedLink >> 1, loadBytes / capacityBytes, Math::max);
+      }
+    }
+    return utilizations;
+  }
+
   /** Returns whether {@code directedLink} has far more new flows than usual in this window. */
   static boolean hasArrivalSurge(int directedLink, Observation observation) {
     return observation.baselines().getAge(directedLink >> 1) > 0
@@ -241,7 +261,8 @@ final class LoadMonitor {
 
   private static boolean isSurge(double arrivalCount, double expectedCount) {
     return arrivalCount >= SURGE_FACTOR * expectedCount
-        && FastLog.computeExcessEvidence(arrivalCount, USUAL_ARRIVAL_FACTOR * expectedCount + 0.5) >= SURGE_EVIDENCE;
+        && FastLog.computeExcessEvidence(arrivalCount, USUAL_ARRIVAL_FACTOR * expectedCount + 0.5)
+            >= SURGE_EVIDENCE;
   }
 
   private double getUtilization() {
@@ -303,7 +324,8 @@ final class LoadMonitor {
     return longUtilization >= LONG_FLOW_UTILIZATION
         && getUtilization()
             >= LONG_FLOW_UTILIZATION * 0.8
-                + Math.max(getBaseline(), Math.min(HIGH_UTILIZATION, LOAD_RISE_FACTOR * getBaseline()));
+                + Math.max(
+                    getBaseline(), Math.min(HIGH_UTILIZATION, LOAD_RISE_FACTOR * getBaseline()));
   }
 
   private boolean hasConcurrentLoad() {

@@ -52,18 +52,20 @@ final class LoadTests {
         hasBursts |= LoadMonitor.hasBursts(episode, direction);
         rise = Math.max(rise, LoadMonitor.computeLoadRise(episode, direction));
         concurrentUtilization =
-            Math.max(concurrentUtilization, LoadMonitor.getConcurrentUtilization(episode, direction));
+            Math.max(
+                concurrentUtilization, LoadMonitor.getConcurrentUtilization(episode, direction));
       }
     }
     return new Decision(
         Cause.LOAD_RISE,
         (rise < LOAD_RISE_FACTOR && !hasMoreArrivals && !(hasBursts && couldBeCongestion()))
- || isOutage(),
+            || isOutage(),
         List.of(),
         String.format(
             Locale.ROOT,
             "the load is at least %.1f times its baseline, concurrent slow flows fill %.0f%% of the link, and arrivals have %s",
-            rise, 100 * concurrentUtilization,
+            rise,
+            100 * concurrentUtilization,
             hasMoreArrivals ? "surged" : "not surged"));
   }
 
@@ -85,10 +87,13 @@ final class LoadTests {
 
   Decision testBurst() {
     long spanMs = episode.impairedSlots.size() * Timing.SLOT_MS;
-    boolean isInterruption = strongestBand == Severity.STALLED || (isOutage() && signature.isInterrupted());
+    boolean isInterruption =
+        strongestBand == Severity.STALLED || (isOutage() && signature.isInterrupted());
     return new Decision(
         Cause.BURST,
-        spanMs >= (isInterruption ? MIN_INTERRUPTION_SPAN_MS : MIN_SPAN_MS) && candidate.quietWindowCount <= (episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0),
+        spanMs >= (isInterruption ? MIN_INTERRUPTION_SPAN_MS : MIN_SPAN_MS)
+            && candidate.quietWindowCount
+                <= (episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0),
         List.of(),
         String.format(Locale.ROOT, "the slow flows cover %.1f s", spanMs / 1e3));
   }
@@ -112,13 +117,16 @@ final class LoadTests {
             Locale.ROOT,
             "the slowdown began %.1f s ago, and a long flow is first exported after %.1f s%s",
             elapsedMs / 1e3,
-            observation.sliceLatencyMs() / 1e3, episode.missedSlicePhases == 0 ? "" : ", perhaps in an incomplete window"));
+            observation.sliceLatencyMs() / 1e3,
+            episode.missedSlicePhases == 0 ? "" : ", perhaps in an incomplete window"));
   }
 
   /** Slow data in both directions is a fault, unless both have gained traffic. */
-  private boolean couldBeCongestion() {
+  boolean couldBeCongestion() {
     return !isOutage()
-        && (candidate.isCongested() || !(isRefuted(0) && isRefuted(1)) || (LoadMonitor.hasMoreFlows(episode, 0) && LoadMonitor.hasMoreFlows(episode, 1)));
+        && (candidate.isCongested()
+            || !(isRefuted(0) && isRefuted(1))
+            || (LoadMonitor.hasMoreFlows(episode, 0) && LoadMonitor.hasMoreFlows(episode, 1)));
   }
 
   /** Returns whether congestion in {@code direction} alone cannot explain the slow flows. */
@@ -154,7 +162,8 @@ final class LoadTests {
       ackCount -= observation.counts().getOutlierCount(link, ackChannel, band);
     }
     return Math.min(expectedCount, expectedAckCount) >= MIN_COLLAPSE_FLOW_COUNT
-        && observation.counts().getArrivalCount(2 * link + direction) <= COLLAPSE_SHARE * expectedCount
+        && observation.counts().getArrivalCount(2 * link + direction)
+            <= COLLAPSE_SHARE * expectedCount
         && ackCount <= COLLAPSE_SHARE * expectedAckCount;
   }
 }

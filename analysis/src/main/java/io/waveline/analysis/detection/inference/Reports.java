@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -59,6 +60,8 @@ public final class Reports {
     List<Findings.Suspect> suspects = new ArrayList<>();
     List<Findings.Congestion> congestion = new ArrayList<>();
     List<Findings.SlowService> services = new ArrayList<>();
+    Map<Integer, Double> floodedLinks =
+        observation.isWarmingUp() ? new TreeMap<>() : LoadMonitor.findFloodedLinks(observation);
     Map<Integer, Integer> linkCountsBySwitch = new LinkedHashMap<>();
     for (Assessment assessment : observation.isWarmingUp() ? List.<Assessment>of() : assessments) {
       Candidate candidate = assessment.getCandidate();
@@ -67,6 +70,7 @@ public final class Reports {
       List<Integer> subjects = objection.map(Decision::subjects).orElse(List.of());
       Cause cause = objection.map(Decision::cause).orElse(null);
       if (status == Status.CONGESTED) {
+        floodedLinks.remove(candidate.link);
         congestion.add(
             new Findings.Congestion(topology.getLinkId(candidate.link), getUtilization(candidate)));
       } else if (status == Status.EXPLAINED && cause == Cause.SWITCH) {
@@ -111,6 +115,10 @@ public final class Reports {
                     new Findings.SlowSwitch(
                         topology.getDeviceName(entry.getKey()), entry.getValue()))
             .toList();
+    floodedLinks.forEach(
+        (link, utilization) ->
+            congestion.add(
+                new Findings.Congestion(topology.getLinkId(link), roundFigure(utilization))));
     return new Findings(
         truncateList(suspects),
         truncateList(congestion),

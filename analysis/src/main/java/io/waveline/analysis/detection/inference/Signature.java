@@ -101,7 +101,9 @@ final class Signature {
    */
   boolean hasDelayedAcks(int direction) {
     return isExcessive(DELAYED, getAckChannel(direction), MIN_DELAYED_COUNT, direction)
- && (isHostLink || getRate(DELAYED, direction) >= MIN_RELATIVE_RATE * getRate(DELAYED, getAckChannel(direction)));
+        && (isHostLink
+            || getRate(DELAYED, direction)
+                >= MIN_RELATIVE_RATE * getRate(DELAYED, getAckChannel(direction)));
   }
 
   /** Returns whether flows that put no packet into {@code direction} are slow too. */
@@ -136,10 +138,12 @@ final class Signature {
   }
 
   /** Squaring the responsibility suppresses the bands whose fitted rate is only noise. */
-  private void addFlow(Member member, WindowEvidence evidence, double queueLimitMs, Observation observation) {
+  private void addFlow(
+      Member member, WindowEvidence evidence, double queueLimitMs, Observation observation) {
     OutlierFlow record = member.flow.record;
     int channel = member.channel;
-    double count = member.responsibility * member.responsibility * evidence.getScale(member) * member.weight;
+    double count =
+        member.responsibility * member.responsibility * evidence.getScale(member) * member.weight;
     double chanceCount = count * (1 - member.responsibility);
     addCount(SLOW, channel, count);
     if (member.isRepeat) {
@@ -190,7 +194,9 @@ final class Signature {
     }
     double bytes =
         record.octets()
-            * (record.isSmall() || record.octets() > MAX_SMALL_OCTETS ? 1 : DATA_BYTES_PER_ACK_BYTE);
+            * (record.isSmall() || record.octets() > MAX_SMALL_OCTETS
+                ? 1
+                : DATA_BYTES_PER_ACK_BYTE);
     double roundTripCount =
         FIXED_ROUND_TRIPS
             + FastLog.log(1 + bytes / INITIAL_WINDOW_BYTES) / FastLog.log(2)

@@ -55,7 +55,9 @@ final class Timing {
     long windowIndex = observation.context().startMs() / Windows.LENGTH_MS;
     if (episode.onsetMs != Episode.NO_TIME && !candidate.history.isEmpty()) {
       long firstMissedIndex = candidate.history.getLast().startMs() / Windows.LENGTH_MS + 1;
-      for (long index = Math.max(firstMissedIndex, windowIndex - phaseCount); index < windowIndex; index++) {
+      for (long index = Math.max(firstMissedIndex, windowIndex - phaseCount);
+          index < windowIndex;
+          index++) {
         episode.missedSlicePhases |= 1L << (index % phaseCount);
       }
     }

@@ -24,7 +24,6 @@ final class WindowEvidence {
   private static final int FIT_ITERATIONS = 4;
   private static final int[][] CHANNEL_PAIRS = {{0, 1}, {0, 2}, {1, 3}};
   private static final double OPAQUE_MULTIPLICITY = 1.1;
-  private static final float MIN_TIMEOUT_MS = 150;
 
   /** Below this, a rate is the rounding error of causes that were added and withdrawn. */
   private static final double NEGLIGIBLE_RATE = 1e-12;
@@ -158,24 +157,6 @@ final class WindowEvidence {
 
   double getExposure(int cell) {
     return exposures[cell];
-  }
-
-  /**
-   * Counts the link's outliers that no queue explains: stalled, or small and delayed by a timeout.
-   */
-  double countTimeouts(int channel) {
-    double count = 0;
-    for (Member member : members) {
-      OutlierFlow record = member.flow.record;
-      boolean isTimeout =
-          record.getBand() == Severity.STALLED
-              || (record.getBand() != Severity.MILD
-                  && record.durationMs() >= MIN_TIMEOUT_MS
-                  && record.isSmall());
-      count +=
-          isTimeout && member.channel == channel ? member.responsibility * getScale(member) : 0;
-    }
-    return count;
   }
 
   /** Scales the fetched outliers of each cell to its exact count. */
