@@ -162,7 +162,7 @@ final class BlobTree {
       if (syncedIds.cardinality() > reportedCount) {
         reportedCount = syncedIds.cardinality();
         BinaryWriter writer = new BinaryWriter().writeByte(REPORT).writeLong(parentKey);
-        messenger.send(
+        messenger.sendReply(
             parentId, Channel.BLOB, writer.writeBytes(syncedIds.toByteArray()).toByteArray());
       }
     }
@@ -177,6 +177,7 @@ final class BlobTree {
     private final long key;
     private final BitSet syncedIds = new BitSet();
     private EventLoop.Timer roundTimer = () -> {};
+    private long roundTimeoutMs;
     private int roundCount;
 
     Root(
@@ -211,9 +212,8 @@ final class BlobTree {
         Collections.shuffle(missingIds, loop.getRandom());
       }
       List<byte[]> pieces = BlobBundle.encodePieces(blobs);
-      roundTimer =
-          loop.schedule(
-              2 * PieceSender.computeTimeoutMs(messenger, pieces.size()), this::startRound);
+      roundTimeoutMs = 2 * PieceSender.computeTimeoutMs(messenger, pieces.size());
+      roundTimer = loop.schedule(roundTimeoutMs, this::startRound);
       if (!syncedIds.get(localId)) {
         writeLocally(blobs, lease, this::addSyncedIds);
       }
@@ -228,6 +228,7 @@ final class BlobTree {
     }
 
     private void addSyncedIds(BitSet memberIds) {
+      int previousCount = syncedIds.cardinality();
       syncedIds.or(memberIds);
       int majoritySize = membership.getMajoritySize();
       if (syncedIds.cardinality() >= majoritySize
@@ -235,6 +236,11 @@ final class BlobTree {
           && reportHandlers.remove(key) != null) {
         roundTimer.cancel();
         onSuccess.run();
+      } else if (syncedIds.cardinality() > previousCount && reportHandlers.containsKey(key)) {
+        // Another round takes other connections, so it does not help a tree that is still opening
+        // its own.
+        roundTimer.cancel();
+        roundTimer = loop.schedule(roundTimeoutMs, this::startRound);
       }
     }
   }

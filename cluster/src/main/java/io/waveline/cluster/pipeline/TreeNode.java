@@ -108,6 +108,8 @@ final class TreeNode {
         services.messenger().scaleTimeout(STRAGGLER_TIMEOUT_MS)
             + STRAGGLER_TIMEOUT_MS * failedAttemptCount / 2
             + STRAGGLER_TIMEOUT_PER_LEVEL_MS * location.height();
+    // Opens the connections of all levels at once, instead of one level after another.
+    childIds.forEach(channel::sendKeepAlive);
     if (services.state().getNextWindowStartMs() != ClusterState.NO_WINDOW) {
       prefetchContext(services.state().getNextWindowStartMs());
     }

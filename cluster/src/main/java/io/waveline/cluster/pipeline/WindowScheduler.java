@@ -72,6 +72,8 @@ final class WindowScheduler {
     this.shardBytes = new long[assignment.shards().size()];
     this.openWindowMs = state.getNextWindowStartMs();
     steps.start();
+    // Opens the connections of the first commit while senders still resend.
+    services.blobs().replicate(List.of(), _ -> {}, _ -> {});
   }
 
   void acceptHeartbeat(Frame.Heartbeat heartbeat) {
