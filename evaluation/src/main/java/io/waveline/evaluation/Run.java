@@ -9,6 +9,7 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.evaluation.RunResult.FaultClass;
+import io.waveline.evaluation.reference.OracleKind;
 import io.waveline.evaluation.reference.ReferenceMethods;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -25,10 +26,10 @@ import io.waveline.simulator.traffic.LinkLoads;
 import io.waveline.simulator.traffic.Sampling;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
@@ -58,7 +59,8 @@ final class Run {
   private final @Nullable ReferenceMethods references;
   private final List<TruthRecorder> recorders = new ArrayList<>();
   private final List<WindowLine> windows = new ArrayList<>();
-  private final Map<Integer, Long> oracleTimesMs = new HashMap<>();
+  private final Map<OracleKind, Map<Integer, Long>> oracleTimesMs =
+      Map.of(OracleKind.BUDGETED, new TreeMap<>(), OracleKind.INFORMED, new TreeMap<>());
   private final Map<String, SweepRecorder> sweeps = new TreeMap<>();
   private final Map<Long, Double> peakScores = new TreeMap<>();
   private long elapsedNs;
@@ -163,12 +165,10 @@ final class Run {
         elapsedNs / 1e9,
         IntStream.range(0, simulation.getFaults().size()).mapToObj(this::judgeFault).toList(),
         alarmLog.findFalseAlarms(),
+        earlier != null ? earlier.oracleFalseAlarms() : findFalseAlarms(OracleKind.BUDGETED),
         earlier != null
-            ? earlier.oracleFalseAlarms()
-            : oracleTimesMs.entrySet().stream()
-                .filter(entry -> truth.isFalseAlarm(entry.getKey(), entry.getValue()))
-                .map(entry -> alarmLog.describeFalseAlarm(entry.getKey(), entry.getValue()))
-                .toList(),
+            ? earlier.informedOracleFalseAlarms()
+            : findFalseAlarms(OracleKind.INFORMED),
         eventCounts,
         alarmLog.judgeBehavior(),
         judgeCoverage(),
@@ -227,7 +227,11 @@ final class Run {
   private void closeReferenceWindow(ReferenceMethods methods, WindowLine window) {
     ReferenceMethods.Conclusions conclusions =
         methods.closeWindow(window.startMs(), getTrueCoverage(window) >= COMPLETE_COVERAGE);
-    conclusions.oracleLinks().forEach(link -> oracleTimesMs.putIfAbsent(link, window.endMs()));
+    conclusions
+        .oracleLinks()
+        .forEach(
+            (kind, links) ->
+                links.forEach(link -> getOracleTimesMs(kind).putIfAbsent(link, window.endMs())));
     conclusions
         .baselineScores()
         .forEach(
@@ -239,14 +243,33 @@ final class Run {
                     .addEpoch(scores, window.endMs()));
   }
 
+  private Map<Integer, Long> getOracleTimesMs(OracleKind kind) {
+    return Objects.requireNonNull(oracleTimesMs.get(kind));
+  }
+
+  private @Nullable Double getOracleSeconds(OracleKind kind, PlacedEvent fault) {
+    Long namedMs = getOracleTimesMs(kind).get(fault.link());
+    long onsetMs = truth.getOnsetMs(fault);
+    return namedMs == null || namedMs <= onsetMs ? null : (namedMs - onsetMs) / 1000.0;
+  }
+
+  private List<RunResult.FalseAlarm> findFalseAlarms(OracleKind kind) {
+    return getOracleTimesMs(kind).entrySet().stream()
+        .filter(entry -> truth.isFalseAlarm(entry.getKey(), entry.getValue()))
+        .map(entry -> alarmLog.describeFalseAlarm(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
   private RunResult.Fault judgeFault(int index) {
     PlacedEvent fault = simulation.getFaults().get(index);
-    long onsetMs = truth.getOnsetMs(fault);
-    Long oracleMs = oracleTimesMs.get(fault.link());
-    Double oracleS = oracleMs == null || oracleMs <= onsetMs ? null : (oracleMs - onsetMs) / 1000.0;
-    if (earlier != null) {
-      oracleS = earlier.faults().get(index).oracleS();
-    }
+    Double oracleS =
+        earlier != null
+            ? earlier.faults().get(index).oracleS()
+            : getOracleSeconds(OracleKind.BUDGETED, fault);
+    Double informedS =
+        earlier != null
+            ? earlier.faults().get(index).informedOracleS()
+            : getOracleSeconds(OracleKind.INFORMED, fault);
     int hurtFlows = recorders.getFirst().getHurtFlowCount(index);
     LinkLoads loads = simulation.getTraffic().getLoads();
     double load = loads.getLoad(2 * fault.link()) + loads.getLoad(2 * fault.link() + 1);
@@ -260,6 +283,8 @@ final class Run {
         Math.round(60e6 * load * simulation.getTraffic().getRecordsPerByte()),
         alarmLog.getNamedSeconds(fault),
         oracleS,
+        classifyFault(fault, hurtFlows, informedS),
+        informedS,
         alarmLog.isSuspected(fault),
         Json.MAPPER.convertValue(fault.event().effect(), new TypeReference<>() {}));
   }

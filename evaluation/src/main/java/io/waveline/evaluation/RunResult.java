@@ -1,6 +1,8 @@
 package io.waveline.evaluation;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public record RunResult(
     List<Fault> faults,
     List<FalseAlarm> falseAlarms,
     List<FalseAlarm> oracleFalseAlarms,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<FalseAlarm> informedOracleFalseAlarms,
     Map<String, Integer> eventCounts,
     Behavior behavior,
     Coverage coverage,
@@ -85,8 +88,28 @@ public record RunResult(
       long flowCount,
       @Nullable Double namedS,
       @Nullable Double oracleS,
+      FaultClass informedClass,
+      @Nullable Double informedOracleS,
       boolean isSuspected,
       Map<String, Object> parameters) {
+    /** Returns this fault with the class and the time of the informed oracle. */
+    public Fault withInformedOracle() {
+      return new Fault(
+          link,
+          kind,
+          tier,
+          startS,
+          informedClass,
+          hurtFlows,
+          flowCount,
+          namedS,
+          informedOracleS,
+          informedClass,
+          informedOracleS,
+          isSuspected,
+          parameters);
+    }
+
     @JsonIgnore
     public boolean isNamedInTime() {
       return namedS != null && namedS <= DEADLINE_S;

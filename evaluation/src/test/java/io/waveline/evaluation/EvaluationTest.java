@@ -132,6 +132,28 @@ class EvaluationTest {
     assertThat(other.oracleS()).isLessThan(60);
   }
 
+  @Test
+  void oracleNamesNeitherOfTwoLinksThatCarryTheSameFlows() throws Exception {
+    RunResult run =
+        evaluate(
+                1,
+                false,
+                """
+                fabric: {regions: 1, pods_per_region: 2, racks_per_pod: 4, hosts_per_rack: 10}
+                duration_s: 70
+                export: {records_per_host_second: 10}
+                routing: {changes_per_minute: 0}
+                events:
+                  - {type: blackhole, start_s: 5, direction: both, target: {tier: rack}}
+                  - {type: loss, start_s: 5, loss_rate: 0.05, direction: both, target: {tier: spine}}
+                """)
+            .getFirst();
+
+    assertThat(run.faults().getFirst().oracleS()).isLessThan(20);
+    assertThat(run.faults().getLast().faultClass()).isEqualTo(FaultClass.BEYOND_ORACLE);
+    assertThat(run.oracleFalseAlarms()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"faults", "life-cycle", "exporters", "events", "coverage"})
   void everyBuiltInCaseIsValid(String suite) throws Exception {
@@ -152,7 +174,9 @@ class EvaluationTest {
   private List<RunResult> evaluate(
       int seedCount, boolean hasBaselines, String yaml, List<RunResult> earlierRuns)
       throws Exception {
-    Case source = new Case("test", "test", (FABRIC + yaml).getBytes(UTF_8));
+    Case source =
+        new Case(
+            "test", "test", (yaml.startsWith("fabric:") ? yaml : FABRIC + yaml).getBytes(UTF_8));
     return new Evaluation(new Evaluation.Options(2, 1, hasBaselines, Map.of()), directory)
         .runCases(
             IntStream.rangeClosed(1, seedCount)

@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,6 @@ final class Timeline {
   private final Scenario scenario;
   private final ClosNetwork network;
   private final TrafficModel traffic;
-  private final Forwarding initialForwarding;
   private final List<Reservation> reservations = new ArrayList<>();
 
   /** Datagrams of these exporters are lost at {@code lossRate}; they may reboot at the end. */
@@ -55,10 +55,10 @@ final class Timeline {
     this.network = network;
     this.traffic = traffic;
     disturbances = new Disturbances(traffic);
-    initialForwarding = new Forwarding(network, List.of(), 0, 0);
     TargetSelector targets = new TargetSelector(network, traffic.getLoads());
     long eventSeed = SeededRandom.deriveSeed(scenario.seed(), "events");
     long startUs = 1000 * scenario.startMs();
+    List<Consumer<Forwarding>> elephantEvents = new ArrayList<>();
     for (int index = 0; index < scenario.events().size(); index++) {
       Event event = scenario.events().get(index);
       SeededRandom random = new SeededRandom(SeededRandom.deriveSeed(eventSeed, index));
@@ -70,8 +70,15 @@ final class Timeline {
       if (!placed.isFault()) {
         otherEvents.add(placed);
       }
+      int eventIndex = index;
+      if (event.effect() instanceof Effect.Elephants elephants) {
+        elephantEvents.add(routes -> addElephants(placed, eventIndex, elephants, routes, random));
+      }
       addEvent(placed, index, random);
     }
+    Forwarding withoutChurn =
+        new Forwarding(network, routeChanges, scenario.routing().convergenceMs(), scenario.seed());
+    elephantEvents.forEach(placement -> placement.accept(withoutChurn));
     SeededRandom random = new SeededRandom(scenario.seed(), "route churn");
     addChurn(
         new Interval(startUs, startUs + 1_000_000L * scenario.durationS()),
@@ -104,13 +111,6 @@ final class Timeline {
               interval,
               incast,
               random);
-      case Effect.Elephants elephants -> {
-        int service = findService(elephants.service(), random.nextIndex(network.hostCount));
-        IntSet switches =
-            disturbances.addElephants(
-                index, link, service, interval, elephants, initialForwarding, random);
-        reservations.add(new Reservation(interval, switches));
-      }
       case Effect.SlowService slow -> addSlowService(placed, slow);
       case Effect.Surge surge -> disturbances.addSurge(interval, surge);
       case Effect.Drain _ -> {
@@ -137,9 +137,22 @@ final class Timeline {
                   drawSwitches(getRacks(placed, loss.scope()), loss.exporterFraction(), random),
                   loss.lossRate(),
                   loss.reboot()));
-      // Added after all reservations are known.
-      case Effect.RouteChurn _ -> {}
+      // Added after all drains, and then all reservations, are known.
+      case Effect.Elephants _, Effect.RouteChurn _ -> {}
     }
+  }
+
+  private void addElephants(
+      PlacedEvent placed,
+      int index,
+      Effect.Elephants elephants,
+      Forwarding routes,
+      SeededRandom random) {
+    int service = findService(elephants.service(), random.nextIndex(network.hostCount));
+    IntSet switches =
+        disturbances.addElephants(
+            index, placed.link(), service, placed.interval(), elephants, routes, random);
+    reservations.add(new Reservation(placed.interval(), switches));
   }
 
   private void addFault(PlacedEvent placed, Effect.Fault fault) {

@@ -82,6 +82,20 @@ class TrafficTest {
     }
   }
 
+  @Test
+  void elephantsFillTheirLinkAfterADrainChangesThePaths() {
+    String elephants =
+        "{type: elephants, label: full, start_s: -20, direction: up, target: {tier: rack}}";
+    String drain = "{type: drain, start_s: -10, target: {same_as: full, tier: rack}}";
+    Simulation simulation =
+        Simulations.create(
+            2, STEADY + "fabric: {planes: 4}\nevents: [%s, %s]".formatted(elephants, drain));
+    int uplink = 2 * simulation.getOtherEvents().getFirst().link();
+
+    assertThat(measureLoads(simulation)[uplink])
+        .isGreaterThan(0.9 * simulation.getTraffic().getLoads().getCapacity(uplink));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -11,6 +11,7 @@ import io.waveline.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,22 @@ final class HealthyModel {
   /** For each group, the first bin that is not in each tail, and then the exemplar's bin. */
   private final int[][] thresholds;
 
+  private final EvidenceFilter filter;
+  private final int[][] histograms;
+  private final ScoredRecords scored = new ScoredRecords();
+
+  private HealthyModel(OracleKind kind, Simulation twin) {
+    int groupCount =
+        twin.getScenario().traffic().services().size() * ObservedFlows.GROUPS_PER_SERVICE;
+    thresholds = new int[groupCount][0];
+    histograms = new int[groupCount][BIN_COUNT];
+    linkCounts = new LinkCounts(twin.getNetwork().getLinkCount());
+    filter = new EvidenceFilter(kind);
+  }
+
   /** Measures the fabric under {@code surge}, which changes what is healthy, or else at rest. */
-  HealthyModel(Scenario scenario, @Nullable Event surge) throws IOException {
+  static Map<OracleKind, HealthyModel> measure(Scenario scenario, @Nullable Event surge)
+      throws IOException {
     int speedup = surge == null ? 1 : SURGE_SPEEDUP;
     List<Event> events =
         surge == null
@@ -60,32 +75,15 @@ final class HealthyModel {
                 scenario.export(),
                 new Scenario.RoutingSpec(0, 0, 0),
                 events));
-    int groupCount = scenario.traffic().services().size() * ObservedFlows.GROUPS_PER_SERVICE;
-    thresholds = new int[groupCount][0];
-    linkCounts = new LinkCounts(twin.getNetwork().getLinkCount());
-    int[][] histograms = new int[groupCount][BIN_COUNT];
-    ScoredRecords scored = new ScoredRecords();
+    HealthyModel budgeted = new HealthyModel(OracleKind.BUDGETED, twin);
+    HealthyModel informed = new HealthyModel(OracleKind.INFORMED, twin);
     long switchMs = twin.getStartMs() + 1000L * DISTRIBUTION_S / speedup;
     ObservedFlows observer =
         new ObservedFlows(
             twin,
             observed -> {
-              if (observed.slice.hasNonFaultCause) {
-                return;
-              }
-              if (observed.exportTimeMs < switchMs) {
-                histograms[observed.group][observed.bin]++;
-                return;
-              }
-              if (thresholds[0].length == 0) {
-                computeThresholds(histograms);
-              }
-              int level = getLevel(observed);
-              if (observed.registerLevel(level)) {
-                scored.clear();
-                scored.add(observed, level, 0, true);
-                linkCounts.addRecord(scored, 0, 1);
-              }
+              budgeted.addRecord(observed, switchMs);
+              informed.addRecord(observed, switchMs);
             });
     try (DatagramSource source =
         twin.openSource(Partition.ALL, twin.getStartMs(), twin.getEndMs(), observer)) {
@@ -93,12 +91,30 @@ final class HealthyModel {
         // The observer does the work.
       }
     }
-    if (thresholds[0].length == 0) {
-      computeThresholds(histograms);
+    return Map.of(OracleKind.BUDGETED, budgeted, OracleKind.INFORMED, informed);
+  }
+
+  /** Records before {@code switchMs} give the distributions, and later ones the links' rates. */
+  private void addRecord(ObservedFlows observed, long switchMs) {
+    if (filter.isExcused(observed)) {
+      return;
+    }
+    if (observed.exportTimeMs < switchMs) {
+      histograms[observed.group][observed.bin]++;
+      return;
+    }
+    int level = getLevel(observed);
+    if (filter.registerLevel(observed, level)) {
+      scored.clear();
+      scored.add(observed, level, 0, true);
+      linkCounts.addRecord(scored, 0, 1);
     }
   }
 
   int getLevel(ObservedFlows observed) {
+    if (thresholds[0].length == 0) {
+      computeThresholds();
+    }
     int[] bins = thresholds[observed.group];
     int level = 0;
     while (level < QUANTILES.length && observed.bin < bins[level]) {
@@ -113,7 +129,7 @@ final class HealthyModel {
   }
 
   /** A group that is too small takes the distribution of its size class, or else of all records. */
-  private void computeThresholds(int[][] histograms) {
+  private void computeThresholds() {
     int[][] bySize = new int[SIZE_CLASS_COUNT][BIN_COUNT];
     int[] overall = new int[BIN_COUNT];
     for (int group = 0; group < histograms.length; group++) {

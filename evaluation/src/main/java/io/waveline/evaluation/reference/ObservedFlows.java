@@ -9,7 +9,6 @@ import io.waveline.simulator.network.Forwarding;
 import io.waveline.simulator.network.Route;
 import io.waveline.simulator.traffic.Flow;
 import io.waveline.simulator.traffic.Slice;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.Consumer;
@@ -29,11 +28,9 @@ final class ObservedFlows implements RecordObserver {
   private static final int MIN_RATE_EXPONENT = -24;
   private static final long SAMPLE_MEMORY_US = 10_000_000;
 
-  /** The shortest active timeout: a shorter record is the only slice of its flow, or the last. */
-  private static final long MIN_SLICED_US = 1_000_000;
-
   final Route dataRoute = new Route();
   final Route ackRoute = new Route();
+  final boolean isSflow;
   int group;
 
   /** The logarithm of the throughput, in steps of an eighth of an octave. */
@@ -47,9 +44,10 @@ final class ObservedFlows implements RecordObserver {
   private final ClosNetwork network;
   private final Consumer<ObservedFlows> sink;
   private final boolean isPerPacket;
-  private final boolean isSflow;
   private final Route laterRoute = new Route();
-  private final Long2IntOpenHashMap flowLevels = new Long2IntOpenHashMap();
+  private boolean isTraced;
+  private boolean isSliceOnOnePath;
+  private boolean isFlowOnOnePath;
   private long lastSliceKey;
   private Long2LongMap sampleTimesUs = new Long2LongOpenHashMap();
   private Long2LongMap olderSampleTimesUs = new Long2LongOpenHashMap();
@@ -102,19 +100,39 @@ final class ObservedFlows implements RecordObserver {
         flow.service * GROUPS_PER_SERVICE
             + (2 * getPathClass() + (flow.isAckOnly ? 1 : 0)) * SIZE_CLASS_COUNT
             + sizeClass;
+    isTraced = false;
     sink.accept(this);
   }
 
-  /** Fills both routes as they were at the record's start, and returns whether they lasted. */
-  boolean traceRoutes() {
-
-    boolean isDataRouteStable = traceRoute(dataRoute, true);
-    return traceRoute(ackRoute, false) && isDataRouteStable;
+  /**
+   * Returns whether the record's routes lasted; one that took several paths says nothing certain
+   * about any of them. A flow that stalled on an earlier path is still backing off on the next, so
+   * the budgeted oracle looks back to the flow's start.
+   */
+  boolean hasOnePath(OracleKind kind) {
+    traceRoutes();
+    return kind == OracleKind.INFORMED ? isSliceOnOnePath : isFlowOnOnePath;
   }
 
-  private boolean traceRoute(Route route, boolean isData) {
+  /** Fills both routes as they were at the record's start. */
+  void traceRoutes() {
+    if (isTraced) {
+      return;
+    }
+    isTraced = true;
+    isFlowOnOnePath = flow.startUs == slice.startUs || traceRoutes(flow.startUs);
+    isSliceOnOnePath = traceRoutes(slice.startUs);
+    isFlowOnOnePath &= isSliceOnOnePath;
+  }
+
+  private boolean traceRoutes(long fromUs) {
+    boolean isDataRouteStable = traceRoute(dataRoute, true, fromUs);
+    return traceRoute(ackRoute, false, fromUs) && isDataRouteStable;
+  }
+
+  private boolean traceRoute(Route route, boolean isData, long fromUs) {
     Forwarding forwarding = simulation.getForwarding();
-    forwarding.traceRoute(flow.orientRoute(route, isData), slice.startUs);
+    forwarding.traceRoute(flow.orientRoute(route, isData), fromUs);
     for (long timeUs = route.getValidUntilUs();
         timeUs <= slice.endUs;
         timeUs = laterRoute.getValidUntilUs()) {
@@ -124,20 +142,6 @@ final class ObservedFlows implements RecordObserver {
       }
     }
     return true;
-  }
-
-  /**
-   * Returns whether the record is new evidence. The slices or samples of one slow flow are not
-   * independent, so only one that is slower than the flow's earlier ones counts again.
-   */
-  boolean registerLevel(int level) {
-    if (level == 0
-        || !(isSflow || flow.isPersistent || slice.endUs - slice.startUs >= MIN_SLICED_US)) {
-      return true;
-    }
-    boolean isSlower = level > flowLevels.get(flow.id);
-    flowLevels.mergeInt(flow.id, level, Math::max);
-    return isSlower;
   }
 
   private int getPathClass() {

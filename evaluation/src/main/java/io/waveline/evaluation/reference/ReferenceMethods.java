@@ -6,9 +6,8 @@ import io.waveline.simulator.RecordObserver;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.Effect;
 import io.waveline.simulator.traffic.Interval;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,25 +19,21 @@ public final class ReferenceMethods {
   private static final int EPOCH_WINDOWS = 6;
 
   private final int linkCount;
-  private final HealthyModel atRest;
-  private final Map<Interval, HealthyModel> duringSurges = new LinkedHashMap<>();
-  private final Oracle oracle;
+  private final Map<OracleKind, OracleFeed> feeds = new EnumMap<>(OracleKind.class);
   private final ObservedFlows observer;
   private final long firstWindowMs;
   private final boolean hasBaselines;
-  private final Long2ObjectMap<OpenWindow> openWindows = new Long2ObjectOpenHashMap<>();
 
   private final ScoredRecords epochRecords = new ScoredRecords();
   private int epochWindowCount;
-
-  private record OpenWindow(ScoredRecords records, long[] unharmedTotals) {}
 
   /**
    * What the methods conclude at the end of a window.
    *
    * @param baselineScores by variant, a score for each link; empty unless an epoch ends
    */
-  public record Conclusions(List<Integer> oracleLinks, Map<String, double[]> baselineScores) {}
+  public record Conclusions(
+      Map<OracleKind, List<Integer>> oracleLinks, Map<String, double[]> baselineScores) {}
 
   /**
    * The methods begin at the first event, so the quiet start costs the baselines no false alarm.
@@ -46,19 +41,20 @@ public final class ReferenceMethods {
   public ReferenceMethods(Simulation simulation, boolean hasBaselines) throws IOException {
     this.hasBaselines = hasBaselines;
     linkCount = simulation.getNetwork().getLinkCount();
-    atRest = new HealthyModel(simulation.getScenario(), null);
+    Map<OracleKind, HealthyModel> atRest = HealthyModel.measure(simulation.getScenario(), null);
+    Map<Interval, Map<OracleKind, HealthyModel>> duringSurges = new LinkedHashMap<>();
     for (PlacedEvent placed : simulation.getOtherEvents()) {
       if (placed.event().effect() instanceof Effect.Surge) {
         duringSurges.put(
-            placed.interval(), new HealthyModel(simulation.getScenario(), placed.event()));
+            placed.interval(), HealthyModel.measure(simulation.getScenario(), placed.event()));
       }
     }
-    oracle =
-        new Oracle(
-            linkCount,
-            Stream.concat(Stream.of(atRest), duringSurges.values().stream())
-                .map(model -> model.linkCounts)
-                .toList());
+    atRest.forEach(
+        (kind, model) -> {
+          Map<Interval, HealthyModel> surgeModels = new LinkedHashMap<>();
+          duringSurges.forEach((interval, models) -> surgeModels.put(interval, models.get(kind)));
+          feeds.put(kind, new OracleFeed(kind, linkCount, model, surgeModels));
+        });
     observer = new ObservedFlows(simulation, this::addRecord);
     firstWindowMs =
         Windows.getStartMs(
@@ -74,38 +70,33 @@ public final class ReferenceMethods {
 
   /** Ends a window. Like the detector, the methods use only windows that are complete. */
   public Conclusions closeWindow(long startMs, boolean isComplete) {
-    OpenWindow window = openWindows.remove(startMs);
-    if (window == null || !isComplete) {
-      return new Conclusions(List.of(), Map.of());
-    }
+    Map<OracleKind, List<Integer>> oracleLinks = new EnumMap<>(OracleKind.class);
     Map<String, double[]> scores = Map.of();
-    if (hasBaselines) {
-      epochRecords.addAll(window.records);
-      if (++epochWindowCount % EPOCH_WINDOWS == 0) {
-        scores = Baselines.scoreLinks(linkCount, epochRecords);
-        epochRecords.clear();
+    for (Map.Entry<OracleKind, OracleFeed> feed : feeds.entrySet()) {
+      OracleFeed.OpenWindow window = feed.getValue().removeWindow(startMs);
+      if (window != null && isComplete) {
+        oracleLinks.put(feed.getKey(), feed.getValue().nameLinks(window));
+        if (hasBaselines && feed.getKey() == OracleKind.INFORMED) {
+          scores = addToEpoch(window.records());
+        }
       }
     }
-    return new Conclusions(oracle.addWindow(window.records, window.unharmedTotals), scores);
+    return new Conclusions(oracleLinks, scores);
+  }
+
+  private Map<String, double[]> addToEpoch(ScoredRecords records) {
+    epochRecords.addAll(records);
+    if (++epochWindowCount % EPOCH_WINDOWS != 0) {
+      return Map.of();
+    }
+    Map<String, double[]> scores = Baselines.scoreLinks(linkCount, epochRecords);
+    epochRecords.clear();
+    return scores;
   }
 
   private void addRecord(ObservedFlows observed) {
-    if (observed.exportTimeMs < firstWindowMs) {
-      return;
+    if (observed.exportTimeMs >= firstWindowMs) {
+      feeds.values().forEach(feed -> feed.addRecord(observed));
     }
-    OpenWindow window =
-        openWindows.computeIfAbsent(
-            Windows.getStartMs(observed.exportTimeMs),
-            (long _) -> new OpenWindow(new ScoredRecords(), new long[HealthyModel.LEVEL_COUNT]));
-    HealthyModel healthy = atRest;
-    for (Map.Entry<Interval, HealthyModel> surge : duringSurges.entrySet()) {
-      healthy = surge.getKey().isActive(observed.slice.startUs) ? surge.getValue() : healthy;
-    }
-    int level = healthy.getLevel(observed);
-    boolean isForOracle = !observed.slice.hasNonFaultCause && observed.registerLevel(level);
-    if (isForOracle && !observed.slice.hasMetFault) {
-      window.unharmedTotals[level]++;
-    }
-    window.records.add(observed, level, healthy.getExemplarDistance(observed), isForOracle);
   }
 }

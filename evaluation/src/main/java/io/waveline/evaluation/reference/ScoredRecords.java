@@ -2,6 +2,7 @@ package io.waveline.evaluation.reference;
 
 import io.waveline.simulator.network.Route;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 
 /**
  * Scored records with their true paths, packed into one array. A record is named by its offset; its
@@ -13,9 +14,8 @@ final class ScoredRecords {
   private final IntArrayList values = new IntArrayList();
 
   void add(ObservedFlows observed, int level, int exemplarDistance, boolean isForOracle) {
-    // A record that took several paths says nothing certain about any of them.
-    boolean hasOnePath = observed.traceRoutes();
-    values.add(level | (isForOracle && hasOnePath ? 1 << 7 : 0) | (exemplarDistance << 8));
+    observed.traceRoutes();
+    values.add(level | (isForOracle ? 1 << 7 : 0) | (exemplarDistance << 8));
     values.add(observed.dataRoute.getLinkCount());
     addRoute(observed.dataRoute);
     addRoute(observed.ackRoute);
@@ -74,6 +74,15 @@ final class ScoredRecords {
   boolean crossesLink(int record, int link) {
     for (int index = 0; index < 2 * getHopCount(record); index++) {
       if (getDirectedLink(record, index) / 2 == link) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean crossesAny(int record, BitSet links) {
+    for (int index = 0; index < 2 * getHopCount(record); index++) {
+      if (links.get(getDirectedLink(record, index) / 2)) {
         return true;
       }
     }

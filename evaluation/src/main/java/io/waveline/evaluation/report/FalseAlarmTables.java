@@ -31,6 +31,7 @@ final class FalseAlarmTables {
             "non-fault events",
             "false alarms",
             "oracle's",
+            "informed oracle's",
             "per fabric-week, 95% bound",
             "per event, 95% bound");
     runsBySuite.forEach(
@@ -55,6 +56,7 @@ final class FalseAlarmTables {
               eventCount,
               falseAlarmCount,
               runs.stream().mapToLong(run -> run.oracleFalseAlarms().size()).sum(),
+              runs.stream().mapToLong(run -> run.informedOracleFalseAlarms().size()).sum(),
               formatNumber("%,.0f", upperCount / hours * HOURS_PER_WEEK),
               formatNumber("%.2g", eventCount == 0 ? Double.NaN : upperCount / eventCount));
         });

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -93,15 +94,16 @@ public final class Report {
             createBaselineTable(
                 new BaselineComparison(runs, BaselineComparison::isDetectable),
                 "clear and marginal faults"),
-            createClassTable()));
+            createClassTable("Faults by the informed oracle's class", Fault::withInformedOracle),
+            createClassTable("Faults by class", fault -> fault)));
     tables.removeIf(table -> table.rows().isEmpty());
     return tables;
   }
 
-  private Table createClassTable() {
+  private Table createClassTable(String title, UnaryOperator<Fault> selectOracle) {
     Table table =
         new Table(
-            "Faults by class",
+            title,
             "class",
             "faults",
             "named in 120 s",
@@ -113,7 +115,9 @@ public final class Report {
             "oracle p99 s");
     for (FaultClass faultClass : FaultClass.values()) {
       List<Fault> faults =
-          selectClass(runs.stream().flatMap(run -> run.faults().stream()).toList(), faultClass);
+          selectClass(
+              runs.stream().flatMap(run -> run.faults().stream()).map(selectOracle).toList(),
+              faultClass);
       List<Fault> withOracle = faultClass == FaultClass.UNCLASSIFIED ? List.of() : faults;
       if (!faults.isEmpty()) {
         table.addRow(

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that events do to traffic: conditions on links, additional senders and slow
@@ -67,6 +68,9 @@ public final class Disturbances {
       int service,
       double rate,
       int causeIndex) {}
+
+  private record Placement(
+      int source, int destination, int clientPort, long untilUs, IntSet switches) {}
 
   public Disturbances(TrafficModel traffic) {
     this.traffic = traffic;
@@ -166,7 +170,8 @@ public final class Disturbances {
   }
 
   /**
-   * Adds long flows whose ports hash onto {@code link} and which together fill it.
+   * Adds long flows whose ports hash onto {@code link} and which together fill it. If no flow stays
+   * on the link through all route changes, they end when the first one leaves it.
    *
    * @return the switches that forward them, whose routes must not change meanwhile
    */
@@ -174,7 +179,7 @@ public final class Disturbances {
       int eventIndex,
       int link,
       int service,
-      Interval interval,
+      Interval span,
       Effect.Elephants effect,
       Forwarding forwarding,
       SeededRandom random) {
@@ -198,28 +203,30 @@ public final class Disturbances {
                     .count();
       }
       double rate = totalRate / flowCount;
-      Route route = new Route();
-      Flow flow = new Flow();
-      flow.destinationPort = traffic.spec.services().get(service).port();
-      for (int placed = 0; placed < sampledCount; placed++) {
-        if (!placeFlow(flow, directedLink, forwarding, route, random)) {
-          // A polarized hash sends nothing over this link.
+      List<Placement> placements = new ArrayList<>();
+      Interval interval = span;
+      while (placements.size() < sampledCount) {
+        Placement placement = placeFlow(service, directedLink, interval, forwarding, random);
+        if (placement == null) {
+          // A polarized hash or a drain sends nothing over this link.
           return switches;
         }
+        placements.add(placement);
+        interval = new Interval(span.startUs(), placement.untilUs);
+      }
+      for (Placement placement : placements) {
         elephants
-            .computeIfAbsent(network.getRack(flow.source), _ -> new ArrayList<>())
+            .computeIfAbsent(network.getRack(placement.source), _ -> new ArrayList<>())
             .add(
                 new Elephant(
                     interval,
-                    flow.source,
-                    flow.destination,
-                    flow.sourcePort,
+                    placement.source,
+                    placement.destination,
+                    placement.clientPort,
                     service,
                     rate,
                     ~eventIndex));
-        for (int hop = 1; hop < route.getLinkCount(); hop++) {
-          switches.add(network.getSourceSwitch(route.getLink(hop)));
-        }
+        switches.addAll(placement.switches);
       }
       addCongestion(eventIndex, directedLink, interval, rate, effect.lossRate());
     }
@@ -239,8 +246,17 @@ public final class Disturbances {
         new Slowdown(interval, 0, network.hostCount, ALL_SERVICES, surge.slowdown(), true));
   }
 
-  private boolean placeFlow(
-      Flow flow, int directedLink, Forwarding forwarding, Route route, SeededRandom random) {
+  /** Returns the flow that crosses the link for the longest time from the interval's start. */
+  private @Nullable Placement placeFlow(
+      int service,
+      int directedLink,
+      Interval interval,
+      Forwarding forwarding,
+      SeededRandom random) {
+    Route route = new Route();
+    Flow flow = new Flow();
+    flow.destinationPort = traffic.spec.services().get(service).port();
+    Placement best = null;
     int link = directedLink / 2;
     RackRange near = network.getLowerSwitch(link).racks;
     RackRange far =
@@ -252,12 +268,31 @@ public final class Disturbances {
       flow.source = directedLink % 2 == 0 ? nearHost : farHost;
       flow.destination = directedLink % 2 == 0 ? farHost : nearHost;
       flow.sourcePort = FlowFactory.drawClientPort(random);
-      forwarding.traceRoute(flow.orientRoute(route, true), 0);
-      if (nearHost != farHost && route.contains(directedLink)) {
-        return true;
+      IntSet switches = new IntOpenHashSet();
+      long untilUs = interval.startUs();
+      for (; nearHost != farHost && untilUs < interval.endUs(); untilUs = route.getValidUntilUs()) {
+        forwarding.traceRoute(flow.orientRoute(route, true), untilUs);
+        if (!route.contains(directedLink)) {
+          break;
+        }
+        for (int hop = 1; hop < route.getLinkCount(); hop++) {
+          switches.add(network.getSourceSwitch(route.getLink(hop)));
+        }
+      }
+      if (untilUs > (best == null ? interval.startUs() : best.untilUs)) {
+        best =
+            new Placement(
+                flow.source,
+                flow.destination,
+                flow.sourcePort,
+                Math.min(untilUs, interval.endUs()),
+                switches);
+        if (untilUs >= interval.endUs()) {
+          break;
+        }
       }
     }
-    return false;
+    return best;
   }
 
   private int drawHost(RackRange racks, SeededRandom random) {

@@ -22,11 +22,11 @@ public final class Flow {
   public boolean isAckOnly;
 
   public boolean isPersistent;
+  public long startUs;
 
   int sourceRack;
   int destinationRack;
   boolean isNewConnection;
-  long startUs;
 
   /** When the application gives up, or the slice ends. */
   long deadlineUs;
@@ -42,8 +42,10 @@ public final class Flow {
   /** Time spent waiting for an application, in addition to the transfer. */
   double waitUs;
 
-  /** Whether a slow service or a paused host delays the flow. */
-  boolean isDelayedByHost;
+  boolean isServiceSlow;
+
+  /** Whether the flow waits for a pause of its destination to end. */
+  boolean isPaused;
 
   double timeoutDraw;
   double admissionDraw;

@@ -117,7 +117,7 @@ final class FlowFactory {
     }
     double pauseUs = getPauseUs(flow.destination, startUs);
     flow.waitUs += pauseUs;
-    flow.isDelayedByHost |= pauseUs > 0;
+    flow.isPaused = pauseUs > 0;
   }
 
   /** Starts a transfer that only the network limits. */
@@ -158,7 +158,8 @@ final class FlowFactory {
     flow.isNewConnection = false;
     flow.applicationUs = 0;
     flow.waitUs = 0;
-    flow.isDelayedByHost = false;
+    flow.isServiceSlow = false;
+    flow.isPaused = false;
     long draws = random.nextLong();
     flow.timeoutDraw = (draws >>> 24) * 0x1.0p-40;
     flow.admissionDraw = (draws & 0xffffff) * 0x1.0p-24;
@@ -196,7 +197,7 @@ final class FlowFactory {
               : slowdown.service() == flow.service && containsHost(slowdown, getServer(flow));
       if (isAffected && slowdown.interval().isActive(flow.startUs)) {
         factor *= slowdown.factor();
-        flow.isDelayedByHost |= !slowdown.isSurge();
+        flow.isServiceSlow |= !slowdown.isSurge();
       }
     }
     return factor;

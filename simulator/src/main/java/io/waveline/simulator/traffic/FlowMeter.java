@@ -66,7 +66,8 @@ final class FlowMeter {
     }
     slice.classOfService = classesOfService[flow.service];
     slice.reachedSwitchCount = Progress.NOT_BLOCKED;
-    slice.hasNonFaultCause = progress.isCongested || flow.isDelayedByHost;
+    slice.hasNonFaultCause = progress.isCongested || flow.isServiceSlow;
+    slice.isPaused = flow.isPaused;
     slice.hurtingFaults.clear();
     slice.hasMetFault = !progress.faultIndexes.isEmpty();
     if (slice.hasMetFault) {

@@ -8,8 +8,11 @@ public final class Slice {
   /** The faults that cut this slice's throughput to half or less of what it would have been. */
   public final IntList hurtingFaults = new IntArrayList();
 
-  /** Whether congestion, a slow service or a paused host touched the flow. */
+  /** Whether congestion or a slow service touched the flow. */
   public boolean hasNonFaultCause;
+
+  /** Whether the flow waited for a paused host. */
+  public boolean isPaused;
 
   /** Whether a fault touched the flow, however slightly. */
   public boolean hasMetFault;
