@@ -36,8 +36,12 @@ launch_waveline() {
   # The JVM refuses two collectors, so a user's choice replaces this tuning.
   if [[ ! ${WAVELINE_JAVA_OPTIONS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]]; then
     case ${1:-} in
-      # Nodes need short pauses: see journal/jvm-options.md.
-      node | cluster | demo | bench | relay) options+=(-XX:+UseG1GC -XX:MaxHeapFreeRatio=100 -XX:InitialRAMPercentage=5) ;;
+      # Short pauses, and a heap that grows reluctantly: see journal/jvm-options.md.
+      node | cluster | demo | bench | relay | replay)
+        options+=(-XX:+UseG1GC -XX:MaxHeapFreeRatio=100 -XX:GCTimeRatio=4 -XX:MetaspaceSize=128m)
+        options+=(-XX:InitialRAMPercentage=0.2)
+        if [[ $1 == node && ${WAVELINE_JAVA_OPTIONS:-} != *-Xm* ]]; then options+=(-XX:InitialHeapSize=512m); fi
+        ;;
       *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac
   fi

@@ -1,7 +1,5 @@
 package io.waveline.benchmarks;
 
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.benchmarks.ClusterMonitor.NodeUsage;
 import io.waveline.benchmarks.Measurement.Fault;
 import io.waveline.benchmarks.Measurement.PhaseUsage;
@@ -9,13 +7,11 @@ import io.waveline.benchmarks.Workload.Phase;
 import io.waveline.client.ClusterClient;
 import io.waveline.client.replay.Pace;
 import io.waveline.common.InvalidInputException;
-import io.waveline.common.Windows;
 import io.waveline.runtime.Endpoint;
 import io.waveline.server.http.ClusterStatus;
 import io.waveline.simulator.Partition;
 import io.waveline.simulator.Simulation;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
@@ -24,10 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one part of a simulation to a cluster and measures it. */
 public final class LoadRun {
-  private static final long SCRAPE_INTERVAL_MS = 5_000;
-  private static final int PAGE_SIZE = 1_000;
-  private static final Duration PAGE_RETRY_DELAY = Duration.ofMillis(200);
-  private static final int MAX_PAGE_RETRY_COUNT = 50;
+  private static final long PROGRESS_INTERVAL_MS = 1_000;
 
   /**
    * How this process takes part.
@@ -98,22 +91,29 @@ public final class LoadRun {
                 ? List.of()
                 : status.nodes().stream().map(ClusterStatus.Node::httpUrl).toList());
     try {
+      monitor.start();
       Schedule schedule = prepareLanes(seeds);
-      List<Sample> samples = new ArrayList<>(List.of(takeSample(monitor)));
       Pace pace =
           new Pace(
               options.speed(),
               System.nanoTime() + 1_000_000 * (schedule.wallStartMs() - System.currentTimeMillis()),
               1000 * simulation.getStartMs());
       lanes.forEach(lane -> senders.start(() -> lane.send(pace)));
+      List<Sample> samples = new ArrayList<>(List.of(takeSample(monitor)));
       for (Phase phase : phases) {
-        awaitPublication(phase.endMs(), monitor, onProgress);
+        awaitPublication(phase.endMs(), onProgress);
         samples.add(takeSample(monitor));
       }
       senders.join();
       generators.join();
-      return createMeasurement(schedule, samples);
+      return createMeasurement(
+          schedule,
+          samples,
+          options.partIndex() == 0
+              ? PublishedResults.read(client, monitor, getStartMs(), getEndMs())
+              : PublishedResults.NONE);
     } finally {
+      monitor.stop();
       generators.interrupt();
       lanes.forEach(Lane::close);
     }
@@ -151,10 +151,10 @@ public final class LoadRun {
     return schedule;
   }
 
-  private void awaitPublication(long endMs, ClusterMonitor monitor, DoubleConsumer onProgress)
+  private void awaitPublication(long endMs, DoubleConsumer onProgress)
       throws IOException, InterruptedException {
     while (true) {
-      long committedMs = recorder.awaitCommit(endMs, SCRAPE_INTERVAL_MS);
+      long committedMs = recorder.awaitCommit(endMs, PROGRESS_INTERVAL_MS);
       generators.throwIfFailed();
       senders.throwIfFailed();
       if (committedMs >= endMs || senders.isDone()) {
@@ -163,7 +163,6 @@ public final class LoadRun {
       onProgress.accept(
           (double) (Math.max(getStartMs(), committedMs) - getStartMs())
               / (getEndMs() - getStartMs()));
-      monitor.scrapeNodes();
     }
   }
 
@@ -177,14 +176,14 @@ public final class LoadRun {
         wallMs, processCpuSeconds, generatorCpuSeconds, starvedNs, monitor.takeUsage());
   }
 
-  private Measurement createMeasurement(Schedule schedule, List<Sample> samples)
-      throws IOException, InterruptedException {
+  private Measurement createMeasurement(
+      Schedule schedule, List<Sample> samples, PublishedResults results) {
     long[] deliveredCounts =
         IntStream.range(0, lanes.getFirst().getDeliveredCounts().length)
             .mapToLong(
                 window -> lanes.stream().mapToLong(lane -> lane.getDeliveredCounts()[window]).sum())
             .toArray();
-    boolean observesCluster = options.partIndex() == 0;
+
     return new Measurement(
         Measurement.VERSION,
         options.partIndex(),
@@ -199,8 +198,8 @@ public final class LoadRun {
             .filter(fault -> fault.getStartMs() < simulation.getEndMs())
             .map(fault -> new Fault(fault.getLinkId(), fault.getStartMs(), fault.getEndMs()))
             .toList(),
-        observesCluster ? readWindows() : List.of(),
-        observesCluster ? readAlarms() : List.of());
+        results.windows(),
+        results.alarms());
   }
 
   private PhaseUsage createUsage(int phaseIndex, Sample before, Sample after) {
@@ -218,39 +217,6 @@ public final class LoadRun {
         recorder.getMaxSendDelayMs(phaseIndex),
         recorder.encodeAckLatencies(phaseIndex),
         after.nodes());
-  }
-
-  /** The node that answers may be slightly behind the one that reported the last commit. */
-  private List<WindowLine> readWindows() throws IOException, InterruptedException {
-    List<WindowLine> windows = new ArrayList<>();
-    long fromMs = getStartMs();
-    for (int retryCount = 0; fromMs < getEndMs() && retryCount < MAX_PAGE_RETRY_COUNT; ) {
-      long limit = Math.min(PAGE_SIZE, (getEndMs() - fromMs) / Windows.LENGTH_MS);
-      List<WindowLine> page =
-          client.getJsonLines(
-              "/api/v1/windows?from_ms=" + fromMs + "&limit=" + limit, WindowLine.class);
-      if (page.isEmpty()) {
-        retryCount++;
-        Thread.sleep(PAGE_RETRY_DELAY);
-      } else {
-        windows.addAll(page);
-        fromMs = page.getLast().endMs();
-      }
-    }
-    return windows;
-  }
-
-  private List<AlarmEvent> readAlarms() throws IOException {
-    List<AlarmEvent> alarms = new ArrayList<>();
-    List<AlarmEvent> page;
-    do {
-      page =
-          client.getJsonLines(
-              "/api/v1/alarms?after="
-                  + (alarms.isEmpty() ? Long.valueOf(0) : alarms.getLast().offset()),
-              AlarmEvent.class);
-    } while (alarms.addAll(page));
-    return alarms.stream().filter(alarm -> alarm.window().startMs() >= getStartMs()).toList();
   }
 
   private long getStartMs() {

@@ -31,7 +31,7 @@ public record Measurement(
     List<Fault> faults,
     List<WindowLine> windows,
     List<AlarmEvent> alarms) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   /**
    * What was used between the publication of the window before a phase and of its last window.

@@ -71,6 +71,9 @@ final class PhaseFigures {
     figures.put("generator_cores", generatorCpu / seconds);
     figures.put("generator_wait_s", mapSenders(PhaseUsage::starvedSeconds).max().orElse(0));
     figures.put(
+        "nodes_answering",
+        (double) observedUsage.getLast().nodes().stream().filter(NodeUsage::answering).count());
+    figures.put(
         "busiest_node_over_mean", findMaxNodeSum(NodeUsage::cpuSeconds) * nodeCount / analyzerCpu);
     figures.put("node_gc_pause_max_percent", 100 * findMaxNodeSum(NodeUsage::gcSeconds) / seconds);
     figures.put(

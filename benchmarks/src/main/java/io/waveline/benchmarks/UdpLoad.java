@@ -3,7 +3,6 @@ package io.waveline.benchmarks;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
 import io.waveline.simulator.Partition;
-import io.waveline.simulator.RecordObserver;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -16,10 +15,12 @@ import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends one partition of a scenario to UDP ports on loopback, when the wall clock reaches each
- * capture time. The switch x.a.b.c sends from 127.a.b.c. See {@code benchmarks/compare-udp}.
+ * capture time. The switch x.a.b.c sends from 127.a.b.c. It prints the number of records sent. See
+ * {@code benchmarks/scripts/compare-udp}.
  */
 public final class UdpLoad {
   private UdpLoad() {}
@@ -38,9 +39,13 @@ public final class UdpLoad {
                     new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port)))
             .toList();
     Long2ObjectMap<DatagramChannel> channels = new Long2ObjectOpenHashMap<>();
+    LongAdder recordCount = new LongAdder();
     DatagramSource simulated =
         simulation.openSource(
-            partition, simulation.getStartMs(), simulation.getEndMs(), RecordObserver.NONE);
+            partition,
+            simulation.getStartMs(),
+            simulation.getEndMs(),
+            (_, _, _, _, isDelivered) -> recordCount.add(isDelivered ? 1 : 0));
     GeneratedSource source = new GeneratedSource(simulated, 256 << 20, _ -> {});
     new TaskGroup("generator").start(source::generate);
     for (Datagram datagram = source.readNext(); datagram != null; datagram = source.readNext()) {
@@ -61,5 +66,6 @@ public final class UdpLoad {
         channel.send(ByteBuffer.wrap(datagram.data, datagram.offset, datagram.length), target);
       }
     }
+    System.out.println(recordCount);
   }
 }

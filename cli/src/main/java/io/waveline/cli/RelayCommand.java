@@ -2,6 +2,7 @@ package io.waveline.cli;
 
 import io.waveline.client.relay.Relay;
 import io.waveline.client.relay.RelayFile;
+import io.waveline.server.http.RelayHttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,14 +18,21 @@ final class RelayCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "YAML file with the keys cluster, and optionally listen, data_directory, credentials and max_spool_bytes.")
+          "YAML file with the keys cluster, and optionally listen, http_listen, data_directory, credentials and max_spool_bytes.")
   private Path configFile;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Relay relay = RelayFile.startRelay(configFile);
+    RelayFile config = RelayFile.read(configFile);
+    Relay relay = config.startRelay(configFile);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> closeRelay(relay)));
-    Thread.currentThread().join();
+    try (var _ =
+        config.httpListen() == null
+            ? null
+            : new RelayHttpServer(
+                config.httpListen(), relay::getStatus, config.resolveDataDirectory(configFile))) {
+      Thread.currentThread().join();
+    }
     return ExitCode.OK;
   }
 

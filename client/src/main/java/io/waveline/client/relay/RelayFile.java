@@ -19,6 +19,7 @@ public record RelayFile(
     @Nullable String credentials,
     @Nullable String dataDirectory,
     @Nullable List<Endpoint> listen,
+    @Nullable Endpoint httpListen,
     @Nullable Long maxSpoolBytes,
     @Nullable Long allowedLatenessMs,
     @Nullable Long allowedClockOffsetMs) {
@@ -31,26 +32,27 @@ public record RelayFile(
     var _ = new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs);
   }
 
-  public static Relay startRelay(Path file) throws IOException {
-    RelayFile content = Yaml.readFile(file, RelayFile.class);
-    Credentials credentials =
+  public static RelayFile read(Path file) throws IOException {
+    return Yaml.readFile(file, RelayFile.class);
+  }
+
+  /** {@code file} is the one from which this was read. */
+  public Path resolveDataDirectory(Path file) {
+    return file.resolveSibling(Objects.requireNonNullElse(dataDirectory, "relay-data"));
+  }
+
+  /** {@code file} is the one from which this was read. */
+  public Relay startRelay(Path file) throws IOException {
+    Credentials loaded =
         Credentials.loadOptional(
-            content.credentials == null ? null : file.resolveSibling(content.credentials),
-            Right.WRITE);
-    String cluster =
-        content.cluster.contains("://")
-            ? content.cluster
-            : file.resolveSibling(content.cluster).toString();
+            credentials == null ? null : file.resolveSibling(credentials), Right.WRITE);
+    String target = cluster.contains("://") ? cluster : file.resolveSibling(cluster).toString();
     return Relay.start(
-        new RelayConfig(
-            content.listen,
-            content.maxSpoolBytes,
-            content.allowedLatenessMs,
-            content.allowedClockOffsetMs),
-        file.resolveSibling(Objects.requireNonNullElse(content.dataDirectory, "relay-data")),
-        credentials,
+        new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs),
+        resolveDataDirectory(file),
+        loaded,
         () -> {
-          try (ClusterClient client = ClusterClient.open(cluster, credentials)) {
+          try (ClusterClient client = ClusterClient.open(target, loaded)) {
             return client.discoverIngestEndpoints();
           }
         });

@@ -32,6 +32,7 @@ final class UdpReceiver implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(UdpReceiver.class);
   private static final int SOCKET_BUFFER_BYTES = 64 << 20;
   private static final int MIN_ADVISED_SOCKET_BUFFER_BYTES = 4 << 20;
+  private static final int MAX_SOCKETS_PER_ENDPOINT = 16;
   private static final int BLOCK_INTERVAL_MS = 50;
   private static final int MAX_DATAGRAMS_PER_SOCKET_TURN = 256;
 
@@ -58,7 +59,7 @@ final class UdpReceiver implements Closeable {
     emptyBlocks = new LinkedBlockingDeque<>(blockCount);
     try {
       for (Endpoint endpoint : listen) {
-        bindSocket(endpoint);
+        bindSockets(endpoint);
       }
     } catch (IOException | RuntimeException failure) {
       close();
@@ -142,20 +143,40 @@ final class UdpReceiver implements Closeable {
     return false;
   }
 
-  private void bindSocket(Endpoint endpoint) throws IOException {
+  /**
+   * The kernel limits each socket's buffer, so several sockets share the port. Linux assigns each
+   * exporter to one of them, which keeps its datagrams in order.
+   */
+  private void bindSockets(Endpoint endpoint) throws IOException {
     InetSocketAddress address = endpoint.toSocketAddress();
     if (address.isUnresolved()) {
       throw new InvalidInputException("cannot resolve the listen address " + endpoint);
     }
-    DatagramChannel channel = DatagramChannel.open();
-    channels.add(channel);
     try {
-      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES).bind(address);
+      int socketCount;
+      // Unlike the shared sockets, this one fails if another process has the port.
+      try (DatagramChannel probe = openChannel().bind(address)) {
+        address = (InetSocketAddress) probe.getLocalAddress();
+        socketCount =
+            Math.min(
+                MAX_SOCKETS_PER_ENDPOINT,
+                Math.ceilDiv(
+                    SOCKET_BUFFER_BYTES, probe.getOption(StandardSocketOptions.SO_RCVBUF)));
+      }
+      for (int index = 0; index < socketCount; index++) {
+        DatagramChannel channel = openChannel();
+        channels.add(channel);
+        channel.setOption(StandardSocketOptions.SO_REUSEPORT, true).bind(address);
+        channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+      }
     } catch (IOException failure) {
       throw new IOException(
           "cannot listen on UDP " + endpoint + ": " + failure.getMessage(), failure);
     }
-    channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-    endpoints.add(new Endpoint(endpoint.host(), channel.socket().getLocalPort()));
+    endpoints.add(new Endpoint(endpoint.host(), address.getPort()));
+  }
+
+  private static DatagramChannel openChannel() throws IOException {
+    return DatagramChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
   }
 }

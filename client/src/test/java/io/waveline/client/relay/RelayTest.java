@@ -160,6 +160,16 @@ class RelayTest {
     assertThat(countCommittedRecords()).isEqualTo(3 * FLOW_COUNT);
   }
 
+  @Test
+  void secondRelayCannotShareAPort() throws IOException {
+    try (Relay first = startRelay("first")) {
+      RelayConfig samePort = new RelayConfig(first.getEndpoints(), null, null, null);
+      assertThatThrownBy(
+              () -> Relay.start(samePort, directory.resolve("second"), null, () -> List.of(node)))
+          .hasMessageContaining("cannot listen on UDP");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -172,7 +182,7 @@ class RelayTest {
   void refusesBadConfigurationBeforeCreatingAnything(String content, String expectedCause)
       throws IOException {
     Path file = Files.writeString(directory.resolve("relay.yaml"), content);
-    assertThatThrownBy(() -> RelayFile.startRelay(file))
+    assertThatThrownBy(() -> RelayFile.read(file).startRelay(file))
         .isInstanceOf(InvalidInputException.class)
         .hasMessageContainingAll("relay.yaml:1", expectedCause);
     assertThat(directory.resolve("relay-data")).doesNotExist();

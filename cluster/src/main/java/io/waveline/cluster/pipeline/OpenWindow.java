@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * that only the last segment is left to store when the window freezes.
  */
 final class OpenWindow {
-  /** Large enough to amortize a sync, small enough to store the last one in milliseconds. */
-  private static final int SEGMENT_BYTES = 4 << 20;
+  /**
+   * Large enough to amortize a sync, small enough to store the last one in milliseconds. With one
+   * more batch it stays below 4 MiB, so that a holder's frame wastes no region of the heap.
+   */
+  private static final int SEGMENT_BYTES = (4 << 20) - (260 << 10);
 
   private static final long NOT_FROZEN = 0;
 

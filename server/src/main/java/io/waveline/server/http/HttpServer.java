@@ -21,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -52,38 +53,50 @@ public final class HttpServer implements Closeable {
       NodeMetrics metrics)
       throws IOException {
     Endpoint address = settings.getListenAddress(settings.localMember().httpAddress());
-    Javalin javalin =
-        Javalin.create(
-            config -> {
-              configureTransport(config, address, credentials);
-              config.routes.before(
+    return new HttpServer(
+        startJavalin(
+            address,
+            credentials,
+            routes -> {
+              routes.before(
                   context -> context.header(CLUSTER_HEADER, settings.config().clusterId()));
-              config.routes.before(new AccessControl(credentials, settings.localMember()));
-              registerErrorHandlers(config.routes);
-              registerProbes(config.routes, node);
-              config.routes.get(
+              routes.before(new AccessControl(credentials, settings.localMember()));
+              registerErrorHandlers(routes);
+              registerProbes(routes, node);
+              routes.get(
                   "/metrics",
                   context ->
                       metrics.writeTo(
                           context.contentType(NodeMetrics.CONTENT_TYPE).outputStream()));
-              config.routes.get(
+              routes.get(
                   "/openapi.yaml",
                   context ->
                       context
                           .contentType("application/yaml")
                           .result(HttpServer.class.getResourceAsStream("openapi.yaml")));
-              ConsoleEndpoints.register(config.routes);
-              new TopologyEndpoints(node).register(config.routes);
-              new RouteEndpoints(node).register(config.routes);
-              new LinkEndpoints(node).register(config.routes);
-              new TraceEndpoints(node).register(config.routes);
-              new WindowEndpoints(node).register(config.routes);
-              new AlarmEndpoints(node).register(config.routes);
+              ConsoleEndpoints.register(routes);
+              new TopologyEndpoints(node).register(routes);
+              new RouteEndpoints(node).register(routes);
+              new LinkEndpoints(node).register(routes);
+              new TraceEndpoints(node).register(routes);
+              new WindowEndpoints(node).register(routes);
+              new AlarmEndpoints(node).register(routes);
               new ClusterEndpoints(node, settings.config().clusterId(), credentials != null)
-                  .register(config.routes);
+                  .register(routes);
+            }));
+  }
+
+  static Javalin startJavalin(
+      Endpoint address, @Nullable Credentials credentials, Consumer<RoutesConfig> registerRoutes)
+      throws IOException {
+    Javalin javalin =
+        Javalin.create(
+            config -> {
+              configureTransport(config, address, credentials);
+              registerRoutes.accept(config.routes);
             });
     try {
-      return new HttpServer(javalin.start());
+      return javalin.start();
     } catch (JavalinBindException failure) {
       throw new IOException(
           "cannot listen for HTTP on " + address + ": " + failure.getCause(), failure);

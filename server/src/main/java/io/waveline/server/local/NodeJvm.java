@@ -10,6 +10,7 @@ import java.util.List;
 final class NodeJvm {
   private static final double HEAP_SHARE_OF_MEMORY = 0.6;
   private static final long MIN_HEAP_MIB = 256;
+  private static final long MAX_INITIAL_HEAP_MIB = 512;
 
   /** Below 32 GiB, references are compressed. */
   private static final long MAX_HEAP_MIB = 16 << 10;
@@ -34,7 +35,7 @@ final class NodeJvm {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     if (inherited.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
       command.add("-Xmx" + heapMib + "m");
-      command.add("-Xms" + heapMib / 8 + "m");
+      command.add("-Xms" + Math.min(heapMib / 4, MAX_INITIAL_HEAP_MIB) + "m");
     }
     command.add("-XX:ActiveProcessorCount=" + getThreadCount(nodeCount));
     command.add("--enable-native-access=ALL-UNNAMED");

@@ -1,9 +1,12 @@
 package io.waveline.server.metrics;
 
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -47,10 +50,10 @@ public final class MetricSet {
     addCounter(name, help, (double) value, labels);
   }
 
-  MetricSnapshots toSnapshots() {
+  void writeTo(OutputStream output) throws IOException {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
     gauges.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
     counters.values().forEach(counter -> snapshots.metricSnapshot(counter.build()));
-    return snapshots.build();
+    PrometheusTextFormatWriter.create().write(output, snapshots.build());
   }
 }

@@ -48,7 +48,7 @@ public final class NodeMetrics {
     if (relay != null) {
       RelayMetrics.collect(metrics, relay.getStatus());
     }
-    PrometheusTextFormatWriter.create().write(output, metrics.toSnapshots());
+    metrics.writeTo(output);
   }
 
   private MetricSet collect(Analyzer analyzer) {

@@ -1,10 +1,22 @@
 package io.waveline.server.metrics;
 
 import io.waveline.client.relay.RelayStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
 
-/** The metrics of an embedded relay. */
-final class RelayMetrics {
+/** The metrics of a relay. */
+public final class RelayMetrics {
   private RelayMetrics() {}
+
+  /** Writes the metrics of a standalone relay's process. */
+  public static void writeTo(OutputStream output, RelayStatus status, Path dataDirectory)
+      throws IOException {
+    MetricSet metrics = new MetricSet();
+    ProcessMetrics.collect(metrics, dataDirectory);
+    collect(metrics, status);
+    metrics.writeTo(output);
+  }
 
   static void collect(MetricSet metrics, RelayStatus status) {
     metrics.addCounter(

@@ -1,0 +1,31 @@
+package io.waveline.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.client.ClusterClient;
+import io.waveline.client.relay.RelayStatus;
+import io.waveline.client.sender.OutcomeCounts;
+import io.waveline.runtime.Endpoint;
+import io.waveline.server.http.RelayHttpServer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RelayHttpServerTest {
+  @Test
+  void servesTheRelaysCounters(@TempDir Path directory) throws Exception {
+    Endpoint address = new Endpoint("127.0.0.1", TestCluster.findFreePorts(1).getFirst());
+    OutcomeCounts counts = new OutcomeCounts();
+    counts.add(OutcomeCounts.ACKED, 5, 100);
+    RelayStatus status = new RelayStatus(7, counts.getSnapshot(), 0, 0, 0, null, 0, List.of());
+    try (var _ = new RelayHttpServer(address, () -> status, directory);
+        ClusterClient client = ClusterClient.open("http://" + address, null)) {
+      assertThat(new String(client.get("/metrics"), StandardCharsets.UTF_8))
+          .contains(
+              "waveline_relay_datagrams_total 7",
+              "waveline_relay_messages_total{status=\"acked\"} 5");
+    }
+  }
+}
