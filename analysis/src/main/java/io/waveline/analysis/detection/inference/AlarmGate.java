@@ -21,7 +21,6 @@ final class AlarmGate {
 
   static List<Decision> testCauses(
       WindowEvidence evidence,
-      Siblings siblings,
       Misrouting misrouting,
       Observation observation,
       Set<Integer> slowPorts) {
@@ -30,7 +29,7 @@ final class AlarmGate {
     Episode episode = candidate.episode;
     int pattern = candidate.getPattern();
     TrafficTests traffic = new TrafficTests(episode, pattern, episode.findStrongestBand(pattern));
-    LocationTests location = new LocationTests(candidate, siblings, observation);
+    LocationTests location = new LocationTests(candidate, observation);
     VariationTests variation = new VariationTests(candidate, observation);
     LoadTests load = new LoadTests(candidate, observation);
     List<Decision> decisions = new ArrayList<>();

@@ -13,7 +13,7 @@ record Decision(Cause cause, boolean isRejected, List<Integer> subjects, String 
   /** The competing causes, in the order in which they are reported. */
   enum Cause {
     SWITCH("a whole switch"),
-    REGIONS("all traffic between two regions"),
+    PARALLEL_LINKS("the traffic of all parallel links"),
     SERVICE("one slow service"),
     MISROUTING("congestion on a wrongly traced path"),
     OTHER_LINK("another link"),

@@ -87,16 +87,14 @@ public final class Inference {
 
   private void accumulateEvidence(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
-    int previousQuietCount = candidate.quietWindowCount;
+
     candidate.isCause =
         evidence.conditionalEvidence >= CAUSE_EVIDENCE && !evidence.isExplainedByOthers();
     candidate.isOpaque = evidence.isOpaque();
     LoadMonitor.updateLoad(evidence, observation);
     new Accumulator(evidence, observation).addWindow(siblings);
     AlarmReason reason =
-        candidate.alarm == null
-            ? null
-            : candidate.alarm.advanceWindow(candidate, evidence, previousQuietCount);
+        candidate.alarm == null ? null : candidate.alarm.advanceWindow(evidence, observation);
     boolean isDrained = !observation.isRouted(candidate.link);
     if (candidate.alarm != null && (isDrained || reason != null)) {
       var counts = candidate.history.getLast();
@@ -147,7 +145,7 @@ public final class Inference {
         new Assessment(
             evidence,
             score >= ASSESSMENT_SCORE
-                ? AlarmGate.testCauses(evidence, siblings, misrouting, observation, slowPorts)
+                ? AlarmGate.testCauses(evidence, misrouting, observation, slowPorts)
                 : List.of());
     assessments.add(assessment);
     if (candidate.alarm == null
@@ -222,7 +220,7 @@ public final class Inference {
         (age >= MIN_FROZEN_AGE
                 && !variation.isHostDrift()
                 && variation.computeChangeEvidence() >= minEvidence)
-            || (variation.isStartUpFault() && candidate.getScore() >= ASSESSMENT_SCORE);
+            || (variation.isStartUpFault() && candidate.priority >= MIN_RETAINED_PRIORITY);
     if (candidate.alarm != null
         || ((hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
             && ++candidate.frozenWindowCount <= MAX_FROZEN_WINDOWS)) {

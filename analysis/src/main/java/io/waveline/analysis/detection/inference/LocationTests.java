@@ -2,107 +2,99 @@ package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.inference.Decision.Cause;
 import io.waveline.analysis.detection.inference.RivalLinks.Comparison;
+import io.waveline.analysis.detection.inference.SiblingEvidence.Vote;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntPredicate;
 
-/** Tests whether a whole switch, a pair of regions or another link explains the slow flows. */
+/**
+ * Tests whether a whole switch, the traffic of parallel links or another link explains the slow
+ * flows.
+ */
 final class LocationTests {
-  /**
-   * The most that one sibling's evidence counts, in nats. Weak evidence is thus pooled over the
-   * siblings, and strong evidence is a majority vote.
-   */
-  private static final double MAX_SIBLING_EVIDENCE = 6;
+  /** With fewer parallel links between two regions, independent faults can be the majority. */
+  private static final int MIN_REGION_SIBLING_COUNT = 4;
 
-  /** A sibling is reported as slow from this evidence on. */
-  private static final double SLOW_SIBLING_EVIDENCE = 2;
+  /** The share of the slow flows from which one service is a cause that parallel links share. */
+  private static final double DOMINANT_SERVICE_SHARE = 0.75;
 
   private final Candidate candidate;
   private final Episode episode;
-  private final Siblings siblings;
+
   private final Topology topology;
 
-  /** The compared siblings, those that are slow, and the evidence that they are healthy. */
-  private record Vote(int siblingCount, int slowCount, double evidence) {}
-
-  LocationTests(Candidate candidate, Siblings siblings, Observation observation) {
+  LocationTests(Candidate candidate, Observation observation) {
     this.candidate = candidate;
-    this.siblings = siblings;
+
     episode = candidate.episode;
     topology = observation.getTopology();
   }
 
   List<Decision> testSiblings() {
     return Siblings.listGroups(topology, candidate.link)
-        .mapToObj(group -> group == Siblings.REGION_GROUP ? testRegions() : testSwitch(group))
+        .mapToObj(
+            group -> group == Siblings.PARALLEL_GROUP ? testParallelLinks() : testSwitch(group))
         .toList();
   }
 
-  /** These few links fail independently, unless a surge has changed the traffic that they share. */
-  private Decision testRegions() {
-    Vote vote = countVotes(Siblings.REGION_GROUP, _ -> true);
+  /**
+   * A cause in the traffic slows all links over which that traffic is spread. The few links between
+   * two regions are taken to fail independently, unless a surge or one service points to the
+   * traffic.
+   */
+  private Decision testParallelLinks() {
+    Vote vote = episode.siblings.countVotes(Siblings.PARALLEL_GROUP);
+
+    boolean mayFailTogether =
+        Siblings.isInterRegion(topology, candidate.link)
+            && vote.siblingCount() < MIN_REGION_SIBLING_COUNT
+            && !episode.hasShiftedTraffic
+            && !hasDominantService();
     return new Decision(
-        Cause.REGIONS,
-        vote.evidence >= 0 || !episode.hasShiftedTraffic,
+        Cause.PARALLEL_LINKS,
+        vote.evidence() >= 0 || mayFailTogether,
         List.of(),
-        describeVote(vote, "other links between these regions"));
+        describeVote(vote, "parallel links"));
+  }
+
+  private boolean hasDominantService() {
+    int band = episode.findStrongestBand(candidate.getPattern());
+    Rivals rivals = episode.rivals;
+    double minCount = DOMINANT_SERVICE_SHARE * (rivals.totals[band] - rivals.expected[band] / 2);
+    return rivals.services.rankEntries().stream()
+        .anyMatch(service -> service.counts()[band] >= minCount);
   }
 
   /**
-   * A failing switch slows most of its links. A cause in the traffic slows most of the links that
-   * share that traffic with the candidate, so those are also counted by themselves.
+   * Faults on several links to one tier also slow all links to the other tier, so a core link is
+   * also cleared by a minority of its own tier that is certainly healthy.
    */
   private Decision testSwitch(int end) {
     int device = Siblings.getEndDevice(topology, candidate.link, end);
-    int neighbor = Siblings.getEndDevice(topology, candidate.link, 1 - end);
-    Vote all = countVotes(end, _ -> true);
-    Vote peers =
-        countVotes(
-            end,
-            directedLink -> {
-              int other = topology.getTargetDevice(directedLink ^ end);
-              return (topology.isHost(neighbor)
-                      || topology.getTier(neighbor) >= topology.getTier(device))
-                  && topology.getTier(other) == topology.getTier(neighbor)
-                  && topology.getRegionIndex(other) == topology.getRegionIndex(neighbor);
-            });
-    boolean arePeersDecisive = all.evidence >= 0 && peers.evidence < 0;
-    String name = topology.getDeviceName(device);
+    Vote vote = episode.siblings.countVotes(end);
+    int neighborTier = topology.getTier(Siblings.getEndDevice(topology, candidate.link, 1 - end));
+    boolean hasHealthyPeers =
+        !topology.isHostLink(candidate.link)
+            && episode.siblings.hasHealthyMinority(
+                end,
+                port ->
+                    topology.getTier(topology.getTargetDevice(topology.getEgressLink(device, port)))
+                        == neighborTier);
     return new Decision(
         Cause.SWITCH,
-        all.evidence >= 0 && peers.evidence >= 0,
-        List.of(device, 1 + all.slowCount),
-        arePeersDecisive
-            ? describeVote(peers, "other links of " + name + " to the same tier")
-            : describeVote(all, "other links of " + name));
-  }
-
-  private Vote countVotes(int group, IntPredicate isIncluded) {
-    int[] directedLinks = siblings.listSiblings(candidate.link, group);
-    int siblingCount = 0;
-    int slowCount = 0;
-    double sum = 0;
-    for (int index = 0; index < directedLinks.length; index++) {
-      if (siblings.isCompared(candidate.link, directedLinks[index] >> 1)
-          && isIncluded.test(directedLinks[index])) {
-        double evidence = episode.siblings.getEvidence(group, index);
-        siblingCount++;
-        slowCount += evidence <= -SLOW_SIBLING_EVIDENCE ? 1 : 0;
-        sum += Math.clamp(evidence, -MAX_SIBLING_EVIDENCE, MAX_SIBLING_EVIDENCE);
-      }
-    }
-    return new Vote(siblingCount, slowCount, sum);
+        vote.evidence() >= 0 || hasHealthyPeers,
+        List.of(device, 1 + vote.slowCount()),
+        describeVote(vote, "other links of " + topology.getDeviceName(device)));
   }
 
   private static String describeVote(Vote vote, String subject) {
     return String.format(
         Locale.ROOT,
         "%d of the %d %s are slow too; %.1f nats say that most are healthy",
-        vote.slowCount,
-        vote.siblingCount,
+        vote.slowCount(),
+        vote.siblingCount(),
         subject,
-        vote.evidence);
+        vote.evidence());
   }
 
   /** Returns the excess that a host link would have at the rate of its rack's other hosts. */

@@ -1,8 +1,11 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.rounds.Codecs;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.AlarmReason;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** An open alarm. Only evidence of health closes it; a link without flows stays in alarm. */
@@ -11,6 +14,17 @@ final class OpenAlarm {
 
   /** A flapping link stays in one alarm through healthy periods of up to this many windows. */
   private static final int MIN_QUIET_WINDOWS = 18;
+
+  /** The same after the fault has lasted {@link #STEADY_WINDOWS} without a healthy period. */
+  private static final int MIN_STEADY_QUIET_WINDOWS = 8;
+
+  private static final int STEADY_WINDOWS = 12;
+
+  /** This evidence for any fault since the last active window shows that a weak fault goes on. */
+  private static final double ACTIVITY_SCORE = 10;
+
+  /** A window with a smaller share of the link's usual flows says nothing about its health. */
+  private static final double MIN_EXPOSURE_SHARE = 0.1;
 
   private static final int MAX_QUIET_WINDOWS = 120;
   private static final int RELOCALIZATION_WINDOWS = 6;
@@ -27,6 +41,14 @@ final class OpenAlarm {
   /** Consecutive windows in which a stronger cause explained the link's slow flows. */
   private int explainedWindowCount;
 
+  /** The windows with flows up to the latest sign of the fault, and since then. */
+  private int faultyWindowCount;
+
+  private int quietWindowCount;
+
+  /** By hypothesis: the cumulative sum since the latest sign of the fault. */
+  private final float[] quietScores = new float[Hypotheses.COUNT];
+
   OpenAlarm(int hypothesis) {
     this.hypothesis = hypothesis;
   }
@@ -37,17 +59,24 @@ final class OpenAlarm {
   }
 
   /** Takes in one window and returns the reason to supersede the alarm, if there is one. */
-  @Nullable AlarmReason advanceWindow(
-      Candidate candidate, WindowEvidence evidence, int previousQuietCount) {
+  @Nullable AlarmReason advanceWindow(WindowEvidence evidence, Observation observation) {
+    Candidate candidate = evidence.candidate;
     if (candidate.isCongested()) {
       return null;
     }
-    if (candidate.quietWindowCount == 0) {
-      longestGap = isRecovering() ? Math.max(longestGap, previousQuietCount) : longestGap;
+    if (updateQuietScores(evidence, observation) >= ACTIVITY_SCORE) {
+      longestGap = isRecovering() ? Math.max(longestGap, quietWindowCount) : longestGap;
+      faultyWindowCount += quietWindowCount + 1;
+      quietWindowCount = 0;
       recoveryScore = 0;
       explainedWindowCount = 0;
+      Arrays.fill(quietScores, 0);
       return null;
     }
+    if (!hasFlows(evidence, observation)) {
+      return null;
+    }
+    quietWindowCount++;
     recoveryScore =
         (float)
             Math.clamp(
@@ -58,11 +87,43 @@ final class OpenAlarm {
     if (isRecovering() && explainedWindowCount >= RELOCALIZATION_WINDOWS) {
       return AlarmReason.RELOCALIZED;
     }
+    int minQuietCount =
+        longestGap == 0 && faultyWindowCount >= STEADY_WINDOWS
+            ? MIN_STEADY_QUIET_WINDOWS
+            : MIN_QUIET_WINDOWS;
     return isRecovering()
-            && candidate.quietWindowCount
-                >= Math.clamp(2L * longestGap, MIN_QUIET_WINDOWS, MAX_QUIET_WINDOWS)
+            && quietWindowCount >= Math.clamp(2L * longestGap, minQuietCount, MAX_QUIET_WINDOWS)
         ? AlarmReason.RECOVERED
         : null;
+  }
+
+  /** Returns the highest of the sums. */
+  private double updateQuietScores(WindowEvidence evidence, Observation observation) {
+    int count = Hypotheses.getCount(observation.getTopology().isHostLink(evidence.candidate.link));
+    double maxScore = 0;
+    for (int index = 0; index < count; index++) {
+      quietScores[index] =
+          (float)
+              Math.max(0, quietScores[index] + Hypotheses.sumChannels(evidence.logRatios, index));
+      maxScore = Math.max(maxScore, quietScores[index]);
+    }
+    return maxScore;
+  }
+
+  /** Routes can avoid a link without being withdrawn, so this is not the same as being routed. */
+  private boolean hasFlows(WindowEvidence evidence, Observation observation) {
+    double exposure = 0;
+    double usualExposure = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      if (Hypotheses.hasDirection(Hypotheses.getPattern(hypothesis), direction)) {
+        exposure += evidence.getExposure(Episode.getCell(direction, Severity.STALLED));
+        usualExposure +=
+            observation
+                .baselines()
+                .getMeanExposure(2 * evidence.candidate.link + direction, Severity.STALLED);
+      }
+    }
+    return exposure > 0 && exposure >= MIN_EXPOSURE_SHARE * usualExposure;
   }
 
   void writeTo(BinaryWriter writer) {
@@ -70,7 +131,10 @@ final class OpenAlarm {
         .writeVarLong(hypothesis)
         .writeFloat(recoveryScore)
         .writeVarLong(longestGap)
-        .writeVarLong(explainedWindowCount);
+        .writeVarLong(explainedWindowCount)
+        .writeVarLong(faultyWindowCount)
+        .writeVarLong(quietWindowCount);
+    Codecs.writeFloats(writer, quietScores);
   }
 
   static OpenAlarm readFrom(BinaryReader reader) {
@@ -78,6 +142,9 @@ final class OpenAlarm {
     alarm.recoveryScore = reader.readFloat();
     alarm.longestGap = reader.readVarInt();
     alarm.explainedWindowCount = reader.readVarInt();
+    alarm.faultyWindowCount = reader.readVarInt();
+    alarm.quietWindowCount = reader.readVarInt();
+    Codecs.readFloats(reader, alarm.quietScores);
     return alarm;
   }
 }

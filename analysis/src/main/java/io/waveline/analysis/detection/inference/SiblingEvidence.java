@@ -4,27 +4,76 @@ import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * For each of a candidate's {@link Siblings}: the evidence, in nats over the episode, that its
  * flows are healthy rather than as slow as the candidate's.
  */
 final class SiblingEvidence {
-  /** Bounded, so that one window of clear evidence can outweigh the earlier ones. */
+  /**
+   * The bounds of a sum and of its increase in one window. Lasting evidence can outweigh earlier
+   * windows, but the mixed windows at the end of a switch's failure cannot.
+   */
   private static final float MAX_SUM = 24;
+
+  private static final float MIN_SUM = -48;
+  private static final float MAX_INCREMENT = 12;
+
+  /**
+   * The most that one sibling's evidence counts, in nats. Weak evidence is thus pooled over the
+   * siblings, and strong evidence is a majority vote.
+   */
+  private static final double MAX_SIBLING_EVIDENCE = 6;
+
+  /** A sibling is reported as slow from this evidence on. */
+  private static final double SLOW_SIBLING_EVIDENCE = 2;
+
+  /** Stands for the evidence on the candidate itself and on a sibling with an open alarm. */
+  static final float NOT_COMPARED = Float.POSITIVE_INFINITY;
 
   private final float[][] sums = new float[Siblings.GROUP_COUNT][0];
 
-  /** {@code index} is that of the sibling in {@link Siblings#listSiblings}. */
-  float getEvidence(int group, int index) {
-    return index < sums[group].length ? sums[group][index] : 0;
-  }
+  /** The compared siblings, those that are slow, and the evidence that most are healthy. */
+  record Vote(int siblingCount, int slowCount, double evidence) {}
 
   void addEvidence(int group, float[] increments) {
     sums[group] = Arrays.copyOf(sums[group], increments.length);
     for (int index = 0; index < increments.length; index++) {
-      sums[group][index] = Math.clamp(sums[group][index] + increments[index], -MAX_SUM, MAX_SUM);
+      float sum = sums[group][index];
+      sums[group][index] =
+          increments[index] == NOT_COMPARED
+              ? NOT_COMPARED
+              : Math.clamp(
+                  (sum == NOT_COMPARED ? 0 : sum) + Math.min(MAX_INCREMENT, increments[index]),
+                  MIN_SUM,
+                  MAX_SUM);
     }
+  }
+
+  Vote countVotes(int group) {
+    int siblingCount = 0;
+    int slowCount = 0;
+    double evidence = 0;
+    for (float sum : sums[group]) {
+      if (sum != NOT_COMPARED) {
+        siblingCount++;
+        slowCount += sum <= -SLOW_SIBLING_EVIDENCE ? 1 : 0;
+        evidence += Math.clamp(sum, -MAX_SIBLING_EVIDENCE, MAX_SIBLING_EVIDENCE);
+      }
+    }
+    return new Vote(siblingCount, slowCount, evidence);
+  }
+
+  /** Repeats the vote for the siblings with an included index, without the bound on health. */
+  boolean hasHealthyMinority(int group, IntPredicate isIncluded) {
+    double evidence = 0;
+    for (int index = 0; index < sums[group].length; index++) {
+      if (sums[group][index] != NOT_COMPARED && isIncluded.test(index)) {
+        evidence += Math.max(sums[group][index], -MAX_SIBLING_EVIDENCE);
+      }
+    }
+    return evidence >= MAX_SIBLING_EVIDENCE;
   }
 
   void halveSums() {

@@ -14,19 +14,17 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * Links that a cause wider than the candidate would slow too. Groups 0 and 1 are the links of the
- * switch at that end of the candidate; group 2 is the links between the same two regions. Each
- * sibling is tested by itself, without the slow flows of the candidate and of causes outside the
- * group, so that a few siblings with faults of their own do not outweigh the healthy ones.
+ * switch at that end of the candidate; group 2 is its {@link ParallelLinks}. Each sibling is tested
+ * by itself, without the slow flows of the candidate and of causes outside the group, so that a few
+ * siblings with faults of their own do not outweigh the healthy ones.
  */
 final class Siblings {
-  static final int REGION_GROUP = 2;
+  static final int PARALLEL_GROUP = 2;
   static final int GROUP_COUNT = 3;
 
   /** The two hypotheses for a sibling, as shares of the candidate's excess rate. */
@@ -39,7 +37,7 @@ final class Siblings {
 
   private static final double MIN_COMPARED_GAIN = 1;
   private static final double MIN_RESPONSIBILITY = 0.05;
-  private static final int MAX_REGION_SIBLING_COUNT = 128;
+
   private static final int MAX_SAMPLED_HOST_COUNT = 2000;
 
   private final Watchlist watchlist;
@@ -48,8 +46,6 @@ final class Siblings {
 
   /** By band: this window's share of outliers, those of all causes included. */
   private final double[] fabricRates = new double[BAND_COUNT];
-
-  private final Map<List<Integer>, int[]> linksByRegions = new HashMap<>();
 
   private final Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink =
       new Int2ObjectOpenHashMap<>();
@@ -94,24 +90,23 @@ final class Siblings {
     return topology.getSourceDevice(2 * link + end);
   }
 
+  static boolean isInterRegion(Topology topology, int link) {
+    return topology.getRegionIndex(getEndDevice(topology, link, 0))
+        != topology.getRegionIndex(getEndDevice(topology, link, 1));
+  }
+
   /** Returns the groups that {@code link} has. */
   static IntStream listGroups(Topology topology, int link) {
-    if (topology.isHostLink(link)) {
-      return IntStream.of(1);
-    }
-    boolean isInterRegion =
-        topology.getRegionIndex(getEndDevice(topology, link, 0))
-            != topology.getRegionIndex(getEndDevice(topology, link, 1));
-    return IntStream.range(0, isInterRegion ? GROUP_COUNT : REGION_GROUP);
+    return topology.isHostLink(link) ? IntStream.of(1) : IntStream.range(0, GROUP_COUNT);
   }
 
   /**
    * Returns the direction of each link of the group that corresponds to the candidate's direction
-   * 0. The candidate is among them.
+   * 0.
    */
-  int[] listSiblings(int link, int group) {
-    if (group == REGION_GROUP) {
-      return linksByRegions.computeIfAbsent(getRegions(2 * link), this::findLinksBetween);
+  private int[] listSiblings(int link, int group) {
+    if (group == PARALLEL_GROUP) {
+      return ParallelLinks.of(topology).getSet(2 * link);
     }
     int device = getEndDevice(topology, link, group);
     return IntStream.range(0, topology.getPortCount(device))
@@ -120,7 +115,7 @@ final class Siblings {
   }
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
-  boolean isCompared(int link, int sibling) {
+  private boolean isCompared(int link, int sibling) {
     return sibling != link && !watchlist.hasOpenAlarm(sibling);
   }
 
@@ -150,16 +145,16 @@ final class Siblings {
     float[] noCounts = new float[Episode.CELL_COUNT];
     for (int index = 0; index < increments.length; index++) {
       int link = directedLinks[index] >> 1;
-      if (isCompared(candidate.link, link)) {
-        increments[index] =
-            testSibling(
-                evidence,
-                pattern,
-                firstBand,
-                directedLinks[index],
-                shared.getOrDefault(link, noCounts),
-                countUnexplained(link, links, shared.getOrDefault(link, noCounts)));
-      }
+      increments[index] =
+          !isCompared(candidate.link, link)
+              ? SiblingEvidence.NOT_COMPARED
+              : testSibling(
+                  evidence,
+                  pattern,
+                  firstBand,
+                  directedLinks[index],
+                  shared.getOrDefault(link, noCounts),
+                  countUnexplained(link, links, shared.getOrDefault(link, noCounts)));
     }
     candidate.episode.siblings.addEvidence(group, increments);
   }
@@ -297,18 +292,5 @@ final class Siblings {
                 - (sharedCounts == null ? 0 : sharedCounts[cell]));
       }
     }
-  }
-
-  private List<Integer> getRegions(int directedLink) {
-    return List.of(
-        topology.getRegionIndex(topology.getSourceDevice(directedLink)),
-        topology.getRegionIndex(topology.getTargetDevice(directedLink)));
-  }
-
-  private int[] findLinksBetween(List<Integer> regions) {
-    return IntStream.range(2 * topology.getHostCount(), topology.getDirectedLinkCount())
-        .filter(directedLink -> getRegions(directedLink).equals(regions))
-        .limit(MAX_REGION_SIBLING_COUNT)
-        .toArray();
   }
 }

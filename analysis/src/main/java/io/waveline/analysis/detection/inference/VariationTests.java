@@ -38,6 +38,7 @@ final class VariationTests {
   private static final double START_UP_EXCESS_RATE = 0.08;
 
   private static final int START_UP_WINDOWS = 4;
+  private static final double PARALLEL_LINK_MARGIN = 5;
 
   private final Candidate candidate;
   private final Episode episode;
@@ -132,7 +133,13 @@ final class VariationTests {
     }
     return !topology.isHostLink(candidate.link)
         && observation.baselines().getAge(candidate.link) < START_UP_WINDOWS
-        && excessRate >= START_UP_EXCESS_RATE;
+        && (excessRate >= START_UP_EXCESS_RATE || hasHealthyParallelLinks());
+  }
+
+  /** These carry the same traffic, and so replace a baseline. Between regions, lengths differ. */
+  private boolean hasHealthyParallelLinks() {
+    return !Siblings.isInterRegion(topology, candidate.link)
+        && episode.siblings.countVotes(Siblings.PARALLEL_GROUP).evidence() >= PARALLEL_LINK_MARGIN;
   }
 
   /**
