@@ -21,12 +21,14 @@ final class AddressColumns {
     locations = new long[capacity];
   }
 
-  void setAddresses(long[] allHighs, long[] allLows, int firstRow, int count) {
-    System.arraycopy(allHighs, firstRow, highs, 0, count);
-    System.arraycopy(allLows, firstRow, lows, 0, count);
+  void setAddresses(long[] allHighs, long[] allLows, int[] sourceRows, int count) {
     long ipv6Bits = 0;
     for (int row = 0; row < count; row++) {
-      ipv6Bits |= highs[row] | (lows[row] ^ IpAddress.IPV4_PREFIX) >>> Integer.SIZE;
+      long high = allHighs[sourceRows[row]];
+      long low = allLows[sourceRows[row]];
+      highs[row] = high;
+      lows[row] = low;
+      ipv6Bits |= high | (low ^ IpAddress.IPV4_PREFIX) >>> Integer.SIZE;
     }
     hasIpv6Address = ipv6Bits != 0;
   }

@@ -106,6 +106,25 @@ final class AddressIndex {
     return findDeviceInBlock(findBlock(high, low), low);
   }
 
+  /** Looks up {@code count} addresses. Each table has a loop, so that cache misses overlap. */
+  void findDevices(long[] highs, long[] lows, int count, int[] devices) {
+    findBlocks(highs, lows, count, devices);
+    findDevicesInBlocks(lows, count, devices);
+  }
+
+  void findBlocks(long[] highs, long[] lows, int count, int[] blocks) {
+    for (int row = 0; row < count; row++) {
+      blocks[row] = findBlock(highs[row], lows[row]);
+    }
+  }
+
+  /** Replaces each element of {@code blocks} with the device. */
+  void findDevicesInBlocks(long[] lows, int count, int[] blocks) {
+    for (int row = 0; row < count; row++) {
+      blocks[row] = findDeviceInBlock(blocks[row], lows[row]);
+    }
+  }
+
   /** Returns the only block that can contain the address. */
   int findBlock(long high, long low) {
     long key = low >>> (blockBits + pageBits);
@@ -118,7 +137,7 @@ final class AddressIndex {
     return page << pageBits | ((int) (low >>> blockBits) & ((1 << pageBits) - 1));
   }
 
-  int findDeviceInBlock(int block, long low) {
+  private int findDeviceInBlock(int block, long low) {
     long word = blocks[block];
     int position = getOffset(low) - ((int) (word >>> FIELD_BITS) & FIELD_MASK);
     return Integer.compareUnsigned(position, (int) word & FIELD_MASK) < 0

@@ -70,15 +70,11 @@ final class DestinationClasses {
    */
   void resolveHosts(int count, AddressColumns columns) {
     int[] hosts = columns.hosts;
-    for (int row = 0; row < count; row++) {
-      hosts[row] = hostIndex.findBlock(columns.highs[row], columns.lows[row]);
-    }
+    hostIndex.findBlocks(columns.highs, columns.lows, count, hosts);
     for (int row = 0; !isPerHost && row < count; row++) {
       columns.locations[row] = locations[hosts[row]];
     }
-    for (int row = 0; row < count; row++) {
-      hosts[row] = hostIndex.findDeviceInBlock(hosts[row], columns.lows[row]);
-    }
+    hostIndex.findDevicesInBlocks(columns.lows, count, hosts);
     for (int row = 0; isPerHost && row < count; row++) {
       columns.locations[row] = locations[Math.max(0, hosts[row] - firstHost)];
     }

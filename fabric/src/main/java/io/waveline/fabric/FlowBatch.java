@@ -48,8 +48,8 @@ public final class FlowBatch {
   }
 
   /**
-   * Replaces the flows with {@code count} rows of columns, from {@code firstRow} on. Each flow
-   * needs a call of {@link #setSpan} before it is traced.
+   * Replaces the flows with the first {@code count} of the listed {@code rows} of columns. Each
+   * flow needs a call of {@link #setSpan} before it is traced.
    */
   public void setFlows(
       long[] sourceHighs,
@@ -59,15 +59,15 @@ public final class FlowBatch {
       int[] sourcePorts,
       int[] destinationPorts,
       int[] protocolNumbers,
-      int firstRow,
+      int[] rows,
       int count) {
     size = count;
-    sources.setAddresses(sourceHighs, sourceLows, firstRow, count);
-    destinations.setAddresses(destinationHighs, destinationLows, firstRow, count);
+    sources.setAddresses(sourceHighs, sourceLows, rows, count);
+    destinations.setAddresses(destinationHighs, destinationLows, rows, count);
     for (int flow = 0; flow < count; flow++) {
-      ports[flow] = Ecmp.packPorts(sourcePorts[firstRow + flow], destinationPorts[firstRow + flow]);
+      ports[flow] = Ecmp.packPorts(sourcePorts[rows[flow]], destinationPorts[rows[flow]]);
+      protocols[flow] = protocolNumbers[rows[flow]];
     }
-    System.arraycopy(protocolNumbers, firstRow, protocols, 0, count);
     Arrays.fill(pinnedLinks, Topology.NONE);
     Arrays.fill(skipsAck, false);
     Arrays.fill(isContradicted, false);
@@ -133,16 +133,6 @@ public final class FlowBatch {
   /** Returns a device index, or {@link Topology#NONE} for an unknown address. */
   public int getDestinationHost(int flow) {
     return destinations.hosts[flow];
-  }
-
-  /** Returns the source host's switch; some switch if the host is unknown. */
-  public int getSourceSwitch(int flow) {
-    return (int) sources.locations[flow];
-  }
-
-  /** Returns the destination host's switch; some switch if the host is unknown. */
-  public int getDestinationSwitch(int flow) {
-    return (int) destinations.locations[flow];
   }
 
   public PathColumns getDataPaths() {

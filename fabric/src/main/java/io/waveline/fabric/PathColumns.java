@@ -1,5 +1,7 @@
 package io.waveline.fabric;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
+
 /**
  * One direction's paths. A hop below the topology's directed link count is a directed link; any
  * other hop names a bundle of {@link Tracer#getBundle}. The first and last hops are the host links.
@@ -20,7 +22,53 @@ public final class PathColumns {
   private final byte[] hopCounts = new byte[FlowBatch.CAPACITY];
   private final byte[] statuses = new byte[FlowBatch.CAPACITY];
 
+  /** The hops between switches of all paths, in the order of tracing: flow, then hop. */
+  private long[] steps = new long[4 * FlowBatch.CAPACITY];
+
+  private int stepCount;
+  private boolean hasAbandonedPath;
+
   PathColumns() {}
+
+  /** Returns the number of hops between switches in all paths, for a loop that visits each. */
+  public int getStepCount() {
+    return stepCount;
+  }
+
+  public int getStepFlow(int step) {
+    return (int) (steps[step] >>> Integer.SIZE);
+  }
+
+  public int getStepHop(int step) {
+    return (int) steps[step];
+  }
+
+  void clearSteps() {
+    stepCount = 0;
+    hasAbandonedPath = false;
+  }
+
+  /** Lists hop {@code hopIndex} of the first {@code count} of {@code flows} as steps. */
+  void addSteps(int[] flows, int count, int hopIndex) {
+    steps = LongArrays.grow(steps, stepCount + count);
+    for (int position = 0; position < count; position++) {
+      int flow = flows[position];
+      steps[stepCount + position] = (long) flow << Integer.SIZE | getHop(flow, hopIndex);
+    }
+    stepCount += count;
+  }
+
+  /** Call it before the destinations' host links are appended. */
+  void removeAbandonedSteps() {
+    if (hasAbandonedPath) {
+      int keptCount = 0;
+      for (int step = 0; step < stepCount; step++) {
+        steps[keptCount] = steps[step];
+        keptCount += (1 - hopCounts[getStepFlow(step)]) >>> 31;
+      }
+      stepCount = keptCount;
+    }
+  }
 
   public TraceStatus getStatus(int flow) {
     return STATUSES[statuses[flow]];
@@ -60,5 +108,6 @@ public final class PathColumns {
   void abandonPath(int flow, TraceStatus status) {
     setStatus(flow, status);
     setHopCount(flow, 1);
+    hasAbandonedPath = true;
   }
 }

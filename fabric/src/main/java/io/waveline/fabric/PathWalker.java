@@ -59,6 +59,7 @@ final class PathWalker {
     AddressColumns sources = isAck ? batch.destinations : batch.sources;
     AddressColumns destinations = isAck ? batch.sources : batch.destinations;
     keys.setKeys(batch.size(), sources, destinations, batch.ports, isAck ? 16 : 0, batch.protocols);
+    paths.clearSteps();
     int activeCount = startPaths(batch, paths, isAck, sources, destinations);
     for (int hopIndex = 1; activeCount > 0 && hopIndex < END_HOP_INDEX; hopIndex++) {
       FlatTables flatTables = frontiers == null ? trustedTables : frontiers.getFlatTables();
@@ -66,11 +67,14 @@ final class PathWalker {
       readEntries(flatTables.rows(), flatTables.pages(), activeCount);
       keys.computeHashes(batch.size(), seeds, crc32Masks, hashes);
       readMembers(flatTables.members(), activeCount);
-      activeCount = followMembers(batch, paths, hopIndex, activeCount);
+      int followedCount = followMembers(batch, paths, hopIndex, activeCount);
+      paths.addSteps(activeFlows, followedCount, hopIndex);
+      activeCount = removeArrivedFlows(followedCount);
     }
     for (int position = 0; position < activeCount; position++) {
       paths.abandonPath(activeFlows[position], TraceStatus.UNTRACEABLE);
     }
+    paths.removeAbandonedSteps();
     appendDownlinks(batch.size(), paths, destinations.hosts);
     if (bundles.size() > 0) {
       markOpaquePaths(batch.size(), paths);
@@ -175,6 +179,18 @@ final class PathWalker {
         }
       }
       paths.setHopCount(flow, hopIndex + 1);
+      nodes[remainingCount] = node;
+      activeFlows[remainingCount] = flow;
+      remainingCount++;
+    }
+    return remainingCount;
+  }
+
+  private int removeArrivedFlows(int activeCount) {
+    int remainingCount = 0;
+    for (int position = 0; position < activeCount; position++) {
+      int flow = activeFlows[position];
+      int node = nodes[position];
       nodes[remainingCount] = node;
       activeFlows[remainingCount] = flow;
       remainingCount += countIfDifferent(node, destinationSwitches[flow]);

@@ -85,6 +85,11 @@ public final class RoutingView {
     return visited.get(target);
   }
 
+  /** Fills {@code hosts} as {@link Topology#findHost} would for {@code count} addresses. */
+  public void findHosts(long[] addressHighs, long[] addressLows, int count, int[] hosts) {
+    topology.getHostIndex().findDevices(addressHighs, addressLows, count, hosts);
+  }
+
   Forwarding getForwarding() {
     return forwarding;
   }

@@ -71,6 +71,32 @@ public final class RecordColumns {
     return record;
   }
 
+  /** Replaces the rows with {@code rowCount} rows of {@code source}, from {@code firstRow} on. */
+  public void setRows(RecordColumns source, int firstRow, int rowCount) {
+    clear();
+    reserveRows(rowCount);
+    size = rowCount;
+    System.arraycopy(source.sourceHigh, firstRow, sourceHigh, 0, rowCount);
+    System.arraycopy(source.sourceLow, firstRow, sourceLow, 0, rowCount);
+    System.arraycopy(source.destinationHigh, firstRow, destinationHigh, 0, rowCount);
+    System.arraycopy(source.destinationLow, firstRow, destinationLow, 0, rowCount);
+    System.arraycopy(source.sourcePort, firstRow, sourcePort, 0, rowCount);
+    System.arraycopy(source.destinationPort, firstRow, destinationPort, 0, rowCount);
+    System.arraycopy(source.protocol, firstRow, protocol, 0, rowCount);
+    System.arraycopy(source.classOfService, firstRow, classOfService, 0, rowCount);
+    System.arraycopy(source.tcpFlags, firstRow, tcpFlags, 0, rowCount);
+    System.arraycopy(source.tcpSequence, firstRow, tcpSequence, 0, rowCount);
+    System.arraycopy(source.octets, firstRow, octets, 0, rowCount);
+    System.arraycopy(source.packets, firstRow, packets, 0, rowCount);
+    System.arraycopy(source.startUs, firstRow, startUs, 0, rowCount);
+    System.arraycopy(source.endUs, firstRow, endUs, 0, rowCount);
+    System.arraycopy(source.timeResolutionUs, firstRow, timeResolutionUs, 0, rowCount);
+    System.arraycopy(source.ingressIfindex, firstRow, ingressIfindex, 0, rowCount);
+    System.arraycopy(source.egressIfindex, firstRow, egressIfindex, 0, rowCount);
+    System.arraycopy(source.samplingInterval, firstRow, samplingInterval, 0, rowCount);
+    System.arraycopy(source.flags, firstRow, flags, 0, rowCount);
+  }
+
   void reserveRows(int rowCount) {
     if (size + rowCount > getCapacity()) {
       resizeColumns(Math.max(size + rowCount, 2 * getCapacity()));

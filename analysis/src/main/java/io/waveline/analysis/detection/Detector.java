@@ -21,6 +21,7 @@ import io.waveline.analysis.detection.rounds.Round;
 import io.waveline.analysis.detection.rounds.SampleQuery;
 import io.waveline.analysis.detection.rounds.SampleSummary;
 import io.waveline.analysis.detection.rounds.Statistic;
+import io.waveline.analysis.detection.rounds.TraceSample;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Diagnostics;
@@ -51,6 +52,7 @@ public final class Detector {
   private final NullModel model;
   private final BitSet slowHostLinks;
   private final BitSet maskedLinks;
+  private TraceSample traceSample = TraceSample.ALL_RECORDS;
   private @Nullable CountedWindow counted;
   private @Nullable Detection detection;
 
@@ -72,7 +74,7 @@ public final class Detector {
 
   public byte[] getFirstQuery() {
     return new SampleQuery(
-            state.exports().getSampleStride(),
+            state.exports().getSampleStride(context.topology().getHostCount()),
             state.ports().selectPorts(),
             state.hosts().quantizeOffsets())
         .encode();
@@ -119,6 +121,8 @@ public final class Detector {
   private CountQuery createCountQuery(SampleSummary sample, WindowCoverage coverage) {
     state.ports().learnWindow(sample.countsByPort(), sample.countRecords());
     ExportProfile exports = state.exports();
+    traceSample =
+        TraceSample.select(context.topology(), coverage.recordCount(), sample.getMeanLoadBytes());
     return new CountQuery(
         state.ports().selectPorts(),
         state.peers().computeThresholds(sample.histograms()),
@@ -127,13 +131,14 @@ public final class Detector {
         exports.usesLaterEvidence(),
         exports.usesLaterLoad(),
         exports.isLonePacketStalled(),
-        ExportProfile.computeSketchShift(coverage.recordCount()));
+        ExportProfile.computeSketchShift(coverage.recordCount()),
+        traceSample);
   }
 
   private CountedWindow screenLinks(List<BinaryReader> summaries, WindowCoverage coverage) {
     CounterMap statistics = CountSummary.readStatistics(summaries);
     state.exports().learnWindow(statistics, coverage.recordCount());
-    LinkCounts counts = new LinkCounts(context.topology(), summaries);
+    LinkCounts counts = new LinkCounts(context.topology(), summaries, traceSample.stride());
     model.adaptToWindow(counts);
     Observation observation =
         new Observation(

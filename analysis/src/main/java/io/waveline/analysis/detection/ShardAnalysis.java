@@ -31,7 +31,7 @@ public final class ShardAnalysis {
       case SAMPLE -> {
         SampleQuery sampleQuery = SampleQuery.readFrom(reader);
         hostOffsets = sampleQuery.hostOffsets();
-        yield SampleScan.scanMessages(context.routing(), messages, sampleQuery).encode();
+        yield new SampleScan(context.routing(), messages, sampleQuery).scanMessages().encode();
       }
       case COUNT -> {
         CountScan scan = new CountScan(context, messages, CountQuery.readFrom(reader), hostOffsets);

@@ -20,6 +20,10 @@ public final class ExportProfile {
   public static final int REQUIRED_TIMEOUT_SECONDS = 10;
 
   private static final int PRIOR_DELAY_MS = 1500;
+
+  /** Exporters differ, so the wait covers more than their mean delay. */
+  private static final double DELAY_FACTOR = 1.6;
+
   private static final int MAX_TIMEOUT_SECONDS = 90;
   private static final float RETENTION = 0.9f;
 
@@ -30,6 +34,7 @@ public final class ExportProfile {
   private static final double MIN_FIRST_EXPORTER_SHARE = 0.05;
   private static final int SKETCH_SIZE_BITS = 11;
   private static final int SAMPLE_RECORD_COUNT = 1 << 17;
+  private static final int SPARSE_RECORDS_PER_HOST = 16;
   private static final int SMALL_WINDOW_RECORD_COUNT = 1 << 12;
   private static final double MAX_LONE_PACKET_SHARE = 0.001;
   private static final double DISTRUST_SHARE = 0.02;
@@ -51,8 +56,14 @@ public final class ExportProfile {
 
   private long recordCount;
 
-  /** Returns the stride of the sample round, from the size of the previous window. */
-  public int getSampleStride() {
+  /**
+   * Returns the stride of the sample round, from the size of the previous window. Before the first
+   * window, it assumes a sparse one.
+   */
+  public int getSampleStride(int hostCount) {
+    if (recordCount == 0) {
+      return Math.max(1, hostCount / (SAMPLE_RECORD_COUNT / SPARSE_RECORDS_PER_HOST));
+    }
     return (int)
         Math.max(
             recordCount / SAMPLE_RECORD_COUNT,
@@ -97,7 +108,7 @@ public final class ExportProfile {
   /** Returns the time from the start of a long flow to the export of its first slice. */
   public long estimateSliceLatencyMs() {
     return estimateTimeoutSeconds() * 1000L
-        + (long) ((sums[DELAY_MS] + PRIOR_DELAY_MS) / (sums[LONG_RECORDS] + 1));
+        + (long) (DELAY_FACTOR * (sums[DELAY_MS] + PRIOR_DELAY_MS) / (sums[LONG_RECORDS] + 1));
   }
 
   /** Returns the share of contradicted records of each distrusted switch. */

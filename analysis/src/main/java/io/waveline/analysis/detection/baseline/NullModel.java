@@ -61,6 +61,7 @@ public final class NullModel {
   /** By band: of host links, then of other links. */
   private final double[] tolerances = new double[2 * BAND_COUNT];
 
+  private int traceStride = 1;
   private double arrivalFactor = 1;
   private double loadFactor = 1;
 
@@ -172,7 +173,13 @@ public final class NullModel {
   }
 
   public float getDispersion(int link, int band) {
-    return pooled.getDispersion(topology.isHostLink(link), band);
+    boolean isHostLink = topology.isHostLink(link);
+    return pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
+  }
+
+  /** Returns the variance that an estimated exposure adds to a count, over the count's mean. */
+  private float getSamplingDispersion(boolean isHostLink, int band) {
+    return isHostLink ? 0 : (traceStride - 1) * (float) bandRates[band];
   }
 
   /** Returns this window's arrivals on all host links over their baseline. */
@@ -210,6 +217,7 @@ public final class NullModel {
    * that affects the whole fabric makes no link stand out.
    */
   public void adaptToWindow(LinkCounts counts) {
+    traceStride = counts.getTraceStride();
     int step = 1 + hostCount / 20_000;
     for (int band = 0; band < BAND_COUNT; band++) {
       for (int pass = 0; pass < WINSORIZING_PASSES; pass++) {
@@ -267,7 +275,8 @@ public final class NullModel {
       LinkCounts counts, BitSet ignoredLinks, int firstLink, int endLink, boolean isHostLink) {
     int step = 1 + (endLink - firstLink) / 20_000;
     for (int band = 0; band < BAND_COUNT; band++) {
-      double dispersion = pooled.getDispersion(isHostLink, band);
+      double dispersion =
+          pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
       double squareSum = 5;
       double expectedSum = 5;
       for (int link = firstLink; link < endLink; link += step) {
@@ -280,7 +289,8 @@ public final class NullModel {
           expectedSum += expected;
         }
       }
-      pooled.learnDispersion(isHostLink, band, squareSum / expectedSum);
+      pooled.learnDispersion(
+          isHostLink, band, squareSum / expectedSum - getSamplingDispersion(isHostLink, band));
     }
   }
 

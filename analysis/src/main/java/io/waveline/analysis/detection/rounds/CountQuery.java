@@ -23,7 +23,8 @@ public record CountQuery(
     boolean usesLaterEvidence,
     boolean usesLaterLoad,
     boolean isLonePacketStalled,
-    int sketchShift) {
+    int sketchShift,
+    TraceSample traceSample) {
 
   public byte[] encode() {
     BinaryWriter writer = Round.COUNT.createWriter();
@@ -31,12 +32,13 @@ public record CountQuery(
     thresholds.writeTo(writer);
     Codecs.writeBitSet(writer, maskedLinks);
     Codecs.writeBitSet(writer, distrustedSwitches);
-    return writer
+    writer
         .writeBoolean(usesLaterEvidence)
         .writeBoolean(usesLaterLoad)
         .writeBoolean(isLonePacketStalled)
-        .writeByte(sketchShift)
-        .toByteArray();
+        .writeByte(sketchShift);
+    traceSample.writeTo(writer);
+    return writer.toByteArray();
   }
 
   public static CountQuery readFrom(BinaryReader reader) {
@@ -48,6 +50,7 @@ public record CountQuery(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
-        reader.readByte());
+        reader.readByte(),
+        TraceSample.readFrom(reader));
   }
 }

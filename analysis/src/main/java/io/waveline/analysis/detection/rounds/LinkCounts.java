@@ -29,8 +29,11 @@ public final class LinkCounts {
    */
   private final float[] squares;
 
+  private final int traceStride;
+
   /** Adds the rows that follow {@link CountSummary#readStatistics} in each of {@code readers}. */
-  public LinkCounts(Topology topology, List<BinaryReader> readers) {
+  public LinkCounts(Topology topology, List<BinaryReader> readers, int traceStride) {
+    this.traceStride = traceStride;
     rowCount = Math.ceilDiv(topology.getDirectedLinkCount(), BLOCK_ROWS) * BLOCK_ROWS;
     table = new float[rowCount * LinkRows.COLUMN_COUNT];
     RowBlocks blocks = new RowBlocks(readers);
@@ -48,6 +51,17 @@ public final class LinkCounts {
       }
       moveBlock(blocks, 1);
     }
+    if (traceStride > 1) {
+      addUntracedRecords(2 * topology.getHostCount(), LinkRows.SCORED, 0);
+      addUntracedRecords(2 * topology.getHostCount(), LinkRows.ACK_SCORED, rowCount);
+    }
+  }
+
+  /**
+   * Above 1, the records of core links other than outliers are estimates: see {@link TraceSample}.
+   */
+  public int getTraceStride() {
+    return traceStride;
   }
 
   /** Returns the number of records that could have been outliers of {@code band}. */
@@ -104,6 +118,23 @@ public final class LinkCounts {
 
   private static int getRow(int link, int channel) {
     return 2 * link + (channel & 1);
+  }
+
+  /**
+   * Turns the estimates into posterior means under a flat prior. A sparse link whose sample happens
+   * to hold only outliers would otherwise seem to slow all of its flows.
+   */
+  private void addUntracedRecords(int firstRow, int column, int squaresOffset) {
+    for (int row = firstRow; row < rowCount; row++) {
+      float scored = table[column * rowCount + row];
+      if (scored > 0) {
+        float probability = squares.length == 0 ? 1 : squares[squaresOffset + row] / scored;
+        table[column * rowCount + row] += (traceStride - 1) * probability;
+        if (squares.length > 0) {
+          squares[squaresOffset + row] += (traceStride - 1) * probability * probability;
+        }
+      }
+    }
   }
 
   private void addSquares(RowBlocks blocks, float scale) {

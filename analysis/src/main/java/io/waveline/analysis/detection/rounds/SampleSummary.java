@@ -10,18 +10,19 @@ import java.util.List;
  * The summary of {@link Round#SAMPLE}.
  *
  * @param countsByPort occurrences of each port as source or destination
+ * @param loadBytes the sum of the octets that the sampled records stand for
  */
-public record SampleSummary(int[] countsByPort, GroupHistograms histograms) {
-  public static SampleSummary createEmpty() {
-    return new SampleSummary(new int[1 << 16], new GroupHistograms());
-  }
-
+public record SampleSummary(int[] countsByPort, long loadBytes, GroupHistograms histograms) {
   public long countRecords() {
     return Arrays.stream(countsByPort).asLongStream().sum() / 2;
   }
 
+  public double getMeanLoadBytes() {
+    return (double) loadBytes / Math.max(1, countRecords());
+  }
+
   public byte[] encode() {
-    BinaryWriter writer = Round.SAMPLE.createWriter();
+    BinaryWriter writer = Round.SAMPLE.createWriter().writeLong(loadBytes);
     int previousPort = -1;
     for (int port = 0; port < countsByPort.length; port++) {
       if (countsByPort[port] != 0) {
@@ -34,15 +35,18 @@ public record SampleSummary(int[] countsByPort, GroupHistograms histograms) {
   }
 
   public static SampleSummary merge(List<BinaryReader> readers) {
-    SampleSummary merged = createEmpty();
+    int[] countsByPort = new int[1 << 16];
+    long loadBytes = 0;
+    GroupHistograms histograms = new GroupHistograms();
     for (BinaryReader reader : readers) {
+      loadBytes += reader.readLong();
       int port = -1;
       for (int step = reader.readVarInt(); step != 0; step = reader.readVarInt()) {
         port += step;
-        merged.countsByPort[port] += reader.readVarInt();
+        countsByPort[port] += reader.readVarInt();
       }
-      merged.histograms.addFrom(reader);
+      histograms.addFrom(reader);
     }
-    return merged;
+    return new SampleSummary(countsByPort, loadBytes, histograms);
   }
 }

@@ -1,6 +1,5 @@
 package io.waveline.analysis.detection.scoring;
 
-import io.waveline.fabric.FlowBatch;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
@@ -13,51 +12,49 @@ import java.util.stream.IntStream;
 public final class FabricLayout {
   private static final Map<Topology, FabricLayout> CACHE =
       Collections.synchronizedMap(new WeakHashMap<>());
-  private static final int SPEED_CLASS_BITS = 4;
-  private static final int SPEED_CLASS_MASK = (1 << SPEED_CLASS_BITS) - 1;
-  private static final int REGION_PAIR_CLASS_COUNT = 4093;
 
-  private final int switchCount;
+  // Flags below the interval in an element of samplings.
+  private static final int PACKET_SAMPLING = 1;
+  private static final int EXPORTING = 2;
+  private static final int INTERVAL_SHIFT = 2;
 
-  /** By host link. */
-  private final byte[] speedClasses;
+  /** By host link, without an offset. */
+  private final long[] hostProfiles;
 
-  private final boolean hasSeveralSpeeds;
+  private final int[] pods;
 
-  /** By switch: the region in the high half and the pod in the low half. */
-  private final long[] positions;
-
-  private final SamplingMode[] samplingModes;
-  private final int[] samplingIntervals;
+  /** By switch index plus one, so that {@link Topology#NONE} has an element. */
+  private final long[] samplings;
 
   private FabricLayout(Topology topology) {
-    switchCount = topology.getSwitchCount();
+    pods = new int[topology.getSwitchCount()];
+    samplings = new long[pods.length + 1];
+    samplings[0] = 1 << INTERVAL_SHIFT;
+    for (int device = 0; device < pods.length; device++) {
+      pods[device] = findPod(topology, device);
+      SamplingMode mode = topology.getDevice(device).samplingMode();
+      samplings[device + 1] =
+          (long) Math.max(1, topology.getDevice(device).samplingInterval()) << INTERVAL_SHIFT
+              | (mode == SamplingMode.NONE ? 0 : EXPORTING)
+              | (mode == SamplingMode.PACKET ? PACKET_SAMPLING : 0);
+    }
     double[] speeds =
         IntStream.range(0, topology.getHostCount())
             .mapToDouble(topology::getSpeedGbps)
             .distinct()
             .sorted()
             .toArray();
-    hasSeveralSpeeds = speeds.length > 1;
-    speedClasses = new byte[Math.max(1, topology.getHostCount())];
-    for (int link = 0; link < topology.getHostCount(); link++) {
-      speedClasses[link] =
-          (byte)
-              Math.min(SPEED_CLASS_MASK, Arrays.binarySearch(speeds, topology.getSpeedGbps(link)));
+    hostProfiles = new long[topology.getHostCount()];
+    for (int link = 0; link < hostProfiles.length; link++) {
+      int device = topology.getTargetDevice(2 * link);
+      int speedClass = Arrays.binarySearch(speeds, topology.getSpeedGbps(link));
+      hostProfiles[link] =
+          HostProfile.encode(
+              topology.getRegionIndex(device),
+              pods[device],
+              device,
+              Math.min(HostProfile.MAX_SPEED_CLASS, speedClass));
     }
-    positions = new long[switchCount];
-    Arrays.setAll(
-        positions,
-        device ->
-            (long) topology.getRegionIndex(device) << Integer.SIZE | findPod(topology, device));
-    samplingModes =
-        IntStream.range(0, switchCount)
-            .mapToObj(device -> topology.getDevice(device).samplingMode())
-            .toArray(SamplingMode[]::new);
-    samplingIntervals =
-        IntStream.range(0, switchCount)
-            .map(device -> topology.getDevice(device).samplingInterval())
-            .toArray();
   }
 
   /** Returns the layout of {@code topology}, which is computed once for each instance. */
@@ -65,59 +62,31 @@ public final class FabricLayout {
     return CACHE.computeIfAbsent(topology, FabricLayout::new);
   }
 
-  /**
-   * Computes 16 bits for each flow whose hosts are resolved: the distance between the hosts, and
-   * the speed class of the slower host link. The value is arbitrary if a host is unknown.
-   */
-  public void computePathClasses(FlowBatch batch, int[] pathClasses) {
-    Arrays.fill(pathClasses, 0);
-    for (int flow = 0; hasSeveralSpeeds && flow < batch.size(); flow++) {
-      pathClasses[flow] =
-          Math.min(
-              getSpeedClass(batch.getSourceHost(flow)),
-              getSpeedClass(batch.getDestinationHost(flow)));
-    }
-    for (int flow = 0; flow < batch.size(); flow++) {
-      pathClasses[flow] |=
-          getDistanceClass(batch.getSourceSwitch(flow), batch.getDestinationSwitch(flow))
-              << SPEED_CLASS_BITS;
-    }
-  }
-
-  public int getUplink(int host) {
-    return 2 * (host - switchCount);
+  /** Returns the {@link HostProfile} of a directed host link; 0 in a topology without hosts. */
+  public long getHostProfile(int directedLink, byte[] hostOffsets) {
+    return hostProfiles.length == 0
+        ? 0
+        : HostProfile.withOffset(hostProfiles[directedLink >> 1], hostOffsets[directedLink]);
   }
 
   /** Returns an identifier that switches with the same first upper neighbor share. */
   public int getPod(int device) {
-    return (int) positions[device];
+    return pods[device];
   }
 
-  /** {@code device} may be {@link Topology#NONE}. */
-  public SamplingMode getSamplingMode(int device) {
-    return device == Topology.NONE ? SamplingMode.NONE : samplingModes[device];
+  /** Returns whether the inventory gives the switch a sampling mode. */
+  public boolean isExporting(int device) {
+    return (samplings[device + 1] & EXPORTING) != 0;
   }
 
-  /** Returns the inventory's interval, or 1 if it is unknown. */
+  /** Returns 1 if the switch samples packets, and otherwise 0, also for {@link Topology#NONE}. */
+  public int testPacketSampling(int device) {
+    return (int) samplings[device + 1] & PACKET_SAMPLING;
+  }
+
+  /** Returns the inventory's interval, or 1 if it or the switch is unknown. */
   public int getSamplingInterval(int device) {
-    return device == Topology.NONE ? 1 : Math.max(1, samplingIntervals[device]);
-  }
-
-  private int getSpeedClass(int host) {
-    int link = host - switchCount;
-    return speedClasses[link & ~(link >> 31)];
-  }
-
-  private int getDistanceClass(int sourceSwitch, int destinationSwitch) {
-    long source = positions[sourceSwitch];
-    long destination = positions[destinationSwitch];
-    if ((source ^ destination) >>> Integer.SIZE != 0) {
-      long highRegion = Math.max(source, destination) >>> Integer.SIZE;
-      long lowRegion = Math.min(source, destination) >>> Integer.SIZE;
-      return 3 + (int) ((highRegion * highRegion + lowRegion) % REGION_PAIR_CLASS_COUNT);
-    }
-    // 0 within a rack, 1 within a pod, otherwise 2, without a branch that would be mispredicted.
-    return Integer.signum(sourceSwitch ^ destinationSwitch) + Long.signum(source ^ destination);
+    return (int) (samplings[device + 1] >> INTERVAL_SHIFT);
   }
 
   private static int findPod(Topology topology, int device) {

@@ -2,7 +2,6 @@ package io.waveline.analysis.detection.shard;
 
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.Statistic;
-import io.waveline.fabric.Topology;
 import io.waveline.fabric.TraceStatus;
 
 /** Counts how a worker's records were used and how their exporters behave. */
@@ -13,50 +12,52 @@ final class ExportTally {
   /** Export times are truncated to seconds, which makes them this much too early on average. */
   private static final int EXPORT_TRUNCATION_MS = 500;
 
-  long scoredCount;
+  long recordCount;
   long unscorableCount;
   long redundantCount;
   long unknownHostCount;
-  long firstExporterCount;
+  long laterExporterCount;
   long lonePacketCount;
 
   private final CounterMap statistics = new CounterMap();
+  private final long[] longRecordCounts = new long[MAX_DURATION_SECONDS + 1];
   private long untraceableCount;
   private long ambiguousCount;
   private long opaqueCount;
   private long exportDelayMs;
-  private int exporter = Topology.NONE;
-  private long checkedCount;
-  private long contradictedCount;
-  private int longestSeconds;
 
-  /** Attributes the following calls to {@code device}. The records of an exporter are adjacent. */
-  void selectExporter(int device) {
-    if (device != exporter) {
-      flushExporter();
-      exporter = device;
+  // By switch index plus one, so that Topology.NONE has an element.
+  private final int[] checkedCounts;
+  private final int[] contradictedCounts;
+  private final int[] longestSeconds;
+
+  ExportTally(int switchCount) {
+    checkedCounts = new int[switchCount + 1];
+    contradictedCounts = new int[switchCount + 1];
+    longestSeconds = new int[switchCount + 1];
+  }
+
+  void addStatus(TraceStatus status, int weight) {
+    switch (status) {
+      case EXACT -> {}
+      case UNTRACEABLE -> untraceableCount += weight;
+      case OPAQUE -> opaqueCount += weight;
+      case AMBIGUOUS, OPAQUE_CHANGED -> ambiguousCount += weight;
     }
   }
 
-  void addStatus(TraceStatus status) {
-    if (status == TraceStatus.UNTRACEABLE) {
-      untraceableCount++;
-    } else if (status == TraceStatus.OPAQUE) {
-      opaqueCount++;
-    } else if (status != TraceStatus.EXACT) {
-      ambiguousCount++;
+  /** {@code checkCount} is 1 if the record names an egress link, and otherwise 0. */
+  void addInterfaceCheck(int exporter, int checkCount, boolean isContradicted) {
+    checkedCounts[exporter + 1] += checkCount;
+    if (isContradicted) {
+      contradictedCounts[exporter + 1]++;
     }
   }
 
-  void addInterfaceCheck(boolean isContradicted) {
-    checkedCount++;
-    contradictedCount += isContradicted ? 1 : 0;
-  }
-
-  void addLongRecord(long durationUs, long delayMs) {
+  void addLongRecord(int exporter, long durationUs, long delayMs) {
     int seconds = (int) Math.min(MAX_DURATION_SECONDS, (durationUs + 500_000) / 1_000_000);
-    statistics.add(Statistic.LONG_RECORDS.getKey(seconds), 1);
-    longestSeconds = Math.max(longestSeconds, seconds);
+    longRecordCounts[seconds]++;
+    longestSeconds[exporter + 1] = Math.max(longestSeconds[exporter + 1], seconds);
     exportDelayMs += Math.clamp(delayMs + EXPORT_TRUNCATION_MS, 0, MAX_EXPORT_DELAY_MS);
   }
 
@@ -65,28 +66,25 @@ final class ExportTally {
   }
 
   CounterMap finishStatistics() {
-    flushExporter();
-    statistics.add(Statistic.SCORED.getKey(), scoredCount);
+    for (int seconds = 0; seconds < longRecordCounts.length; seconds++) {
+      statistics.add(Statistic.LONG_RECORDS.getKey(seconds), longRecordCounts[seconds]);
+    }
+    for (int device = 0; device < checkedCounts.length - 1; device++) {
+      statistics.add(Statistic.CHECKED.getKey(device), checkedCounts[device + 1]);
+      statistics.add(Statistic.CONTRADICTED.getKey(device), contradictedCounts[device + 1]);
+      statistics.add(Statistic.LONGEST_RECORD.getKey(device), longestSeconds[device + 1]);
+    }
+    long knownCount = recordCount - unknownHostCount;
+    statistics.add(Statistic.SCORED.getKey(), knownCount - redundantCount - unscorableCount);
     statistics.add(Statistic.UNSCORABLE.getKey(), unscorableCount);
     statistics.add(Statistic.REDUNDANT.getKey(), redundantCount);
     statistics.add(Statistic.UNKNOWN_HOST.getKey(), unknownHostCount);
-    statistics.add(Statistic.FIRST_EXPORTER.getKey(), firstExporterCount);
+    statistics.add(Statistic.FIRST_EXPORTER.getKey(), knownCount - laterExporterCount);
     statistics.add(Statistic.UNTRACEABLE.getKey(), untraceableCount);
     statistics.add(Statistic.AMBIGUOUS.getKey(), ambiguousCount);
     statistics.add(Statistic.OPAQUE.getKey(), opaqueCount);
     statistics.add(Statistic.EXPORT_DELAY_MS.getKey(), exportDelayMs);
     statistics.add(Statistic.LONE_PACKETS.getKey(), lonePacketCount);
     return statistics;
-  }
-
-  private void flushExporter() {
-    if (exporter != Topology.NONE) {
-      statistics.add(Statistic.CHECKED.getKey(exporter), checkedCount);
-      statistics.add(Statistic.CONTRADICTED.getKey(exporter), contradictedCount);
-      statistics.add(Statistic.LONGEST_RECORD.getKey(exporter), longestSeconds);
-    }
-    checkedCount = 0;
-    contradictedCount = 0;
-    longestSeconds = 0;
   }
 }

@@ -15,6 +15,12 @@ import java.util.Arrays;
 
 /** The thresholds and histograms of the peer groups that a worker has met, in flat arrays. */
 final class GroupTable {
+  /** The key of the records that are not ranked. Their group has no thresholds and no results. */
+  static final long NO_KEY = -1;
+
+  static final int NO_GROUP = 0;
+  static final int NO_COUNTER = NO_GROUP * BIN_COUNT;
+
   private static final int NO_THRESHOLD = Integer.MIN_VALUE;
   private static final int SIZE_CLASS_COUNT = GroupKey.LONG_RECORD_CLASS + 1;
 
@@ -33,6 +39,7 @@ final class GroupTable {
   GroupTable(ThresholdTable source) {
     this.source = source;
     rowOffsetsByKey.defaultReturnValue(-1);
+    createGroup(NO_KEY, 0);
   }
 
   /** {@code key} has size class 0. */
@@ -47,15 +54,17 @@ final class GroupTable {
     return entries[group * ENTRY_LENGTH];
   }
 
-  boolean hasThresholds(int group) {
-    return entries[group * ENTRY_LENGTH] != NO_THRESHOLD;
+  /** Returns 1 if the group has thresholds, and otherwise 0. */
+  int testThresholds(int group) {
+    return Predicates.testLess(NO_THRESHOLD, entries[group * ENTRY_LENGTH]);
   }
 
   int findLevel(int group, int value) {
-    int offset = group * ENTRY_LENGTH;
     int level = 0;
-    while (level < Severity.TAIL_LEVEL_COUNT && value < entries[offset + level]) {
-      level++;
+    int isBelow = 1;
+    for (int index = 0; index < Severity.TAIL_LEVEL_COUNT; index++) {
+      isBelow &= Predicates.testLess(value, entries[group * ENTRY_LENGTH + index]);
+      level += isBelow;
     }
     return level;
   }
@@ -66,26 +75,25 @@ final class GroupTable {
         + LogThroughput.getBin(value - entries[group * ENTRY_LENGTH + ThresholdTable.SHIFT_INDEX]);
   }
 
-  /** Adds {@code increment} to a counter that {@link #findCounter} returned; ignores index -1. */
+  /** Adds {@code increment} to a counter that {@link #findCounter} returned. */
   void adjustCounter(int index, int increment) {
-    if (index >= 0) {
-      counts[index] += increment;
+    counts[index] += increment;
+  }
+
+  void incrementCounters(int[] indexes, int count) {
+    for (int position = 0; position < count; position++) {
+      counts[indexes[position]]++;
     }
   }
 
-  /** Returns how many bins a counter lies below its group's median; 0 for index -1. */
+  /** Returns how many bins a counter lies below its group's median; 0 in {@link #NO_GROUP}. */
   int getDepthBins(int index) {
-    return index < 0
-        ? 0
-        : Math.max(
-            0,
-            LogThroughput.getBin(
-                    entries[index / BIN_COUNT * ENTRY_LENGTH + ThresholdTable.MEDIAN_INDEX])
-                - index % BIN_COUNT);
+    int median = entries[index / BIN_COUNT * ENTRY_LENGTH + ThresholdTable.MEDIAN_INDEX];
+    return Math.max(0, LogThroughput.getBin(median) - index % BIN_COUNT);
   }
 
   void addHistogramsTo(GroupHistograms histograms) {
-    for (int group = 0; group < groupKeys.size(); group++) {
+    for (int group = NO_GROUP + 1; group < groupKeys.size(); group++) {
       histograms.addCounts(groupKeys.getLong(group), counts, group * BIN_COUNT);
     }
   }
@@ -104,7 +112,7 @@ final class GroupTable {
     entries = IntArrays.grow(entries, (group + 1) * ENTRY_LENGTH);
     counts = IntArrays.grow(counts, (group + 1) * BIN_COUNT);
     int offset = group * ENTRY_LENGTH;
-    int[] entry = source.findEntry(key);
+    int[] entry = group == NO_GROUP ? null : source.findEntry(key);
     if (entry == null) {
       Arrays.fill(entries, offset, offset + Severity.TAIL_LEVEL_COUNT, NO_THRESHOLD);
     } else {

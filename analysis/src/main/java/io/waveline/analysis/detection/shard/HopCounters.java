@@ -2,184 +2,161 @@ package io.waveline.analysis.detection.shard;
 
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
+import io.waveline.analysis.detection.rounds.CountSummary;
+import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.LinkRows;
+import io.waveline.analysis.detection.scoring.FabricLayout;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.FlowBatch;
 import io.waveline.fabric.LinkBundle;
 import io.waveline.fabric.PathColumns;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.Tracer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Counters by hop: a directed link, or a bundle of possible links behind an opaque hash. The
- * counters that every record touches are packed into four words per hop.
+ * Counters by hop: a directed link, or a bundle of possible links behind an opaque hash. What most
+ * records need of a hop is in four adjacent words, so that it costs one cache miss.
  */
 final class HopCounters {
-  /** Added to a count word, which holds scored records in its low half and the others above. */
-  static final long SCORED_INCREMENT = 1;
+  /** Added to a count word, which holds records in its low half and mild outliers above. */
+  static final long MILD_INCREMENT = 1L << Integer.SIZE;
 
-  static final long UNSCORED_INCREMENT = 1L << Integer.SIZE;
+  private static final int LOAD_WORD = 0;
+  private static final int VARIANCE_WORD = 1;
+  private static final int DATA_WORD = 2;
 
-  /** Added to a load word, which holds KiB in the bits below. */
-  static final long NON_ARRIVAL_INCREMENT = 1L << 38;
+  /** A host link has no ACK counts; this word holds its profile. */
+  private static final int ACK_WORD = 3;
 
-  private static final int DATA_WORD = 0;
-  private static final int ACK_WORD = 1;
-  private static final int LOAD_WORD = 2;
-  private static final int VARIANCE_WORD = 3;
   private static final int WORD_COUNT = 4;
 
-  /** 512 KiB, which stay in the L2 cache without help. */
-  private static final int MAX_CACHED_WORD_COUNT = 1 << 16;
+  // The rare counters. The outliers are those above the mild band, of data and then of ACKs.
+  private static final int UNSCORED = 0;
+  private static final int ACK_UNSCORED = 1;
+  private static final int NON_ARRIVALS = 2;
+  private static final int LONG_LOAD = 3;
+  private static final int OUTLIERS = 4;
+  private static final int RARE_BAND_COUNT = BAND_COUNT - 1;
+  private static final int RARE_COUNT = OUTLIERS + 2 * RARE_BAND_COUNT;
+
+  /** What each record or flow of a chunk adds to a count word, in KiB and in square MiB. */
+  static final class Increments {
+    final long[] counts = new long[FlowBatch.CAPACITY];
+    final long[] loads = new long[FlowBatch.CAPACITY];
+    final long[] variances = new long[FlowBatch.CAPACITY];
+  }
 
   private final int directedLinkCount;
+  private final int firstCoreLink;
   private long[] words;
-  private int[] outliers;
-  private long[] longLoads;
-
-  // The current batch. A reversed flow is an ACK-only record: its data takes the ACK path.
-  private final long[] countIncrements = new long[FlowBatch.CAPACITY];
-  private final long[] loadIncrements = new long[FlowBatch.CAPACITY];
-  private final long[] variances = new long[FlowBatch.CAPACITY];
-  private final int[] forwardFlows = new int[FlowBatch.CAPACITY];
-  private final int[] reversedFlows = new int[FlowBatch.CAPACITY];
-  private final int[] activeFlows = new int[FlowBatch.CAPACITY];
-  private final IntArrayList pendingOutliers = new IntArrayList();
-  private int forwardFlowCount;
-  private int reversedFlowCount;
-  private final int[] offsets = new int[FlowBatch.CAPACITY];
+  private int[] rareCounts;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long prefetchSum;
 
-  HopCounters(int directedLinkCount) {
-    this.directedLinkCount = directedLinkCount;
-    words = new long[directedLinkCount * WORD_COUNT];
-    outliers = new int[directedLinkCount * 2 * BAND_COUNT];
-    longLoads = new long[directedLinkCount];
+  HopCounters(Topology topology, byte[] hostOffsets) {
+    directedLinkCount = topology.getDirectedLinkCount();
+    firstCoreLink = 2 * topology.getHostCount();
+    // A record with an unknown host adds zero to hop 0, which must therefore exist.
+    words = new long[(directedLinkCount + 1) * WORD_COUNT];
+    rareCounts = new int[(directedLinkCount + 1) * RARE_COUNT];
+    FabricLayout layout = FabricLayout.of(topology);
+    for (int hop = 0; hop < firstCoreLink; hop++) {
+      words[hop * WORD_COUNT + ACK_WORD] = layout.getHostProfile(hop, hostOffsets);
+    }
   }
 
   void ensureBundleCapacity(int bundleCount) {
     if ((directedLinkCount + bundleCount) * WORD_COUNT > words.length) {
       int hopCount = directedLinkCount + Math.max(2 * bundleCount, directedLinkCount / 16);
-      longLoads = Arrays.copyOf(longLoads, hopCount);
       words = Arrays.copyOf(words, hopCount * WORD_COUNT);
-      outliers = Arrays.copyOf(outliers, hopCount * 2 * BAND_COUNT);
+      rareCounts = Arrays.copyOf(rareCounts, hopCount * RARE_COUNT);
+    }
+  }
+
+  /** Also brings the links' counters into the cache: only a loop this short overlaps the misses. */
+  void readHostProfiles(int[] hostLinks, int rowCount, long[] profiles) {
+    long[] words = this.words;
+    long sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      profiles[row] = words[hostLinks[row] * WORD_COUNT + ACK_WORD];
+      sum += words[hostLinks[row] * WORD_COUNT + LOAD_WORD];
+    }
+    prefetchSum = sum;
+  }
+
+  void addRecords(int[] hostLinks, int rowCount, Increments increments) {
+    long[] words = this.words;
+    for (int row = 0; row < rowCount; row++) {
+      int offset = hostLinks[row] * WORD_COUNT;
+      words[offset + LOAD_WORD] += increments.loads[row];
+      words[offset + VARIANCE_WORD] += increments.variances[row];
+      words[offset + DATA_WORD] += increments.counts[row];
     }
   }
 
   /**
-   * Records what the flow adds to its hops at the next {@link #addPaths}.
-   *
-   * @param reversedCount 1 for a reversed flow and otherwise 0
+   * @param role 0 if {@code paths} has the direction of the records, and 1 for the opposite
+   * @param ackOnlyCounts by flow: 1 if the record describes ACKs, which exchanges the roles
    */
-  void addFlow(
-      int flow, int reversedCount, long countIncrement, long loadIncrement, long variance) {
-    countIncrements[flow] = countIncrement;
-    loadIncrements[flow] = loadIncrement;
-    variances[flow] = variance;
-
-    forwardFlows[forwardFlowCount] = flow;
-    reversedFlows[reversedFlowCount] = flow;
-    forwardFlowCount += 1 - reversedCount;
-    reversedFlowCount += reversedCount;
-  }
-
-  void addLongLoad(int hop, int mebibytes) {
-    longLoads[hop] += mebibytes;
-  }
-
-  /** Takes effect at the next {@link #addPaths}. */
-  void addOutlier(int hop, boolean isAck, int band) {
-    pendingOutliers.add((2 * hop + (isAck ? 1 : 0)) * BAND_COUNT + band);
-  }
-
-  /**
-   * Counts the added flows of a traced batch, one hop of all flows at a time. Most counters miss
-   * the cache, and only loops this short overlap the misses.
-   */
-  void addPaths(FlowBatch batch) {
-    addDataPaths(batch.getDataPaths(), forwardFlows, forwardFlowCount);
-    addAckPaths(batch.getAckPaths(), forwardFlows, forwardFlowCount);
-    addDataPaths(batch.getAckPaths(), reversedFlows, reversedFlowCount);
-    addAckPaths(batch.getDataPaths(), reversedFlows, reversedFlowCount);
-    for (int index = 0; index < pendingOutliers.size(); index++) {
-      outliers[pendingOutliers.getInt(index)]++;
-    }
-    forwardFlowCount = 0;
-    reversedFlowCount = 0;
-    pendingOutliers.clear();
-  }
-
-  private void addDataPaths(PathColumns paths, int[] flows, int flowCount) {
-    int activeCount = selectHops(paths, 0, 0, flows, flowCount);
-    for (int hopIndex = 1; activeCount > 0; hopIndex++) {
-      addDataHops(activeCount);
-      activeCount = selectHops(paths, hopIndex, 0, activeFlows, activeCount);
+  void addCoreHops(PathColumns paths, int role, int[] ackOnlyCounts, Increments increments) {
+    prefetchWords(paths);
+    long[] words = this.words;
+    for (int step = 0, stepCount = paths.getStepCount(); step < stepCount; step++) {
+      int flow = paths.getStepFlow(step);
+      int offset = paths.getStepHop(step) * WORD_COUNT;
+      int isAck = role ^ ackOnlyCounts[flow];
+      long dataMask = isAck - 1L;
+      words[offset + LOAD_WORD] += increments.loads[flow] & dataMask;
+      words[offset + VARIANCE_WORD] += increments.variances[flow] & dataMask;
+      words[offset + DATA_WORD + isAck] += increments.counts[flow];
     }
   }
 
-  /** The host links of an ACK path are omitted, because the data path has the same cables. */
-  private void addAckPaths(PathColumns paths, int[] flows, int flowCount) {
-    int activeCount = selectHops(paths, 1, 1, flows, flowCount);
-    for (int hopIndex = 2; activeCount > 0; hopIndex++) {
-      addAckHops(activeCount);
-      activeCount = selectHops(paths, hopIndex, 1, activeFlows, activeCount);
+  /** {@code role} is 0 for a hop of the data and 1 for a hop of the ACKs. */
+  void addOutlier(int hop, int role, int band) {
+    if (band == Severity.MILD) {
+      words[hop * WORD_COUNT + DATA_WORD + role] += MILD_INCREMENT;
+    } else {
+      rareCounts[hop * RARE_COUNT + OUTLIERS + role * RARE_BAND_COUNT + band - 1]++;
     }
   }
 
-  private void addDataHops(int activeCount) {
-    prefetchWords(activeCount);
-    for (int position = 0; position < activeCount; position++) {
-      int flow = activeFlows[position];
-      int offset = offsets[position];
-      words[offset + DATA_WORD] += countIncrements[flow];
-      words[offset + LOAD_WORD] += loadIncrements[flow];
-      words[offset + VARIANCE_WORD] += variances[flow];
-    }
+  void addRareCounts(int hop, int unscoredCount, int nonArrivalCount, int longLoadMib) {
+    rareCounts[hop * RARE_COUNT + UNSCORED] += unscoredCount;
+    rareCounts[hop * RARE_COUNT + NON_ARRIVALS] += nonArrivalCount;
+    rareCounts[hop * RARE_COUNT + LONG_LOAD] += longLoadMib;
   }
 
-  private void addAckHops(int activeCount) {
-    prefetchWords(activeCount);
-    for (int position = 0; position < activeCount; position++) {
-      words[offsets[position] + ACK_WORD] += countIncrements[activeFlows[position]];
-    }
+  void addUnscoredAcks(int hop, int count) {
+    rareCounts[hop * RARE_COUNT + ACK_UNSCORED] += count;
+  }
+
+  CountSummary createSummary(CounterMap statistics, Tracer tracer) {
+    return new CountSummary(
+        statistics,
+        encodeExactRows(),
+        encodeWeightedRows(tracer, false),
+        encodeWeightedRows(tracer, true));
   }
 
   /** Java has no prefetch instruction; a loop of nothing but loads comes closest. */
-  private void prefetchWords(int activeCount) {
-    if (words.length > MAX_CACHED_WORD_COUNT) {
-      long sum = 0;
-      for (int position = 0; position < activeCount; position++) {
-        sum += words[offsets[position] + LOAD_WORD];
-      }
-      prefetchSum = sum;
+  private void prefetchWords(PathColumns paths) {
+    long[] words = this.words;
+    long sum = 0;
+    for (int step = 0, stepCount = paths.getStepCount(); step < stepCount; step++) {
+      int offset = paths.getStepHop(step) * WORD_COUNT;
+      sum += words[offset + LOAD_WORD] + words[offset + ACK_WORD];
     }
+    prefetchSum = sum;
   }
 
-  /**
-   * Fills activeFlows and offsets with the flows that have a hop at {@code hopIndex}, not counting
-   * their last {@code omittedCount} hops, and returns their number.
-   */
-  private int selectHops(
-      PathColumns paths, int hopIndex, int omittedCount, int[] flows, int flowCount) {
-    int selectedCount = 0;
-    for (int position = 0;
-        hopIndex < PathColumns.MAX_HOP_COUNT && position < flowCount;
-        position++) {
-      int flow = flows[position];
-      activeFlows[selectedCount] = flow;
-      offsets[selectedCount] = paths.getHop(flow, hopIndex) * WORD_COUNT;
-      selectedCount += (hopIndex + omittedCount - paths.getHopCount(flow)) >>> 31;
-    }
-    return selectedCount;
-  }
-
-  byte[] encodeExactRows() {
+  private byte[] encodeExactRows() {
     LinkRows rows = new LinkRows();
     long[] row = new long[LinkRows.STRIDE];
     for (int hop = 0; hop < directedLinkCount; hop++) {
-      if ((words[hop * WORD_COUNT + DATA_WORD] | words[hop * WORD_COUNT + ACK_WORD]) != 0) {
+      if ((words[hop * WORD_COUNT + DATA_WORD] | getAckWord(hop)) != 0) {
         unpackRow(hop, row);
         rows.moveRow(hop, row, 0);
       }
@@ -188,7 +165,7 @@ final class HopCounters {
   }
 
   /** Spreads each bundle's counts over its links, with integer weights so that sums are exact. */
-  byte[] encodeWeightedRows(Tracer tracer, int firstCoreLink, boolean isSquared) {
+  private byte[] encodeWeightedRows(Tracer tracer, boolean isSquared) {
     LinkRows rows = new LinkRows();
     if (tracer.getBundleCount() == 0) {
       return rows.toByteArray();
@@ -225,19 +202,28 @@ final class HopCounters {
         LinkRows.FULL_WEIGHT - 1);
   }
 
+  private long getAckWord(int hop) {
+    return hop < firstCoreLink ? 0 : words[hop * WORD_COUNT + ACK_WORD];
+  }
+
   private void unpackRow(int hop, long[] row) {
-    int offset = hop * WORD_COUNT;
-    row[LinkRows.SCORED] = words[offset + DATA_WORD] & (UNSCORED_INCREMENT - 1);
-    row[LinkRows.UNSCORED] = words[offset + DATA_WORD] >>> Integer.SIZE;
-    row[LinkRows.ACK_SCORED] = words[offset + ACK_WORD] & (UNSCORED_INCREMENT - 1);
-    row[LinkRows.ACK_UNSCORED] = words[offset + ACK_WORD] >>> Integer.SIZE;
-    row[LinkRows.LOAD] = words[offset + LOAD_WORD] & (NON_ARRIVAL_INCREMENT - 1);
-    row[LinkRows.NON_ARRIVALS] =
-        Long.divideUnsigned(words[offset + LOAD_WORD], NON_ARRIVAL_INCREMENT);
-    row[LinkRows.LONG_LOAD] = longLoads[hop];
-    row[LinkRows.LOAD_VARIANCE] = words[offset + VARIANCE_WORD];
-    for (int index = 0; index < 2 * BAND_COUNT; index++) {
-      row[LinkRows.OUTLIERS + index] = outliers[2 * hop * BAND_COUNT + index];
+    long dataWord = words[hop * WORD_COUNT + DATA_WORD];
+    long ackWord = getAckWord(hop);
+    int offset = hop * RARE_COUNT;
+    row[LinkRows.SCORED] = (dataWord & (MILD_INCREMENT - 1)) - rareCounts[offset + UNSCORED];
+    row[LinkRows.UNSCORED] = rareCounts[offset + UNSCORED];
+    row[LinkRows.ACK_SCORED] = (ackWord & (MILD_INCREMENT - 1)) - rareCounts[offset + ACK_UNSCORED];
+    row[LinkRows.ACK_UNSCORED] = rareCounts[offset + ACK_UNSCORED];
+    row[LinkRows.LOAD] = words[hop * WORD_COUNT + LOAD_WORD];
+    row[LinkRows.NON_ARRIVALS] = rareCounts[offset + NON_ARRIVALS];
+    row[LinkRows.LONG_LOAD] = Integer.toUnsignedLong(rareCounts[offset + LONG_LOAD]);
+    row[LinkRows.LOAD_VARIANCE] = words[hop * WORD_COUNT + VARIANCE_WORD];
+    row[LinkRows.OUTLIERS] = dataWord >>> Integer.SIZE;
+    row[LinkRows.ACK_OUTLIERS] = ackWord >>> Integer.SIZE;
+    for (int index = 0; index < RARE_BAND_COUNT; index++) {
+      row[LinkRows.OUTLIERS + 1 + index] = rareCounts[offset + OUTLIERS + index];
+      row[LinkRows.ACK_OUTLIERS + 1 + index] =
+          rareCounts[offset + OUTLIERS + RARE_BAND_COUNT + index];
     }
   }
 }

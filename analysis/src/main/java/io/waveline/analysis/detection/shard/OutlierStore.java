@@ -1,12 +1,12 @@
 package io.waveline.analysis.detection.shard;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.waveline.analysis.detection.scoring.Severity;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A worker's outlier records between two rounds, as variable-length entries in pages of ints. An
- * entry is the fields below, followed by 2 * hop + (1 if on the ACK path) for each hop.
+ * A worker's outlier records between two rounds, in one page for each chunk. A page has entries of
+ * the fields below, and apart from them their hops, each as 2 * hop + (1 if on the ACK path).
  */
 final class OutlierStore {
   static final int HASH = 0;
@@ -14,7 +14,7 @@ final class OutlierStore {
   static final int DESTINATION_HOST = 2;
   static final int PORTS = 3;
 
-  /** From the high bits: service port (16), hop count (8), masked (1), small (1), level (6). */
+  /** The service port in the high half, then the flags and the level. */
   static final int ATTRIBUTES = 4;
 
   static final int END_OFFSET_MS = 5;
@@ -23,66 +23,77 @@ final class OutlierStore {
   static final int SIZE_COUNTER = 8;
   static final int LONG_COUNTER = 9;
   static final int SAMPLING_INTERVAL = 10;
-  static final int HOPS = 11;
+
+  /** The index after the entry's last hop, where the next entry's hops begin. */
+  static final int END_HOP = 11;
+
+  static final int ENTRY_LENGTH = 12;
 
   private static final int MASKED = 0x80;
   private static final int SMALL = 0x40;
-  private static final int MIN_PAGE_LENGTH = 1 << 10;
-  private static final int MAX_PAGE_LENGTH = 1 << 16;
 
-  private final List<IntArrayList> pages =
-      new ArrayList<>(List.of(new IntArrayList(MIN_PAGE_LENGTH)));
+  private record Page(int[] entries, int[] hops) {}
 
-  /** Receives the entry at {@code offset} of {@code page}. */
+  /** Receives the entry at {@code offset}, whose hops begin at {@code firstHop}. */
   interface Visitor {
-    void visitEntry(int[] page, int offset);
+    void visitEntry(int[] entries, int offset, int[] hops, int firstHop);
   }
 
-  void addEntry(int[] entry) {
-    int length = HOPS + getHopCount(entry, 0);
-    int capacity = pages.getLast().elements().length;
-    if (pages.getLast().size() + length > capacity) {
-      pages.add(new IntArrayList(Math.min(2 * capacity, MAX_PAGE_LENGTH)));
-    }
-    IntArrayList page = pages.getLast();
-    page.addElements(page.size(), entry, 0, length);
+  /** By level: the entries that are not masked. */
+  final long[] unmaskedCounts = new long[Severity.LEVEL_COUNT];
+
+  private final List<Page> pages = new ArrayList<>();
+
+  void addPage(int[] entries, int[] hops) {
+    pages.add(new Page(entries, hops));
   }
 
-  void forEachEntry(Visitor visitor) {
-    for (IntArrayList page : pages) {
-      int[] elements = page.elements();
-      for (int offset = 0; offset < page.size(); offset += HOPS + getHopCount(elements, offset)) {
-        visitor.visitEntry(elements, offset);
+  /** Visits the entries that have a hop whose bit is set in {@code hopBits}. */
+  void forEachCrossing(long[] hopBits, Visitor visitor) {
+    for (Page page : pages) {
+      int offset = 0;
+      for (int index = findHop(page.hops, 0, hopBits);
+          index < page.hops.length;
+          index = findHop(page.hops, page.entries[offset + END_HOP], hopBits)) {
+        while (page.entries[offset + END_HOP] <= index) {
+          offset += ENTRY_LENGTH;
+        }
+        int firstHop = offset == 0 ? 0 : page.entries[offset - ENTRY_LENGTH + END_HOP];
+        visitor.visitEntry(page.entries, offset, page.hops, firstHop);
       }
     }
   }
 
-  static int packAttributes(
-      int servicePort, int hopCount, boolean isMasked, boolean isSmall, int level) {
-    return servicePort << 16
-        | hopCount << 8
-        | (isMasked ? MASKED : 0)
-        | (isSmall ? SMALL : 0)
-        | level;
+  private static int findHop(int[] hops, int start, long[] hopBits) {
+    int index = start;
+    while (index < hops.length && (hopBits[hops[index] >> 7] >>> (hops[index] >> 1) & 1) == 0) {
+      index++;
+    }
+    return index;
   }
 
-  static int getServicePort(int[] page, int offset) {
-    return page[offset + ATTRIBUTES] >>> 16;
+  /** {@code isSmall} is 1 or 0. */
+  static int packAttributes(int servicePort, int isSmall, int level) {
+    return servicePort << 16 | SMALL * isSmall | level;
   }
 
-  static int getHopCount(int[] page, int offset) {
-    return page[offset + ATTRIBUTES] >>> 8 & 0xff;
+  static void setMasked(int[] entries, int offset) {
+    entries[offset + ATTRIBUTES] |= MASKED;
   }
 
-  static boolean isMasked(int[] page, int offset) {
-    return (page[offset + ATTRIBUTES] & MASKED) != 0;
+  static int getServicePort(int[] entries, int offset) {
+    return entries[offset + ATTRIBUTES] >>> 16;
   }
 
-  static boolean isSmall(int[] page, int offset) {
-    return (page[offset + ATTRIBUTES] & SMALL) != 0;
+  static boolean isMasked(int[] entries, int offset) {
+    return (entries[offset + ATTRIBUTES] & MASKED) != 0;
   }
 
-  static int getLevel(int[] page, int offset) {
-    return page[offset + ATTRIBUTES] & (SMALL - 1);
+  static boolean isSmall(int[] entries, int offset) {
+    return (entries[offset + ATTRIBUTES] & SMALL) != 0;
+  }
+
+  static int getLevel(int[] entries, int offset) {
+    return entries[offset + ATTRIBUTES] & (SMALL - 1);
   }
 }

@@ -1,26 +1,30 @@
 package io.waveline.analysis.detection.shard;
 
+import static io.waveline.fabric.FlowBatch.CAPACITY;
+
 import io.waveline.analysis.MessageSet;
-import io.waveline.fabric.FlowBatch;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordColumns;
 import java.util.Arrays;
 
-/** A cursor that decodes a worker's messages into columns, about a thousand records at a time. */
+/** A cursor that decodes a worker's messages into columns, as many rows as a batch of flows. */
 final class RecordChunks {
-  private static final int CHUNK_ROWS = 960;
-
-  final RecordColumns columns = new RecordColumns();
+  final RecordColumns columns = new RecordColumns(CAPACITY);
 
   /** The exporting switch of each row, or {@code Topology.NONE}. */
-  int[] exporters = {};
+  final int[] exporters = new int[CAPACITY];
 
-  long[] exportTimesMs = {};
+  final long[] exportTimesMs = new long[CAPACITY];
 
   private final MessageSet messages;
   private final int messageStride;
   private final FlowMessage message = new FlowMessage();
   private int nextMessage;
+
+  /** The records of a message that is larger than a chunk. */
+  private final RecordColumns largeMessage = new RecordColumns(0);
+
+  private int nextLargeRow;
 
   /** Reads one in {@code messageStride} messages, selected by their content. */
   RecordChunks(MessageSet messages, int messageStride) {
@@ -28,36 +32,44 @@ final class RecordChunks {
     this.messageStride = messageStride;
   }
 
-  /** Puts as many rows from {@code firstRow} on into {@code batch} as it holds. */
-  void fillBatch(int firstRow, FlowBatch batch) {
-    batch.setFlows(
-        columns.sourceHigh,
-        columns.sourceLow,
-        columns.destinationHigh,
-        columns.destinationLow,
-        columns.sourcePort,
-        columns.destinationPort,
-        columns.protocol,
-        firstRow,
-        Math.min(FlowBatch.CAPACITY, columns.size - firstRow));
-  }
-
   /** Decodes the next chunk and returns whether it has any rows. */
   boolean readChunk() {
     columns.clear();
-    for (; nextMessage < messages.getMessageCount() && columns.size < CHUNK_ROWS; nextMessage++) {
+    for (; nextMessage < messages.getMessageCount(); nextMessage++) {
       messages.getMessage(nextMessage, message);
       if (messageStride == 1 || Long.remainderUnsigned(message.hashId(), messageStride) == 0) {
         int firstRow = columns.size;
-        message.appendRecords(columns);
-        if (exporters.length < columns.size) {
-          exporters = Arrays.copyOf(exporters, columns.getCapacity());
-          exportTimesMs = Arrays.copyOf(exportTimesMs, columns.getCapacity());
+        if (firstRow + message.getRecordCount() > CAPACITY) {
+          if (firstRow == 0) {
+            readLargeMessage();
+          }
+          break;
         }
-        Arrays.fill(exporters, firstRow, columns.size, messages.getExporterSwitch(nextMessage));
-        Arrays.fill(exportTimesMs, firstRow, columns.size, message.getExportTimeMs());
+        message.appendRecords(columns);
+        describeRows(firstRow);
       }
     }
     return columns.size > 0;
+  }
+
+  /** Takes the next part of a large message as a chunk of its own. */
+  private void readLargeMessage() {
+    if (nextLargeRow == 0) {
+      largeMessage.clear();
+      message.appendRecords(largeMessage);
+    }
+    columns.setRows(
+        largeMessage, nextLargeRow, Math.min(CAPACITY, largeMessage.size - nextLargeRow));
+    describeRows(0);
+    nextLargeRow += columns.size;
+    if (nextLargeRow == largeMessage.size) {
+      nextLargeRow = 0;
+      nextMessage++;
+    }
+  }
+
+  private void describeRows(int firstRow) {
+    Arrays.fill(exporters, firstRow, columns.size, messages.getExporterSwitch(nextMessage));
+    Arrays.fill(exportTimesMs, firstRow, columns.size, message.getExportTimeMs());
   }
 }

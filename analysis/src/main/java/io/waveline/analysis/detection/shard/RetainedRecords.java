@@ -12,7 +12,10 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.Tracer;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** What a worker keeps after counting: 8 bytes for each record, the outliers and the histograms. */
 public final class RetainedRecords {
@@ -25,24 +28,29 @@ public final class RetainedRecords {
   private final Topology topology;
   private final Tracer tracer;
 
-  /** The source host, destination host and service port of each record. */
-  private final long[] endpoints;
-
-  private int endpointCount;
+  /** For each chunk: the two host links and the service port of each counted record. */
+  private final List<long[]> endpointPages = new ArrayList<>();
 
   /** Four values for each call of {@link #addLinkReport}. */
   private final IntArrayList linkReports = new IntArrayList();
 
-  RetainedRecords(Topology topology, Tracer tracer, GroupTable groups, long recordCount) {
+  RetainedRecords(Topology topology, Tracer tracer, GroupTable groups) {
     this.topology = topology;
     this.tracer = tracer;
     this.groups = groups;
-    endpoints = new long[Math.toIntExact(recordCount)];
   }
 
-  void addEndpoints(int sourceHost, int destinationHost, int servicePort) {
-    endpoints[endpointCount++] =
-        ((long) sourceHost << HOST_BITS | destinationHost) << Short.SIZE | servicePort;
+  /** Keeps the rows whose element of {@code recordCounts} is 1 rather than 0. */
+  void addEndpoints(RecordTraits traits, int[] servicePorts, long[] recordCounts, int rowCount) {
+    long[] page = new long[rowCount];
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      long links =
+          (long) (traits.senderLinks[row] >> 1) << HOST_BITS | traits.receiverLinks[row] >> 1;
+      page[count] = links << Short.SIZE | servicePorts[row];
+      count += (int) recordCounts[row];
+    }
+    endpointPages.add(count == rowCount ? page : Arrays.copyOf(page, count));
   }
 
   /** Keeps the egress link that a later switch on an opaque path reports for an outlier. */
@@ -53,7 +61,7 @@ public final class RetainedRecords {
   /** Answers {@code query} and leaves the retained records unchanged. */
   public EvidenceSummary collectEvidence(EvidenceQuery query) {
     Collector collector = new Collector(query);
-    outliers.forEachEntry(collector::visitOutlier);
+    outliers.forEachCrossing(collector.hopBits, collector::visitOutlier);
     EvidenceSummary summary = collector.summary;
     for (int level = 1; level < Severity.LEVEL_COUNT; level++) {
       summary.getLevelCounts().add(level, collector.levelCounts[level]);
@@ -61,7 +69,7 @@ public final class RetainedRecords {
     collector.excludedCounters.forEach((int index) -> groups.adjustCounter(index, -1));
     groups.addHistogramsTo(summary.getHistograms());
     collector.excludedCounters.forEach((int index) -> groups.adjustCounter(index, 1));
-    countServices(collector.candidates, summary);
+    endpointPages.forEach(page -> countServices(page, collector.hopBits, summary));
     for (int offset = 0; offset < linkReports.size(); offset += 4) {
       int flowHash = linkReports.getInt(offset);
       int directedLink = linkReports.getInt(offset + 2);
@@ -79,13 +87,11 @@ public final class RetainedRecords {
     return summary;
   }
 
-  private void countServices(BitSet candidates, EvidenceSummary summary) {
-    int switchCount = topology.getSwitchCount();
-    for (int index = 0; index < endpointCount; index++) {
-      long packed = endpoints[index];
+  private static void countServices(long[] page, long[] hopBits, EvidenceSummary summary) {
+    for (long packed : page) {
       for (int shift = Short.SIZE; shift < Long.SIZE; shift += HOST_BITS) {
-        int link = ((int) (packed >>> shift) & HOST_MASK) - switchCount;
-        if (candidates.get(link)) {
+        int link = (int) (packed >>> shift) & HOST_MASK;
+        if ((hopBits[link >> 5] >>> (2 * link) & 1) != 0) {
           summary
               .getServiceCounts()
               .add(EvidenceSummary.getServiceKey(link, (int) packed & 0xffff), 1);
@@ -98,7 +104,11 @@ public final class RetainedRecords {
   private final class Collector {
     final EvidenceSummary summary = new EvidenceSummary();
     final BitSet candidates = new BitSet();
-    final long[] levelCounts = new long[Severity.LEVEL_COUNT];
+    final long[] levelCounts = outliers.unmaskedCounts.clone();
+
+    /** The hops that the query is about: the candidates' directions, and their bundles. */
+    final long[] hopBits;
+
     final IntArrayList excludedCounters = new IntArrayList();
 
     private final EvidenceQuery query;
@@ -112,7 +122,9 @@ public final class RetainedRecords {
 
     Collector(EvidenceQuery query) {
       this.query = query;
+      BitSet hops = new BitSet();
       for (int index = 0; index < query.links().length; index++) {
+        hops.set(2 * query.links()[index], 2 * query.links()[index] + 2);
         candidates.set(query.links()[index]);
         candidateIndexes.put(query.links()[index], index);
       }
@@ -126,19 +138,23 @@ public final class RetainedRecords {
           if (query.excludedLinks().get(directedLink >> 1)) {
             excludedBundles.set(bundle);
           }
+          if (candidates.get(directedLink >> 1)) {
+            hops.set(directedLinkCount + bundle);
+          }
         }
       }
+      int hopCount = directedLinkCount + tracer.getBundleCount();
+      hopBits = Arrays.copyOf(hops.toLongArray(), Math.ceilDiv(hopCount, Long.SIZE));
     }
 
-    void visitOutlier(int[] page, int offset) {
+    void visitOutlier(int[] page, int offset, int[] pageHops, int firstHop) {
       int level = OutlierStore.getLevel(page, offset);
       int band = Severity.getBand(level);
-      int firstHop = offset + OutlierStore.HOPS;
-      int endHop = firstHop + OutlierStore.getHopCount(page, offset);
+      int endHop = page[offset + OutlierStore.END_HOP];
       int hashLimit = 0;
-      boolean isExcluded = OutlierStore.isMasked(page, offset);
+      boolean isExcluded = false;
       for (int index = firstHop; index < endHop; index++) {
-        int hop = page[index] >> 1;
+        int hop = pageHops[index] >> 1;
         if (hop < directedLinkCount) {
           hashLimit = Math.max(hashLimit, getHashLimit(hop, band));
           isExcluded |= query.excludedLinks().get(hop >> 1);
@@ -148,14 +164,13 @@ public final class RetainedRecords {
           isExcluded |= band != Severity.MILD && excludedBundles.get(hop - directedLinkCount);
         }
       }
-      if (isExcluded) {
+      if (isExcluded && !OutlierStore.isMasked(page, offset)) {
         excludedCounters.add(page[offset + OutlierStore.SIZE_COUNTER]);
         excludedCounters.add(page[offset + OutlierStore.LONG_COUNTER]);
-      } else {
-        levelCounts[level]++;
+        levelCounts[level]--;
       }
       if (page[offset + OutlierStore.HASH] < hashLimit) {
-        summary.addFlow(createFlow(page, offset, firstHop, endHop));
+        summary.addFlow(createFlow(page, offset, pageHops, firstHop, endHop));
       }
     }
 
@@ -166,12 +181,13 @@ public final class RetainedRecords {
           : 0;
     }
 
-    private OutlierFlow createFlow(int[] page, int offset, int firstHop, int endHop) {
+    private OutlierFlow createFlow(
+        int[] page, int offset, int[] pageHops, int firstHop, int endHop) {
       IntArrayList hops = new IntArrayList();
       IntArrayList weights = new IntArrayList();
       for (int index = firstHop; index < endHop; index++) {
-        int hop = page[index] >> 1;
-        int role = page[index] & 1;
+        int hop = pageHops[index] >> 1;
+        int role = pageHops[index] & 1;
         if (hop < directedLinkCount) {
           hops.add(encodeHop(hop, role));
           weights.add(LinkRows.FULL_WEIGHT);

@@ -4,45 +4,55 @@ import io.waveline.analysis.MessageSet;
 import io.waveline.analysis.detection.rounds.SampleQuery;
 import io.waveline.analysis.detection.rounds.SampleSummary;
 import io.waveline.analysis.detection.scoring.FabricLayout;
+import io.waveline.analysis.detection.scoring.GroupHistograms;
 import io.waveline.analysis.detection.scoring.ThresholdTable;
-import io.waveline.fabric.FlowBatch;
 import io.waveline.fabric.RoutingView;
-import io.waveline.fabric.Topology;
-import io.waveline.fabric.Tracer;
-import io.waveline.flow.RecordColumns;
 
-/** Counts the ports and throughputs of a sample of the messages, without tracing. */
+/** Counts the ports, load and throughputs of a sample of the messages, without tracing. */
 public final class SampleScan {
-  private SampleScan() {}
+  private final FabricLayout layout;
+  private final byte[] hostOffsets;
+  private final RecordChunks chunks;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+  private final GroupTable groups = new GroupTable(new ThresholdTable());
+  private final int[] countsByPort = new int[1 << 16];
+  private long loadBytes;
 
-  public static SampleSummary scanMessages(
-      RoutingView routing, MessageSet messages, SampleQuery query) {
-    SampleSummary summary = SampleSummary.createEmpty();
-    int[] countsByPort = summary.countsByPort();
-    GroupTable groups = new GroupTable(new ThresholdTable());
-    FabricLayout layout = FabricLayout.of(routing.getTopology());
-    RecordScorer scorer =
-        new RecordScorer(layout, query.servicePorts(), query.hostOffsets(), false, groups);
-    RecordChunks chunks = new RecordChunks(messages, query.messageStride());
-    RecordColumns columns = chunks.columns;
-    Tracer tracer = new Tracer(routing);
-    FlowBatch batch = new FlowBatch();
+  public SampleScan(RoutingView routing, MessageSet messages, SampleQuery query) {
+    layout = FabricLayout.of(routing.getTopology());
+    hostOffsets = query.hostOffsets();
+    chunks = new RecordChunks(messages, query.messageStride());
+    traits = new RecordTraits(routing, chunks, false);
+    scorer = new RecordScorer(chunks.columns, traits, query.servicePorts(), groups);
+  }
 
+  public SampleSummary scanMessages() {
     while (chunks.readChunk()) {
-      for (int firstRow = 0; firstRow < columns.size; firstRow += FlowBatch.CAPACITY) {
-        chunks.fillBatch(firstRow, batch);
-        tracer.resolveHosts(batch);
-        scorer.scoreBatch(chunks, firstRow, batch);
-        for (int flow = 0, row = firstRow; flow < batch.size(); flow++, row++) {
-          if (batch.getSourceHost(flow) != Topology.NONE
-              && batch.getDestinationHost(flow) != Topology.NONE) {
-            countsByPort[columns.sourcePort[row]]++;
-            countsByPort[columns.destinationPort[row]]++;
-          }
-        }
+      traits.classifyChunk();
+      readProfiles(traits.senderLinks, scorer.senderProfiles);
+      readProfiles(traits.receiverLinks, scorer.receiverProfiles);
+      scorer.scoreChunk();
+      countRecords();
+    }
+    GroupHistograms histograms = new GroupHistograms();
+    groups.addHistogramsTo(histograms);
+    return new SampleSummary(countsByPort, loadBytes, histograms);
+  }
+
+  private void readProfiles(int[] hostLinks, long[] profiles) {
+    for (int row = 0; row < chunks.columns.size; row++) {
+      profiles[row] = layout.getHostProfile(hostLinks[row], hostOffsets);
+    }
+  }
+
+  private void countRecords() {
+    for (int row = 0; row < chunks.columns.size; row++) {
+      if (traits.hasTrait(row, RecordTraits.KNOWN_HOSTS)) {
+        countsByPort[chunks.columns.sourcePort[row]]++;
+        countsByPort[chunks.columns.destinationPort[row]]++;
+        loadBytes += (long) traits.loadBytes[row];
       }
     }
-    groups.addHistogramsTo(summary.histograms());
-    return summary;
   }
 }

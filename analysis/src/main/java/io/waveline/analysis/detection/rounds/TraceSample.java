@@ -1,0 +1,50 @@
+package io.waveline.analysis.detection.rounds;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+
+/**
+ * Which of the records that are not outliers are traced. Such a record is traced with probability 1
+ * / weight and then counts weight times on its core links, so their counts and loads are unbiased
+ * (Horvitz and Thompson). The weight falls as the record's load rises, which is threshold sampling
+ * and keeps the error of a link's load near the one that the exporters' sampling already gives it.
+ *
+ * @param stride the highest weight; 1 traces every record
+ * @param loadExponent a record with a load of 2 to this power, in bytes, is always traced
+ */
+public record TraceSample(int stride, int loadExponent) {
+  public static final TraceSample ALL_RECORDS = new TraceSample(1, 0);
+
+  /** Beyond this stride, outliers are nearly all of the traced records. */
+  private static final int MAX_STRIDE_EXPONENT = 4;
+
+  /** The sample leaves a core link this many records on average. */
+  private static final int MIN_RECORDS_PER_CORE_LINK = 32;
+
+  /** Tracing this many records takes a fraction of a CPU-second, so they are never thinned. */
+  private static final int MIN_RECORD_COUNT = 1 << 20;
+
+  public static TraceSample select(Topology topology, long recordCount, double meanLoadBytes) {
+    long coreLinkCount = (long) topology.getLinkCount() - topology.getHostCount();
+    int stride =
+        Math.clamp(
+            recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount),
+            1,
+            1 << MAX_STRIDE_EXPONENT);
+    return new TraceSample(stride, Math.getExponent(Math.max(1, 4 * stride * meanLoadBytes)));
+  }
+
+  public int computeWeight(float loadBytes) {
+    int exponent = Math.max(0, loadExponent - Math.getExponent(loadBytes));
+    return Math.min(stride, 1 << Math.min(MAX_STRIDE_EXPONENT, exponent));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeByte(stride).writeByte(loadExponent);
+  }
+
+  static TraceSample readFrom(BinaryReader reader) {
+    return new TraceSample(reader.readByte(), reader.readByte());
+  }
+}

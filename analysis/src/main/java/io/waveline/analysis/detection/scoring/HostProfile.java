@@ -1,0 +1,65 @@
+package io.waveline.analysis.detection.scoring;
+
+/**
+ * All that scoring needs to know about a directed host link, in one word.
+ *
+ * <pre>
+ * bit 63..52  51..32  31..12  11..8        7..0
+ *     region  pod     switch  speed class  offset
+ * </pre>
+ */
+public final class HostProfile {
+  static final int MAX_SPEED_CLASS = 15;
+
+  private static final int SPEED_CLASS_BITS = 4;
+  private static final int SPEED_CLASS_SHIFT = 8;
+  private static final int SWITCH_SHIFT = 12;
+  private static final int POD_SHIFT = 32;
+  private static final int REGION_SHIFT = 52;
+  private static final int SWITCH_MASK = (1 << 20) - 1;
+  private static final int REGION_PAIR_CLASS_COUNT = 4093;
+
+  private HostProfile() {}
+
+  static long encode(int region, int pod, int attachedSwitch, int speedClass) {
+    return (long) region << REGION_SHIFT
+        | (long) (pod & SWITCH_MASK) << POD_SHIFT
+        | (long) (attachedSwitch & SWITCH_MASK) << SWITCH_SHIFT
+        | (long) speedClass << SPEED_CLASS_SHIFT;
+  }
+
+  static long withOffset(long profile, byte offset) {
+    return profile | (offset & 0xff);
+  }
+
+  /** Returns the host's log throughput above its peers, in the steps of the sample query. */
+  public static int getOffset(long profile) {
+    return (byte) profile;
+  }
+
+  public static int getSwitch(long profile) {
+    return (int) profile >>> SWITCH_SHIFT;
+  }
+
+  /** Returns 16 bits: the distance between the hosts, and the speed class of the slower link. */
+  public static int computePathClass(long sender, long receiver) {
+    int speedClass =
+        Math.min(
+            (int) sender >> SPEED_CLASS_SHIFT & MAX_SPEED_CLASS,
+            (int) receiver >> SPEED_CLASS_SHIFT & MAX_SPEED_CLASS);
+    long difference = sender ^ receiver;
+    // 0 within a rack, 1 within a pod, otherwise 2, without a branch that would be mispredicted.
+    int distance =
+        (int) ((-(difference >>> SWITCH_SHIFT) >>> 63) + (-(difference >>> POD_SHIFT) >>> 63));
+    if (difference >>> REGION_SHIFT != 0) {
+      distance =
+          getRegionPairClass((int) (sender >>> REGION_SHIFT), (int) (receiver >>> REGION_SHIFT));
+    }
+    return distance << SPEED_CLASS_BITS | speedClass;
+  }
+
+  private static int getRegionPairClass(int first, int second) {
+    int high = Math.max(first, second);
+    return 3 + (high * high + Math.min(first, second)) % REGION_PAIR_CLASS_COUNT;
+  }
+}

@@ -1,0 +1,169 @@
+package io.waveline.analysis.detection.shard;
+
+import static io.waveline.analysis.detection.shard.Predicates.testLess;
+import static io.waveline.analysis.detection.shard.RecordTraits.ACK_ONLY;
+import static io.waveline.analysis.detection.shard.RecordTraits.PACKET_SAMPLED;
+import static io.waveline.fabric.FlowBatch.CAPACITY;
+
+import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.fabric.PathColumns;
+import io.waveline.flow.RecordColumns;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Counts the outliers of a traced chunk on their links, and stores them with their paths. */
+final class OutlierRecorder {
+  private static final long MAX_SMALL_FLOW_OCTETS = 30_000;
+
+  private final long windowStartMs;
+  private final int switchCount;
+  private final BitSet maskedLinks;
+  private final boolean hasMaskedCoreLink;
+  private final RecordColumns columns;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+  private final TracedRecords traced;
+  private final OutlierStore store;
+  private final int[] outlierFlows = new int[CAPACITY];
+  private int[] hops = {};
+
+  OutlierRecorder(
+      WindowContext context,
+      BitSet maskedLinks,
+      RecordColumns columns,
+      RecordTraits traits,
+      RecordScorer scorer,
+      TracedRecords traced,
+      OutlierStore store) {
+    this.maskedLinks = maskedLinks;
+    this.columns = columns;
+    this.traits = traits;
+    this.scorer = scorer;
+    this.traced = traced;
+    this.store = store;
+    windowStartMs = context.startMs();
+    switchCount = context.topology().getSwitchCount();
+    hasMaskedCoreLink = maskedLinks.length() > context.topology().getHostCount();
+  }
+
+  /** The mild outliers, which are most, reach their core links through {@code flowIncrements}. */
+  void recordOutliers(HopCounters counters, HopCounters.Increments flowIncrements) {
+    int outlierCount = selectOutliers(traced.batch.size());
+    int[] entries = new int[outlierCount * OutlierStore.ENTRY_LENGTH];
+    writeFields(outlierCount, entries);
+    int hopCount = writePaths(outlierCount, entries);
+    countOutliers(outlierCount, entries, counters, flowIncrements);
+    store.addPage(entries, Arrays.copyOf(hops, hopCount));
+  }
+
+  private int selectOutliers(int flowCount) {
+    int count = 0;
+    for (int flow = 0; flow < flowCount; flow++) {
+      outlierFlows[count] = flow;
+      count += testLess(0, scorer.levels[traced.rows[flow]]);
+    }
+    return count;
+  }
+
+  private void writeFields(int outlierCount, int[] entries) {
+    for (int position = 0; position < outlierCount; position++) {
+      int row = traced.rows[outlierFlows[position]];
+      int offset = position * OutlierStore.ENTRY_LENGTH;
+      int isAckOnly = traits.testTrait(row, ACK_ONLY);
+      int isSmall =
+          ~(isAckOnly | traits.testTrait(row, PACKET_SAMPLED))
+              & testLess(columns.octets[row], MAX_SMALL_FLOW_OCTETS + 1);
+      entries[offset + OutlierStore.HASH] = traits.getFlowHash(row);
+      entries[offset + OutlierStore.PORTS] =
+          Integer.rotateLeft(
+              columns.sourcePort[row] << 16 | columns.destinationPort[row], 16 * isAckOnly);
+      entries[offset + OutlierStore.ATTRIBUTES] =
+          OutlierStore.packAttributes(scorer.servicePorts[row], isSmall, scorer.levels[row]);
+      entries[offset + OutlierStore.SOURCE_HOST] = switchCount + (traits.senderLinks[row] >> 1);
+      entries[offset + OutlierStore.DESTINATION_HOST] =
+          switchCount + (traits.receiverLinks[row] >> 1);
+      entries[offset + OutlierStore.END_OFFSET_MS] =
+          Math.clamp(
+              columns.endUs[row] / 1000 - windowStartMs, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      entries[offset + OutlierStore.DURATION_MS_BITS] =
+          Float.floatToRawIntBits((columns.endUs[row] - columns.startUs[row]) * 1e-3f);
+      entries[offset + OutlierStore.OCTETS_BITS] =
+          Float.floatToRawIntBits((float) columns.octets[row]);
+      entries[offset + OutlierStore.SAMPLING_INTERVAL] = traits.samplingIntervals[row];
+      entries[offset + OutlierStore.SIZE_COUNTER] = scorer.sizeCounters[row];
+      entries[offset + OutlierStore.LONG_COUNTER] = scorer.longCounters[row];
+    }
+  }
+
+  /** Returns the number of hops of all outliers. */
+  private int writePaths(int outlierCount, int[] entries) {
+    int end = 0;
+    for (int position = 0; position < outlierCount; position++) {
+      if (end + 2 * PathColumns.MAX_HOP_COUNT > hops.length) {
+        hops = Arrays.copyOf(hops, 2 * (end + CAPACITY));
+      }
+      int flow = outlierFlows[position];
+      end = writeHops(traced.getPaths(flow, 0), flow, 0, end);
+      end = writeHops(traced.getPaths(flow, 1), flow, 1, end);
+      entries[position * OutlierStore.ENTRY_LENGTH + OutlierStore.END_HOP] = end;
+    }
+    return end;
+  }
+
+  /** The host links of an ACK path are omitted, because the data path has the same cables. */
+  private int writeHops(PathColumns paths, int flow, int role, int start) {
+    int end = start;
+    for (int index = role; index < paths.getHopCount(flow) - role; index++) {
+      hops[end++] = 2 * paths.getHop(flow, index) + role;
+    }
+    return end;
+  }
+
+  private void countOutliers(
+      int outlierCount, int[] entries, HopCounters counters, HopCounters.Increments increments) {
+    int firstHop = 0;
+    for (int position = 0; position < outlierCount; position++) {
+      int flow = outlierFlows[position];
+      int row = traced.rows[flow];
+      int offset = position * OutlierStore.ENTRY_LENGTH;
+      int endHop = entries[offset + OutlierStore.END_HOP];
+      int band = Severity.getBand(scorer.levels[row]);
+      if (isMasked(row, firstHop, endHop)) {
+        OutlierStore.setMasked(entries, offset);
+        scorer.removeFromHistograms(row);
+        countHops(firstHop, endHop, band, true, counters);
+      } else {
+        store.unmaskedCounts[scorer.levels[row]]++;
+        if (band == Severity.MILD) {
+          counters.addOutlier(traits.senderLinks[row], 0, Severity.MILD);
+          counters.addOutlier(traits.receiverLinks[row], 0, Severity.MILD);
+          increments.counts[flow] += HopCounters.MILD_INCREMENT;
+        } else {
+          countHops(firstHop, endHop, band, false, counters);
+        }
+      }
+      firstHop = endHop;
+    }
+  }
+
+  /** The link index of a bundle is above that of every link, so a bundle is never masked. */
+  private boolean isMasked(int row, int firstHop, int endHop) {
+    boolean isMasked =
+        maskedLinks.get(traits.senderLinks[row] >> 1)
+            || maskedLinks.get(traits.receiverLinks[row] >> 1);
+    for (int index = firstHop; hasMaskedCoreLink && index < endHop; index++) {
+      isMasked |= maskedLinks.get(hops[index] >> 2);
+    }
+    return isMasked;
+  }
+
+  private void countHops(
+      int firstHop, int endHop, int band, boolean isMasked, HopCounters counters) {
+    for (int index = firstHop; index < endHop; index++) {
+      if (!isMasked || maskedLinks.get(hops[index] >> 2)) {
+        counters.addOutlier(hops[index] >> 1, hops[index] & 1, band);
+      }
+    }
+  }
+}

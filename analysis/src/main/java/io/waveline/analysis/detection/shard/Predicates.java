@@ -1,0 +1,16 @@
+package io.waveline.analysis.detection.shard;
+
+/** Comparisons that return 1 or 0, for conditions on which a branch would be mispredicted. */
+final class Predicates {
+  private Predicates() {}
+
+  /** The difference of the arguments must not overflow. */
+  static int testLess(long left, long right) {
+    return (int) ((left - right) >>> 63);
+  }
+
+  /** The arguments must not be negative. */
+  static int testEqual(long left, long right) {
+    return (int) (((left ^ right) - 1) >>> 63);
+  }
+}

@@ -1,0 +1,177 @@
+package io.waveline.analysis.detection.shard;
+
+import static io.waveline.analysis.detection.shard.Predicates.testLess;
+import static io.waveline.fabric.FlowBatch.CAPACITY;
+
+import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.rounds.CountQuery;
+import io.waveline.analysis.detection.rounds.TraceSample;
+import io.waveline.analysis.detection.scoring.FabricLayout;
+import io.waveline.analysis.detection.scoring.HostProfile;
+import io.waveline.fabric.FlowBatch;
+import io.waveline.fabric.PathColumns;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.Tracer;
+import io.waveline.flow.RecordColumns;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Selects the records of a scored chunk that need their paths, and traces them: the outliers, the
+ * {@link TraceSample} of the others, and those whose first exporter only the path tells. A "flow"
+ * is an index into {@link #batch}.
+ */
+final class TracedRecords {
+  /** With this time between packets, a flow may still be backing off from an earlier path. */
+  private static final long BACKOFF_PACKET_GAP_US = 30_000;
+
+  private static final long BACKOFF_MS = 15_000;
+
+  final Tracer tracer;
+  final FlowBatch batch = new FlowBatch();
+
+  // By flow.
+  final int[] rows = new int[CAPACITY];
+
+  /** The number of records that the flow stands for. */
+  final int[] weights = new int[CAPACITY];
+
+  /** The core link by which the exporter says that the flow left, or {@link Topology#NONE}. */
+  final int[] pinnedLinks = new int[CAPACITY];
+
+  /** By row; valid for a traced record. */
+  private final int[] flows = new int[CAPACITY];
+
+  private final WindowContext context;
+  private final Topology topology;
+  private final FabricLayout layout;
+  private final TraceSample sample;
+  private final RecordColumns columns;
+  private final int[] exporters;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+
+  /** Each window draws another sample, so that the errors for long flows average out. */
+  private final long hashMultiplier;
+
+  TracedRecords(
+      WindowContext context,
+      CountQuery query,
+      RecordChunks chunks,
+      RecordTraits traits,
+      RecordScorer scorer) {
+    this.context = context;
+    this.traits = traits;
+    this.scorer = scorer;
+    topology = context.topology();
+    layout = FabricLayout.of(topology);
+    sample = query.traceSample();
+    columns = chunks.columns;
+    exporters = chunks.exporters;
+    tracer = new Tracer(context.routing(), query.distrustedSwitches());
+    hashMultiplier = HashCommon.murmurHash3(context.startMs() + 1) | 1;
+  }
+
+  void traceChunk() {
+    int flowCount = selectRecords(columns.size);
+    batch.setFlows(
+        columns.sourceHigh,
+        columns.sourceLow,
+        columns.destinationHigh,
+        columns.destinationLow,
+        columns.sourcePort,
+        columns.destinationPort,
+        columns.protocol,
+        rows,
+        flowCount);
+    setSpans(flowCount);
+    pinEgressLinks(flowCount);
+    tracer.trace(batch);
+  }
+
+  /** Returns the paths of a connection's data for role 0, and of its ACKs for role 1. */
+  PathColumns getPaths(int flow, int role) {
+    return traits.testTrait(rows[flow], RecordTraits.ACK_ONLY) == role
+        ? batch.getDataPaths()
+        : batch.getAckPaths();
+  }
+
+  /** Returns the switch of the record's source address. */
+  int getSourceSwitch(int row) {
+    long sender = scorer.senderProfiles[row];
+    long swap =
+        (sender ^ scorer.receiverProfiles[row]) & -traits.testTrait(row, RecordTraits.ACK_ONLY);
+    return HostProfile.getSwitch(sender ^ swap);
+  }
+
+  /** Returns whether no switch that the inventory lists as exporting precedes the exporter. */
+  boolean isFirstExporter(int row) {
+    int exporter = exporters[row];
+    if (!needsPathForExporter(row)) {
+      return exporter == getSourceSwitch(row);
+    }
+    PathColumns paths = batch.getDataPaths();
+    for (int index = 0; index < paths.getHopCount(flows[row]) - 1; index++) {
+      int hop = paths.getHop(flows[row], index);
+      boolean isBundle = hop >= topology.getDirectedLinkCount();
+      int device =
+          topology.getTargetDevice(isBundle ? tracer.getBundle(hop).directedLinks()[0] : hop);
+      if (layout.isExporting(device)) {
+        return device == exporter
+            || (isBundle
+                && exporter != Topology.NONE
+                && topology.getTier(device) == topology.getTier(exporter));
+      }
+    }
+    return true;
+  }
+
+  private boolean needsPathForExporter(int row) {
+    int sourceSwitch = getSourceSwitch(row);
+    return exporters[row] != sourceSwitch && !layout.isExporting(sourceSwitch);
+  }
+
+  private int selectRecords(int rowCount) {
+    int flowCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int optionalMask = needsPathForExporter(row) ? 0 : (scorer.levels[row] - 1) >> 31;
+      int weight = 1 + ((sample.computeWeight(traits.loadBytes[row]) - 1) & optionalMask);
+      long draw = (traits.hashes[row] * hashMultiplier) >>> Integer.SIZE;
+      rows[flowCount] = row;
+      weights[flowCount] = weight;
+      flows[row] = flowCount;
+      flowCount +=
+          testLess(draw * weight, 1L << Integer.SIZE)
+              & traits.testTrait(row, RecordTraits.KNOWN_HOSTS);
+    }
+    return flowCount;
+  }
+
+  private void setSpans(int flowCount) {
+    long uncertaintyMs = context.settings().computeRouteUncertaintyMs();
+    long lastRoutedMs = context.routing().getToMs();
+    for (int flow = 0; flow < flowCount; flow++) {
+      int row = rows[flow];
+      long startUs = columns.startUs[row];
+      long endUs = columns.endUs[row];
+      long toMs =
+          Math.min(lastRoutedMs, (endUs + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
+      long backoffMs =
+          BACKOFF_MS * testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], endUs - startUs);
+      batch.setSpan(flow, Math.min(toMs, startUs / 1000 - uncertaintyMs - backoffMs), toMs);
+    }
+  }
+
+  private void pinEgressLinks(int flowCount) {
+    int firstCoreLink = 2 * topology.getHostCount();
+    for (int flow = 0; flow < flowCount; flow++) {
+      int exporter = exporters[rows[flow]];
+      int ifindex = columns.egressIfindex[rows[flow]];
+      int link =
+          exporter == Topology.NONE || ifindex == 0
+              ? Topology.NONE
+              : topology.findEgressLink(exporter, ifindex);
+      pinnedLinks[flow] = link | ((link - firstCoreLink) >> 31);
+      batch.pinLink(flow, pinnedLinks[flow]);
+    }
+  }
+}
