@@ -12,9 +12,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One owner's workers for one window: up to one for each core, each with whole shards. */
 final class LocalAnalysis {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalAnalysis.class);
   private static final long MIN_WORKER_BYTES = 512 << 10;
 
   /**
@@ -48,6 +51,17 @@ final class LocalAnalysis {
 
   /** Passes the workers' merged answers to {@code onSummary}. */
   void answerQuery(byte[] query, Consumer<byte[]> onSummary) {
+    long startMs = loop.getMonotonicMs();
+    Consumer<byte[]> onMerged =
+        summary -> {
+          LOG.debug(
+              "window {}: {} workers answered ({} bytes) in {} ms",
+              windowStartMs,
+              workers.size(),
+              summary.length,
+              loop.getMonotonicMs() - startMs);
+          onSummary.accept(summary);
+        };
     List<byte[]> answers = new ArrayList<>();
     for (WindowWorker worker : workers) {
       loop.offload(
@@ -55,7 +69,7 @@ final class LocalAnalysis {
           answer -> {
             answers.add(answer);
             if (answers.size() == workers.size()) {
-              loop.offload(() -> Summaries.merge(answers), onSummary);
+              loop.offload(() -> Summaries.merge(answers), onMerged);
             }
           });
     }

@@ -33,6 +33,7 @@ final class StepRunner {
   /** Delivers the compressed form of the next step's checkpoint to its commit. */
   private Handover handover = new Handover();
 
+  private int roundCount;
   private boolean stepRunning;
   private boolean awaitingSummary;
 
@@ -131,8 +132,8 @@ final class StepRunner {
     preparedStep = null;
     stepRunning = true;
     WindowCommit window = queue.remove();
-    handover.setWindow(window);
-    handover = new Handover();
+
+    roundCount = 0;
     runRound(window, step);
   }
 
@@ -147,6 +148,15 @@ final class StepRunner {
     root.gatherResults(
         new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery()),
         answer -> answer.ifPresent(summaries -> acceptSummaries(window, step, summaries)));
+    // The second round is the longest wait, in which the copies delay nothing.
+    if (++roundCount == 2) {
+      handOverCheckpoint(window);
+    }
+  }
+
+  private void handOverCheckpoint(WindowCommit window) {
+    handover.setWindow(window);
+    handover = new Handover();
   }
 
   private void acceptSummaries(WindowCommit window, Localizer step, List<byte[]> summaries) {
@@ -162,6 +172,9 @@ final class StepRunner {
 
   private void finishStep(WindowCommit window, WindowResult result) {
     stepRunning = false;
+    if (roundCount < 2) {
+      handOverCheckpoint(window);
+    }
 
     window.logProgress("result", result.checkpoint().length);
     Handover next = handover;

@@ -9,14 +9,16 @@ import io.waveline.cluster.segment.SegmentReplication;
 import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Collects what one frozen window's commit consists of, in any order. When all is there it syncs
- * the blobs on a majority, and proposes the commit as soon as the window is the next one.
+ * Collects what one frozen window's commit consists of, in any order. It syncs the step's output
+ * and the manifest on a majority, each as soon as it is there, and proposes the commit when both
+ * are synced and the window is the next one.
  */
 final class WindowCommit {
   private static final Logger LOG = LoggerFactory.getLogger(WindowCommit.class);
@@ -34,7 +36,11 @@ final class WindowCommit {
   private @Nullable StoredSegment inputCheckpoint;
   private @Nullable Output output;
   private @Nullable EncodedBlob manifest;
+
+  /** The earliest lease of the blobs that are synced. */
   private @Nullable Lease lease;
+
+  private boolean isManifestSynced;
   private boolean isNext;
   private boolean busy;
   private boolean closed;
@@ -110,30 +116,38 @@ final class WindowCommit {
   }
 
   private void advance() {
-    if (closed || busy || parts == null || inputCheckpoint == null || output == null) {
+    if (closed || busy || output == null) {
       return;
     }
-    if (manifest == null) {
+    if (manifest == null && parts != null && inputCheckpoint != null) {
       manifest = EncodedBlob.of(new WindowManifest(inputCheckpoint, parts).encode());
     }
-    if (lease == null) {
-      replicateBlobs(output, manifest);
-    } else if (isNext) {
+    if (lease == null || (manifest != null && !isManifestSynced)) {
+      replicateBlobs(output);
+    } else if (manifest != null && isNext) {
       proposeCommit(output, manifest, lease);
     }
   }
 
-  private void replicateBlobs(Output stepOutput, EncodedBlob encodedManifest) {
+  private void replicateBlobs(Output stepOutput) {
     busy = true;
+    List<byte[]> blobs = new ArrayList<>();
+    if (lease == null) {
+      blobs.add(stepOutput.checkpoint().parts().getFirst());
+      blobs.add(stepOutput.encodedVerdict().content());
+    }
+    boolean hasManifest = manifest != null;
+    if (manifest != null) {
+      blobs.add(manifest.content());
+    }
     services
         .blobs()
         .replicate(
-            List.of(
-                stepOutput.checkpoint().parts().getFirst(),
-                stepOutput.encodedVerdict().content(),
-                encodedManifest.content()),
+            blobs,
             granted -> {
-              lease = granted;
+              logProgress("majority", blobs.stream().mapToLong(blob -> blob.length).sum());
+              lease = lease == null ? granted : lease.intersect(granted);
+              isManifestSynced = hasManifest;
               replicationFailureCount = 0;
               resume();
             },
@@ -145,7 +159,7 @@ final class WindowCommit {
 
   private void proposeCommit(Output stepOutput, EncodedBlob encodedManifest, Lease blobLease) {
     busy = true;
-    logProgress("manifest", encodedManifest.content().length);
+    logProgress("proposal", encodedManifest.content().length);
     Command command =
         new Command.CommitWindow(
             attempt,

@@ -27,6 +27,9 @@ import java.util.TreeMap;
 public final class Watchlist {
   private static final int MAX_CANDIDATE_COUNT = 2048;
 
+  /** The host candidates that a warm-up window passes on to the next. */
+  private static final int MAX_WARM_UP_HOST_COUNT = 128;
+
   /** The most that a new candidate inherits from the screen, in nats. */
   private static final double MAX_INHERITED_SCORE = 4;
 
@@ -70,6 +73,9 @@ public final class Watchlist {
    * Adds the screen's hits, evicts the weakest candidates beyond the bound, and queries the rest.
    */
   public EvidenceQuery selectCandidates(List<Screen.Hit> hits, Observation observation) {
+    if (observation.isWarmingUp()) {
+      dismissWeakerHosts(observation.getTopology());
+    }
     Map<Integer, Double> ranks = new HashMap<>();
     candidates.forEach(
         (link, candidate) ->
@@ -106,6 +112,21 @@ public final class Watchlist {
     int[] links = candidates.keySet().stream().mapToInt(Integer::intValue).toArray();
     return new EvidenceQuery(
         links, computeHashLimits(links, observation), findExcludedLinks(links, observation));
+  }
+
+  /**
+   * Until the hosts' offsets and baselines are learned, every chronically slow host is a cause, and
+   * a large fabric has thousands. Their scores would take a minute to decay, while their flows are
+   * fetched in every window. The screen selects again those that are slower than their baseline.
+   */
+  private void dismissWeakerHosts(Topology topology) {
+    candidates.headMap(topology.getHostCount()).values().stream()
+        .filter(candidate -> candidate.alarm == null)
+        .map(candidate -> Map.entry(candidate.link, candidate.getScore()))
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .skip(MAX_WARM_UP_HOST_COUNT)
+        .toList()
+        .forEach(entry -> candidates.remove(entry.getKey()));
   }
 
   private static int[] computeHashLimits(int[] links, Observation observation) {
