@@ -78,3 +78,16 @@ Three more storms were found by reading or with `--connection-delay-ms`:
   new connection. That timeout scales too.
 - A sender gave a connection 3 s. With first packets delayed by up to 5 s it reported owners as unreachable, and the
   first window came after 72 s. With 10 s it came after 47 s, and nobody was excluded.
+
+The same option crashed a sender (it rotated spare sessions when it had none), and then showed where a failover's time
+goes. 1,000 simulated analyzers with 150 racks, first packets delayed by up to 5 s, 499 cut off, one seed:
+
+| Code | Leader | Attempt | Next window |
+| --- | --- | --- | --- |
+| `58dfa8b` | 21.6 s | 24.9 s | none before the partition ended at 55 s |
+| `2e40041` | 19.5 s | 22.9 s | 46.4 s, and the alarm 0.3 s later |
+
+A bare majority needs every node's report, so the first commit waited for the worst path of six new connections down
+the blob tree and six more back up, after the analysis tree had opened its own level by level. Now reports return on
+the parent's connection, both trees open when the attempt starts, and the root starts another round only when reports
+have stopped. The three were not measured apart.

@@ -157,7 +157,8 @@ final class AttemptLeader {
       joinAgeMs += elapsedMs;
       if (hasFailedParticipant(current, liveNodes)) {
         return "an owner or the localizer failed";
-      } else if (joinAgeMs >= (stepRunning ? MAX_JOIN_DELAY_MS : JOIN_DELAY_MS)) {
+      } else if (joinAgeMs
+          >= services.messenger().scaleTimeout(stepRunning ? MAX_JOIN_DELAY_MS : JOIN_DELAY_MS)) {
         return "the live members changed";
       }
     }
