@@ -14,7 +14,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +32,15 @@ public final class Topology {
   public static final String DEVICES_FILE_NAME = "devices.csv";
   public static final String LINKS_FILE_NAME = "links.csv";
 
-  private final Device[] devices;
-  private final Link[] links;
+  // Hosts and links are kept in columns: as objects they were most of each garbage collector's
+  // marking.
+  private final Device[] switches;
+  private final PackedStrings hostNames;
+  private final long[] hostAddressHalves;
+  private final PackedStrings linkIds;
+  private final String[] regions;
   private final int switchCount;
-  private final int regionCount;
+
   private final int[] tiers;
   private final int[] regionIndexes;
   private final double[] speedsGbps;
@@ -46,20 +53,28 @@ public final class Topology {
   private final int[] portIfindexes;
   private final AddressIndex hostIndex;
   private final AddressIndex switchIndex;
-  private final Map<String, Integer> deviceByName;
+  private final Map<String, Integer> switchByName;
+  private volatile @Nullable Map<String, Integer> hostByName;
   private volatile @Nullable Map<String, Integer> linkById;
   private volatile @Nullable ContentHash contentHash;
 
   Topology(CanonicalOrder order) {
-    devices = order.devices;
-    links = order.links;
+    Device[] devices = order.devices;
+    Link[] links = order.links;
     tiers = order.tiers;
     sourceDevices = order.linkEnds;
     switchCount = (int) Arrays.stream(tiers).filter(tier -> tier != 0).count();
-    String[] regions =
-        Arrays.stream(devices).map(Device::region).distinct().sorted().toArray(String[]::new);
-    regionCount = regions.length;
-    Map<String, Integer> regionByName = indexByName(regions, Function.identity());
+    switches = Arrays.copyOf(devices, switchCount);
+    hostNames = new PackedStrings(getHostCount(), host -> devices[switches.length + host].name());
+    hostAddressHalves = new long[2 * getHostCount()];
+    for (int host = 0; host < getHostCount(); host++) {
+      IpAddress address = Objects.requireNonNull(devices[switchCount + host].address());
+      hostAddressHalves[2 * host] = address.high();
+      hostAddressHalves[2 * host + 1] = address.low();
+    }
+    linkIds = new PackedStrings(links.length, link -> links[link].id());
+    regions = Arrays.stream(devices).map(Device::region).distinct().sorted().toArray(String[]::new);
+    Map<String, Integer> regionByName = indexByName(0, regions.length, index -> regions[index]);
     regionIndexes =
         Arrays.stream(devices)
             .mapToInt(device -> regionByName.getOrDefault(device.region(), NONE))
@@ -82,7 +97,7 @@ public final class Topology {
         Arrays.stream(ports.indexes).map(link -> ifindexes[link] ^ Integer.MIN_VALUE).toArray();
     hostIndex = new AddressIndex(devices, switchCount, devices.length, this::getAttachedSwitch);
     switchIndex = new AddressIndex(devices, 0, switchCount, _ -> 0);
-    deviceByName = indexByName(devices, Device::name);
+    switchByName = indexByName(0, switchCount, this::getDeviceName);
   }
 
   public static Topology load(Path devicesCsv, Path linksCsv) throws IOException {
@@ -133,12 +148,16 @@ public final class Topology {
 
   /** Writes devices.csv and links.csv into {@code directory}. */
   public void writeCsv(Path directory) throws IOException {
-    InventoryCsv.writeDevices(directory.resolve(DEVICES_FILE_NAME), Arrays.asList(devices));
-    InventoryCsv.writeLinks(directory.resolve(LINKS_FILE_NAME), Arrays.asList(links));
+    InventoryCsv.writeDevices(
+        directory.resolve(DEVICES_FILE_NAME),
+        IntStream.range(0, getDeviceCount()).mapToObj(this::getDevice).toList());
+    InventoryCsv.writeLinks(
+        directory.resolve(LINKS_FILE_NAME),
+        IntStream.range(0, getLinkCount()).mapToObj(this::getLink).toList());
   }
 
   public int getDeviceCount() {
-    return devices.length;
+    return tiers.length;
   }
 
   public int getSwitchCount() {
@@ -146,31 +165,45 @@ public final class Topology {
   }
 
   public int getHostCount() {
-    return devices.length - switchCount;
+    return tiers.length - switchCount;
   }
 
   public int getLinkCount() {
-    return links.length;
+    return speedsGbps.length;
   }
 
   public int getDirectedLinkCount() {
     return sourceDevices.length;
   }
 
+  /** Allocates for a host. */
   public Device getDevice(int device) {
-    return devices[device];
+    if (!isHost(device)) {
+      return switches[device];
+    }
+    int offset = 2 * (device - switchCount);
+    return Device.ofHost(
+        getDeviceName(device),
+        regions[regionIndexes[device]],
+        new IpAddress(hostAddressHalves[offset], hostAddressHalves[offset + 1]));
   }
 
   public Link getLink(int link) {
-    return links[link];
+    return new Link(
+        getLinkId(link),
+        getDeviceName(getSourceDevice(2 * link)),
+        getSourceIfindex(2 * link),
+        getDeviceName(getTargetDevice(2 * link)),
+        getTargetIfindex(2 * link),
+        speedsGbps[link]);
   }
 
   public String getDeviceName(int device) {
-    return devices[device].name();
+    return isHost(device) ? hostNames.get(device - switchCount) : switches[device].name();
   }
 
   public String getLinkId(int link) {
-    return links[link].id();
+    return linkIds.get(link);
   }
 
   public double getSpeedGbps(int link) {
@@ -194,7 +227,7 @@ public final class Topology {
   }
 
   public int getRegionCount() {
-    return regionCount;
+    return regions.length;
   }
 
   /** Returns the position of the device's region among all regions in lexical order. */
@@ -242,13 +275,22 @@ public final class Topology {
   }
 
   public int findDevice(String name) {
-    return deviceByName.getOrDefault(name, NONE);
+    Integer switchDevice = switchByName.get(name);
+    if (switchDevice != null) {
+      return switchDevice;
+    }
+    Map<String, Integer> indexes = hostByName;
+    if (indexes == null) {
+      indexes = indexByName(switchCount, getDeviceCount(), this::getDeviceName);
+      hostByName = indexes;
+    }
+    return indexes.getOrDefault(name, NONE);
   }
 
   public int findLink(String id) {
     Map<String, Integer> indexes = linkById;
     if (indexes == null) {
-      indexes = indexByName(links, Link::id);
+      indexes = indexByName(0, getLinkCount(), this::getLinkId);
       linkById = indexes;
     }
     return indexes.getOrDefault(id, NONE);
@@ -296,10 +338,10 @@ public final class Topology {
     return hostIndex;
   }
 
-  private static <T> Map<String, Integer> indexByName(T[] elements, Function<T, String> getName) {
-    Map<String, Integer> indexes = HashMap.newHashMap(elements.length);
-    for (int index = 0; index < elements.length; index++) {
-      indexes.put(getName.apply(elements[index]), index);
+  private static Map<String, Integer> indexByName(int start, int end, IntFunction<String> getName) {
+    Map<String, Integer> indexes = HashMap.newHashMap(end - start);
+    for (int index = start; index < end; index++) {
+      indexes.put(getName.apply(index), index);
     }
     return indexes;
   }
