@@ -98,7 +98,10 @@ final class EvaluateCommand implements Callable<Integer> {
     }
     List<RunResult> earlierRuns =
         earlierDirectory == null ? List.of() : Evaluation.readResults(earlierDirectory);
-    List<RunResult> runs = isMerge ? readResults() : runCases(earlierRuns);
+    List<RunResult> runs =
+        isMerge
+            ? Evaluation.mergeResults(selectors.stream().map(Path::of).toList())
+            : runCases(earlierRuns);
     Report report = new Report(runs);
     report.writeFiles(outputDirectory);
     spec.commandLine()
@@ -107,14 +110,6 @@ final class EvaluateCommand implements Callable<Integer> {
         .append(earlierDirectory == null ? "" : "\n" + new Changes(earlierRuns, runs).formatText())
         .flush();
     return 0;
-  }
-
-  private List<RunResult> readResults() throws IOException {
-    List<RunResult> results = new ArrayList<>();
-    for (String directory : selectors) {
-      results.addAll(Evaluation.readResults(Path.of(directory)));
-    }
-    return results;
   }
 
   private List<RunResult> runCases(List<RunResult> earlierRuns)

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -113,6 +114,24 @@ public final class Evaluation {
       } catch (JacksonException failure) {
         throw new InvalidInputException(
             file.toString(), results.size() + 1, failure.getOriginalMessage());
+      }
+    }
+    return results;
+  }
+
+  /** Reads several evaluations, and refuses a run that would count twice. */
+  public static List<RunResult> mergeResults(List<Path> directories) throws IOException {
+    List<RunResult> results = new ArrayList<>();
+    Map<List<Object>, Path> directoriesByRun = new HashMap<>();
+    for (Path directory : directories) {
+      for (RunResult run : readResults(directory)) {
+        Path other = directoriesByRun.put(List.of(run.getId(), run.setup()), directory);
+        if (other != null) {
+          throw new InvalidInputException(
+              "run %s is in both %s and %s; give each evaluation its own --first-seed"
+                  .formatted(run.getId(), other, directory));
+        }
+        results.add(run);
       }
     }
     return results;

@@ -2,6 +2,7 @@ package io.waveline.evaluation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.Json;
 import io.waveline.evaluation.RunResult.Fault;
@@ -152,6 +153,8 @@ class EvaluationTest {
     assertThat(run.faults().getFirst().oracleS()).isLessThan(20);
     assertThat(run.faults().getLast().faultClass()).isEqualTo(FaultClass.BEYOND_ORACLE);
     assertThat(run.oracleFalseAlarms()).isEmpty();
+    assertThatThrownBy(() -> Evaluation.mergeResults(List.of(directory, directory)))
+        .hasMessageContaining(run.getId() + " is in both");
   }
 
   @ParameterizedTest

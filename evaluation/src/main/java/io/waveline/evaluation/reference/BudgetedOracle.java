@@ -52,8 +52,9 @@ final class BudgetedOracle implements Oracle {
 
   @Override
   public List<Integer> addWindow(ScoredRecords records, long[] unharmedTotals) {
-    windows.addFirst(
-        new RecordIndex(records, removedLinks, scorer.addWindow(unharmedTotals), scorer.linkCount));
+    RecordIndex window = new RecordIndex(records, removedLinks, scorer.linkCount);
+    windows.addFirst(window);
+    scorer.addWindow(window.counts, window.allCounts, unharmedTotals);
     if (windows.size() > LinkScorer.MAX_HORIZON_WINDOWS) {
       windows.removeLast();
     }
@@ -99,8 +100,12 @@ final class BudgetedOracle implements Oracle {
         .toList();
   }
 
+  /** Where two links together carry the flows of one, the prior cost alone decides for the one. */
   private static boolean isBetter(Explanation best, Explanation rival) {
-    double contestedScore = best.getCausesNotIn(rival).mapToDouble(Evidence::score).sum();
+    double contestedScore =
+        rival.causes.size() > best.causes.size()
+            ? 0
+            : best.getCausesNotIn(rival).mapToDouble(Evidence::score).sum();
     return best.getScore() - rival.getScore() > MARGIN + MODEL_ERROR * contestedScore;
   }
 

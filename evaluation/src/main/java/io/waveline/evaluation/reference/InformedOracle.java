@@ -30,7 +30,8 @@ final class InformedOracle implements Oracle {
 
   @Override
   public List<Integer> addWindow(ScoredRecords records, long[] unharmedTotals) {
-    Window window = new Window(scorer.addWindow(unharmedTotals), new ScoredRecords(), new BitSet());
+    Window window = new Window(new LinkCounts(scorer.linkCount), new ScoredRecords(), new BitSet());
+    scorer.addWindow(window.counts, window.counts, unharmedTotals);
     for (int record = 0; record < records.getEnd(); record = records.getNext(record)) {
       if (records.isForOracle(record) && !records.crossesAny(record, explainedLinks)) {
         window.counts.addRecord(records, record, 1);

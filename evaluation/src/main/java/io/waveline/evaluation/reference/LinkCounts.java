@@ -2,6 +2,8 @@ package io.waveline.evaluation.reference;
 
 import static io.waveline.evaluation.reference.HealthyModel.LEVEL_COUNT;
 
+import java.util.Arrays;
+
 /**
  * Records by level for five views of each link: the data in each direction, the data and the ACKs
  * in each direction, and everything that crosses the cable.
@@ -38,6 +40,11 @@ final class LinkCounts {
         counts[offset + CABLE_VIEW * LEVEL_COUNT] += weight;
       }
     }
+  }
+
+  void addAll(LinkCounts other) {
+    Arrays.setAll(counts, index -> counts[index] + other.counts[index]);
+    Arrays.setAll(totals, level -> totals[level] + other.totals[level]);
   }
 
   int getCount(int link, int view, int level) {

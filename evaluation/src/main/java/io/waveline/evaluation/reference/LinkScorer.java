@@ -38,9 +38,11 @@ final class LinkScorer {
   private final ArrayDeque<Window> windows = new ArrayDeque<>();
 
   /**
+   * @param counts of the records that no other link explains
+   * @param allCounts of all records, or {@code counts} itself
    * @param rateFactors by level, the fabric's present healthy rate over its usual one
    */
-  private record Window(LinkCounts counts, double[] rateFactors) {}
+  private record Window(LinkCounts counts, LinkCounts allCounts, double[] rateFactors) {}
 
   record Evidence(int link, double score, int level, int windowCount) {}
 
@@ -52,19 +54,18 @@ final class LinkScorer {
   }
 
   /**
-   * Begins a window, and returns its counts for the caller to fill and change.
+   * Adds a window, whose {@code counts} the caller goes on changing.
    *
    * @param unharmedTotals by level, the window's records that no fault touched
    */
-  LinkCounts addWindow(long[] unharmedTotals) {
+  void addWindow(LinkCounts counts, LinkCounts allCounts, long[] unharmedTotals) {
     double[] rateFactors = getTailRates(unharmedTotals);
     Arrays.setAll(
         rateFactors, level -> Math.max(1, rateFactors[level] / healthyFabricRates[level]));
-    windows.addFirst(new Window(new LinkCounts(linkCount), rateFactors));
+    windows.addFirst(new Window(counts, allCounts, rateFactors));
     if (windows.size() > MAX_HORIZON_WINDOWS) {
       windows.removeLast();
     }
-    return windows.getFirst().counts;
   }
 
   Evidence measureEvidence(int link) {
@@ -73,13 +74,17 @@ final class LinkScorer {
     for (int view = 0; view < VIEW_COUNT; view++) {
       fillHealthyRates(link, view, rates);
       double[] observed = new double[LEVEL_COUNT];
+      double[] explained = new double[LEVEL_COUNT];
       double[] expected = new double[LEVEL_COUNT];
       int windowCount = 0;
       for (Window window : windows) {
         int tailCount = 0;
+        int allTailCount = 0;
         for (int level = LEVEL_COUNT - 1; level >= 0; level--) {
           tailCount += window.counts.getCount(link, view, level);
           observed[level] += tailCount;
+          allTailCount += window.allCounts.getCount(link, view, level);
+          explained[level] += allTailCount - tailCount;
         }
         for (int level = 1; level < LEVEL_COUNT; level++) {
           expected[level] +=
@@ -92,6 +97,9 @@ final class LinkScorer {
         }
         for (int level = 1; level < LEVEL_COUNT; level++) {
           double score = getLogLikelihoodRatio(observed[level], expected[level], observed[0]);
+          if (score > best.score) {
+            score -= getContradiction(observed[level], observed[0], explained[level], explained[0]);
+          }
           best = score > best.score ? new Evidence(link, score, level, windowCount) : best;
         }
       }
@@ -117,11 +125,25 @@ final class LinkScorer {
   }
 
   private static double getLogLikelihoodRatio(double observed, double expected, double total) {
-    if (observed <= expected) {
-      return 0;
-    }
+    return observed <= expected ? 0 : getDeviance(observed, expected, total);
+  }
+
+  /**
+   * A faulty link hurts the records that another fault explains at least as often as the rest.
+   * Returns the log-likelihood that is lost if they are hurt less often.
+   */
+  private static double getContradiction(
+      double outliers, double total, double explainedOutliers, double explainedTotal) {
+    double rate = (outliers + explainedOutliers) / (total + explainedTotal);
+    return explainedOutliers >= rate * explainedTotal
+        ? 0
+        : getDeviance(outliers, rate * total, total)
+            + getDeviance(explainedOutliers, rate * explainedTotal, explainedTotal);
+  }
+
+  private static double getDeviance(double observed, double expected, double total) {
     double rest = total - observed;
-    return observed * Math.log(observed / expected)
+    return (observed > 0 ? observed * Math.log(observed / expected) : 0)
         + (rest > 0 ? rest * Math.log(rest / (total - expected)) : 0);
   }
 

@@ -6,18 +6,26 @@ import java.util.BitSet;
 
 /** One window's records by link, so that a link's records can be taken out of the counts. */
 final class RecordIndex {
+  final LinkCounts counts;
+  final LinkCounts allCounts;
+
   private final ScoredRecords records;
-  private final LinkCounts counts;
   private final IntArrayList[] recordsByLink;
 
-  /** Adds the evidence in {@code records} that avoids {@code removedLinks} to {@code counts}. */
-  RecordIndex(ScoredRecords records, BitSet removedLinks, LinkCounts counts, int linkCount) {
+  /** Only {@link #allCounts} has the records that cross {@code removedLinks}. */
+  RecordIndex(ScoredRecords records, BitSet removedLinks, int linkCount) {
     this.records = records;
-    this.counts = counts;
+    counts = new LinkCounts(linkCount);
+    allCounts = new LinkCounts(linkCount);
     recordsByLink = new IntArrayList[linkCount];
     Arrays.setAll(recordsByLink, _ -> new IntArrayList());
     for (int record = 0; record < records.getEnd(); record = records.getNext(record)) {
-      if (records.isForOracle(record) && !records.crossesAny(record, removedLinks)) {
+      if (!records.isForOracle(record)) {
+        continue;
+      }
+      if (records.crossesAny(record, removedLinks)) {
+        allCounts.addRecord(records, record, 1);
+      } else {
         counts.addRecord(records, record, 1);
         for (int index = 0; index < 2 * records.getHopCount(record); index++) {
           if (!records.isRepeatedCable(record, index)) {
@@ -26,6 +34,7 @@ final class RecordIndex {
         }
       }
     }
+    allCounts.addAll(counts);
   }
 
   /**
