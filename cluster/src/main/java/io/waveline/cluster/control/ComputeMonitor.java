@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.runtime.EventLoop;
 
 /**
@@ -16,11 +17,13 @@ final class ComputeMonitor {
   private static final long MAX_EXCESS_MS = 1_000;
 
   private final EventLoop loop;
+  private final long maxExcessMs;
   private long excessMs;
   private boolean probing;
   private boolean slow;
 
-  ComputeMonitor(EventLoop loop) {
+  ComputeMonitor(EventLoop loop, PeerMessenger messenger) {
+    this.maxExcessMs = messenger.scaleTimeout(MAX_EXCESS_MS);
     this.loop = loop;
     loop.scheduleRepeating(PROBE_PERIOD_MS, this::startProbe);
   }
@@ -45,7 +48,7 @@ final class ComputeMonitor {
   }
 
   private void recordDuration(long durationMs) {
-    excessMs = Math.clamp(excessMs + durationMs - ALLOWED_DURATION_MS, 0, MAX_EXCESS_MS);
-    slow = excessMs == MAX_EXCESS_MS || (slow && excessMs > 0);
+    excessMs = Math.clamp(excessMs + durationMs - ALLOWED_DURATION_MS, 0, maxExcessMs);
+    slow = excessMs == maxExcessMs || (slow && excessMs > 0);
   }
 }

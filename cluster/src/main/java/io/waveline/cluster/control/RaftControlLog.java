@@ -87,7 +87,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             new Driver(),
             messenger.scaleTimeout(RaftHost.HEARTBEAT_TIMEOUT_MS));
     freshness = new Freshness(raft.getHeartbeatTimeoutMs());
-    computeMonitor = new ComputeMonitor(loop);
+    computeMonitor = new ComputeMonitor(loop, messenger);
     state = raft.getState();
     elections = new ElectionScheduler(loop, messenger, raft, this::isDiskIntact);
     fence = new DiskFence(loop, config, messenger, store, raft, witnesses, elections::campaignNow);
