@@ -6,6 +6,8 @@ import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToDoubleFunction;
 
@@ -14,7 +16,15 @@ import java.util.function.IntToDoubleFunction;
  * tolerance for model error, plus each link's own excess where its baseline shows one.
  */
 public final class NullModel {
-  private static final double[] MIN_TOLERANCES = {1.1, 1.2, 1.5, 1.5};
+  private static final double[] MIN_TOLERANCES = {1.07, 1.1, 1.2, 1.5};
+
+  /**
+   * For the mild and the medium band: the prior that a link is typical, as a number of outliers.
+   */
+  private static final double[] PRIOR_COUNTS = {20, 4};
+
+  /** A link's own rate is taken this many standard errors high, because its error persists. */
+  private static final double OWN_RATE_ERRORS = 0.7;
 
   /** By band: the tolerance in standard deviations of the persistent error of the mild rate. */
   private static final double[] TOLERATED_DEVIATIONS = {3, 4, 5, 0};
@@ -32,7 +42,7 @@ public final class NullModel {
   /**
    * The evidence, in nats, that a link's baseline must give for an excess over the fabric's rate.
    */
-  private static final double MIN_EXCESS_EVIDENCE = 4;
+  private static final double MIN_EXCESS_EVIDENCE = 7;
 
   /** An excess in one band implies at least this share of it in the adjacent bands. */
   private static final float ADJACENT_BAND_SHARE = 0.1f;
@@ -62,6 +72,7 @@ public final class NullModel {
   private final double[] tolerances = new double[2 * BAND_COUNT];
 
   private int traceStride = 1;
+  private final Int2ObjectOpenHashMap<double[]> tolerancesByLink = new Int2ObjectOpenHashMap<>();
   private double arrivalFactor = 1;
   private double loadFactor = 1;
 
@@ -95,7 +106,41 @@ public final class NullModel {
   }
 
   private double getTolerance(int link, int band) {
-    return tolerances[link < hostCount ? band : BAND_COUNT + band];
+    double[] own = tolerancesByLink.get(link);
+    return own != null ? own[band] : tolerances[link < hostCount ? band : BAND_COUNT + band];
+  }
+
+  /**
+   * Raises the tolerances of a candidate to the posterior mean of its own rate over the fabric's,
+   * so that an excess too small to be significant in its baseline does not accumulate as evidence.
+   */
+  public void adaptToLink(int link) {
+    double[] own = new double[BAND_COUNT];
+    Arrays.setAll(own, band -> getTolerance(link, band));
+    int age = baselines.getAge(link);
+    for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
+      for (int band = 0; band < PRIOR_COUNTS.length; band++) {
+        double count = baselines.getMeanOutlierCount(directedLink, band) * age;
+        double expected =
+            baselines.getMeanExposure(directedLink, band)
+                * age
+                * (pooled.getBandRate(band) + getExcessRate(link, directedLink & 1, band));
+        double prior = PRIOR_COUNTS[band];
+        own[band] =
+            Math.max(
+                own[band],
+                (count + OWN_RATE_ERRORS * Math.sqrt(count) + prior) / (expected + prior));
+      }
+    }
+    own[Severity.SEVERE] = Math.max(own[Severity.SEVERE], own[Severity.MEDIUM]);
+    tolerancesByLink.put(link, own);
+  }
+
+  /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
+  public double getHostDeviation() {
+    return Math.max(
+        pooled.hostHeterogeneity.getDeviation(),
+        isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION : 0);
   }
 
   /** Returns whether the fabric's traffic is far from that of the baselines, as in a surge. */
@@ -134,15 +179,11 @@ public final class NullModel {
   }
 
   private void setTolerances() {
-    boolean isTrafficShifted = isTrafficShifted();
-    double hostDeviation =
-        Math.max(
-            pooled.hostHeterogeneity.getDeviation(),
-            isTrafficShifted ? SHIFTED_TRAFFIC_DEVIATION : 0);
+    double hostDeviation = getHostDeviation();
     double coreDeviation =
         Math.max(
             pooled.coreHeterogeneity.getDeviation(),
-            isTrafficShifted ? SHIFTED_TRAFFIC_DEVIATION / 3 : 0);
+            isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION / 3 : 0);
     for (int index = 0; index < tolerances.length; index++) {
       double deviation =
           Math.min(MAX_DEVIATION, index < BAND_COUNT ? hostDeviation : coreDeviation);

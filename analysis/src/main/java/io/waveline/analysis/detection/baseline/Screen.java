@@ -142,7 +142,7 @@ public final class Screen {
     double excess =
         Math.min(
             MAX_EXCESS_RATE * exposure,
-            0.2 / multiplicity + 0.8 * Math.sqrt(expected / multiplicity));
+            0.4 / multiplicity + 1.1 * Math.sqrt(expected / multiplicity));
     double scale = multiplicity / model.getDispersion(link, band);
     // A slope of 0 would mark the slot as empty.
     lines[slot] = exposure == 0 ? Float.MIN_NORMAL : scale * FastLog.log(1 + excess / expected);

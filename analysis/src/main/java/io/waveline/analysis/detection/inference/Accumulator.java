@@ -11,8 +11,11 @@ import it.unimi.dsi.fastutil.HashCommon;
 
 /** Adds one window's evidence to a candidate's cumulative sums and to its episode. */
 final class Accumulator {
-  /** Subtracted from every sum in each window, so that a few chance outliers expire. */
-  private static final double DRIFT = 0.1;
+  /**
+   * On a healthy link every sum falls by at least this much per window on average, so that chance
+   * outliers expire. A fault that gives less could not be named within two minutes anyway.
+   */
+  private static final double MIN_DRIFT = 0.6;
 
   private static final double MAX_SCORE = 200;
 
@@ -59,7 +62,7 @@ final class Accumulator {
     }
     Timing.trackMissingWindows(candidate, observation);
     candidate.quietWindowCount = isActive ? 0 : candidate.quietWindowCount + 1;
-    if (candidate.quietWindowCount == STALE_WINDOWS && candidate.getScore() >= 2 * ONSET_SCORE) {
+    if (candidate.quietWindowCount == STALE_WINDOWS && candidate.getScore() >= ONSET_SCORE) {
       candidate.resetEvidence();
     } else if (previousScore == 0
         || (!hadOnset && maxIncrement > previousScore + ONSET_SCORE / 3)) {
@@ -90,22 +93,41 @@ final class Accumulator {
   private double updateScores() {
     boolean isHostLink = observation.getTopology().isHostLink(candidate.link);
     double maxIncrement = 0;
+    double[] divergences = computeDivergences();
     for (int hypothesis = 0; hypothesis < Hypotheses.getCount(isHostLink); hypothesis++) {
       double increment =
           Math.max(MIN_INCREMENT, Hypotheses.sumChannels(evidence.logRatios, hypothesis));
       if (isRuledOut(hypothesis)) {
         candidate.scores[hypothesis] = 0;
       } else {
+        double drift = Math.max(0, MIN_DRIFT - Hypotheses.sumChannels(divergences, hypothesis));
         candidate.scores[hypothesis] =
             (float)
                 Math.clamp(
-                    candidate.scores[hypothesis] + increment - DRIFT,
+                    candidate.scores[hypothesis] + increment - drift,
                     0,
                     MAX_SCORE + Math.max(0, increment));
         maxIncrement = Math.max(maxIncrement, increment);
       }
     }
     return maxIncrement;
+  }
+
+  /** Returns by channel and effect the evidence against the effect that a healthy window gives. */
+  private double[] computeDivergences() {
+    double[] levelRates = new double[Severity.LEVEL_COUNT];
+    for (int level = 1; level < levelRates.length; level++) {
+      levelRates[level] = observation.model().getLevelRate(candidate.link, level);
+    }
+    double[] divergences = new double[evidence.logRatios.length];
+    for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
+      double divergence = Hypotheses.computeDivergence(effect, levelRates);
+      for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+        divergences[channel * Hypotheses.EFFECT_COUNT + effect] =
+            divergence * evidence.getExposure(Episode.getCell(channel, Severity.MILD));
+      }
+    }
+    return divergences;
   }
 
   /** A drained direction has only the late records of long flows. */
@@ -191,6 +213,9 @@ final class Accumulator {
         rivals.smallTotals[band] += record.isSmall() ? count : 0;
         rivals.services.getOrCreateCounts(record.servicePort())[band] += count;
         rivals.hostPairs.getOrCreateCounts(hashHostPair(record))[band] += count;
+        if (observation.getTopology().isHostLink(candidate.link)) {
+          Pauses.addFlow(rivals, record, member.channel, observation.context().startMs(), count);
+        }
       }
     }
     for (int cell = 0; cell < Episode.CELL_COUNT; cell++) {

@@ -36,7 +36,10 @@ final class Candidate {
   /** Consecutive windows without evidence for a fault. */
   int quietWindowCount;
 
-  /** Consecutive windows in which the link's baseline was not updated. */
+  /** Whether the link is leaving its baseline, so that peer groups must not learn its outliers. */
+  boolean isChanging;
+
+  /** The windows in which the link's baseline was not updated. */
   int frozenWindowCount;
 
   /** By direction: the windows for which slow flows are still attributed to congestion. */
@@ -130,6 +133,7 @@ final class Candidate {
         .writeVarLong(link)
         .writeFloat(priority)
         .writeBoolean(isCause)
+        .writeBoolean(isChanging)
         .writeBoolean(isOpaque)
         .writeVarLong(quietWindowCount)
         .writeVarLong(frozenWindowCount);
@@ -161,6 +165,7 @@ final class Candidate {
     Candidate candidate = new Candidate(reader.readVarInt());
     candidate.priority = reader.readFloat();
     candidate.isCause = reader.readBoolean();
+    candidate.isChanging = reader.readBoolean();
     candidate.isOpaque = reader.readBoolean();
     candidate.quietWindowCount = reader.readVarInt();
     candidate.frozenWindowCount = reader.readVarInt();

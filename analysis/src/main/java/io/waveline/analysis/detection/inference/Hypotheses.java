@@ -76,6 +76,17 @@ final class Hypotheses {
         / getHurtShare(effect);
   }
 
+  /** Returns the evidence against {@code effect} that a healthy flow gives on average, in nats. */
+  static double computeDivergence(int effect, double[] levelRates) {
+    double divergence = 0;
+    for (int level = 1; level < Severity.LEVEL_COUNT; level++) {
+      double nullRate = levelRates[level];
+      double addedRate = getLevelRate(effect, level);
+      divergence += addedRate - nullRate * FastLog.log(1 + addedRate / nullRate);
+    }
+    return divergence;
+  }
+
   private static double getBandRate(int effect, int band) {
     return getLevelRate(effect, 2 * band + 1)
         + (band == Severity.STALLED ? 0 : getLevelRate(effect, 2 * band + 2));

@@ -42,6 +42,16 @@ public final class Inference {
 
   private static final int MAX_FROZEN_WINDOWS = FabricRates.MEMORY_WINDOWS;
 
+  /** A score that is still below the threshold after this many frozen windows is model error. */
+  private static final int MAX_UNDECIDED_WINDOWS = 30;
+
+  private static final double CHANGING_SCORE = 6;
+
+  /**
+   * Until its offsets have learned this many windows, a host's outliers only show that it is slow.
+   */
+  private static final int MIN_HOST_AGE = 4;
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Siblings siblings;
@@ -107,7 +117,10 @@ public final class Inference {
               latest));
       candidate.alarm = null;
     }
-    if (isDrained || reason != null) {
+    boolean isNewHost =
+        observation.getTopology().isHostLink(candidate.link)
+            && observation.baselines().getAge(candidate.link) < MIN_HOST_AGE;
+    if (isDrained || reason != null || isNewHost) {
       candidate.resetEvidence();
     }
   }
@@ -221,9 +234,17 @@ public final class Inference {
                 && !variation.isHostDrift()
                 && variation.computeChangeEvidence() >= minEvidence)
             || (variation.isStartUpFault() && candidate.priority >= MIN_RETAINED_PRIORITY);
-    if (candidate.alarm != null
-        || ((hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
-            && ++candidate.frozenWindowCount <= MAX_FROZEN_WINDOWS)) {
+    int maxFrozenCount =
+        candidate.isCongested()
+                || candidate.getScore() >= AlarmGate.computeThreshold(observation.getTopology())
+            ? MAX_FROZEN_WINDOWS
+            : MAX_UNDECIDED_WINDOWS;
+    boolean isFrozen =
+        (hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
+            && candidate.alarm == null
+            && ++candidate.frozenWindowCount <= maxFrozenCount;
+    candidate.isChanging = isFrozen && candidate.getScore() >= CHANGING_SCORE;
+    if (candidate.alarm != null || isFrozen) {
       frozenLinks.set(candidate.link);
     }
     if (candidate.alarm == null

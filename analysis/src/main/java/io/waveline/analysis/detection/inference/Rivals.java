@@ -33,6 +33,9 @@ final class Rivals {
 
   final Table services = new Table();
 
+  /** Of a host link: see {@link Pauses}. */
+  final Table timeSlots = new Table();
+
   /** All records of a host link by service port, in the first band. */
   final Table serviceRecords = new Table();
 
@@ -52,6 +55,7 @@ final class Rivals {
   void truncateTables() {
     hostPairs.retainLargest(MIN_RETAINED_COUNT);
     services.retainLargest(MIN_RETAINED_COUNT);
+    timeSlots.retainLargest(Pauses.MAX_SLOT_COUNT);
     serviceRecords.retainLargest(MAX_RETAINED_COUNT);
   }
 
@@ -69,7 +73,7 @@ final class Rivals {
   }
 
   private List<Table> getTables() {
-    return List.of(hostPairs, services, serviceRecords);
+    return List.of(hostPairs, services, serviceRecords, timeSlots);
   }
 
   void writeTo(BinaryWriter writer) {

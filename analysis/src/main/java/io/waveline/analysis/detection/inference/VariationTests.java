@@ -16,22 +16,20 @@ final class VariationTests {
   /** The nats by which the episode must differ from the baseline of the link. */
   private static final double CHANGE_MARGIN = 14;
 
-  private static final double MIN_HALVED_SHARE = 0.5;
+  /** The share of a host's slow flows that must be halved grows with the drift of healthy hosts. */
+  private static final double MIN_HALVED_SHARE = 0.2;
+
+  private static final double HALVED_SHARE_PER_DEVIATION = 2;
+  private static final double MAX_HALVED_SHARE = 0.5;
   private static final double MIN_DEEP_SHARE = 0.25;
-  private static final double CORE_MILD_FACTOR = 1.35;
-  private static final double CORE_DEEP_FACTOR = 2.2;
-
-  /**
-   * The score above the threshold that a host link needs, and if few of its flows are moderately
-   * slow.
-   */
-  private static final double HOST_MARGIN = 8;
-
-  private static final double DILUTED_HOST_MARGIN = 25;
-  private static final double DILUTED_EXCESS_RATE = 0.04;
   private static final double TWO_WAY_DISCOUNT = 0.72;
-  private static final double HOST_MILD_FACTOR = 2.8;
-  private static final double HOST_DEEP_FACTOR = 4;
+
+  /** The least ratio of outliers to their expected number, by link class and strongest band. */
+  private static final double CORE_MILD_FACTOR = 1.35;
+
+  private static final double CORE_DEEP_FACTOR = 2.2;
+  private static final double HOST_MILD_FACTOR = 1.5;
+  private static final double HOST_DEEP_FACTOR = 2.5;
   static final int MATURE_AGE = 24;
 
   /** A core link needs no healthy baseline if it has few windows of one and this excess rate. */
@@ -91,20 +89,20 @@ final class VariationTests {
 
   /**
    * Returns whether the effect is one that healthy hosts show by themselves: few flows are halved,
-   * the outlier rate has risen only modestly, or the rise is mild and the host's offset is still
-   * being learned.
+   * or the rise is mild and the host's offset is still being learned.
    */
   boolean isHostDrift() {
     if (!topology.isHostLink(candidate.link)) {
       return false;
     }
     float[] counts = episode.depthCounts;
-    boolean isMild = strongestBand == Severity.MILD;
-    double discount = isTwoWay() ? TWO_WAY_DISCOUNT : 1;
-    return (counts[1] < discount * MIN_HALVED_SHARE * counts[0]
-            && counts[2] < MIN_DEEP_SHARE * counts[0])
-        || getOutlierFactor() < (isMild ? HOST_MILD_FACTOR : HOST_DEEP_FACTOR) * discount
-        || (isMild && observation.baselines().getAge(candidate.link) < MATURE_AGE);
+    double deviation = observation.model().getHostDeviation();
+    double minShare =
+        Math.min(MAX_HALVED_SHARE, MIN_HALVED_SHARE + HALVED_SHARE_PER_DEVIATION * deviation)
+            * (isTwoWay() ? TWO_WAY_DISCOUNT : 1);
+    return (counts[1] < minShare * counts[0] && counts[2] < MIN_DEEP_SHARE * counts[0])
+        || (strongestBand == Severity.MILD
+            && observation.baselines().getAge(candidate.link) < MATURE_AGE);
   }
 
   /** A host's sending and receiving vary independently, but a link slows both through the ACKs. */
@@ -144,31 +142,25 @@ final class VariationTests {
 
   /**
    * Healthy links vary by small factors that many flows make significant. Hosts also drift and
-   * pause by themselves, so a host link needs a larger effect and a higher score.
+   * pause by themselves.
    */
   Decision testVariation() {
-    boolean isRejected =
-        getOutlierFactor()
-            >= (strongestBand == Severity.MILD ? CORE_MILD_FACTOR : CORE_DEEP_FACTOR);
-    if (topology.isHostLink(candidate.link)) {
-      boolean isDiluted =
-          strongestBand <= Severity.MEDIUM
-              && episode.getRate(Episode.EXCESS, pattern, strongestBand) < DILUTED_EXCESS_RATE;
-      isRejected =
-          !isHostDrift()
-              && candidate.getScore()
-                  >= AlarmGate.computeThreshold(topology)
-                      + (isDiluted ? DILUTED_HOST_MARGIN : HOST_MARGIN);
-    }
+    boolean isHostLink = topology.isHostLink(candidate.link);
+    double minFactor =
+        strongestBand == Severity.MILD
+            ? (isHostLink ? HOST_MILD_FACTOR : CORE_MILD_FACTOR)
+            : (isHostLink ? HOST_DEEP_FACTOR : CORE_DEEP_FACTOR);
+    boolean isPauses = isHostLink && new Pauses(episode, pattern).canExplainEvidence();
     return new Decision(
         Cause.VARIATION,
-        isRejected,
+        getOutlierFactor() >= minFactor && !isHostDrift() && !isPauses,
         List.of(),
         String.format(
             Locale.ROOT,
-            "slow flows are %.1f times as frequent as expected, and %.0f%% have under half of their peers' throughput",
+            "slow flows are %.1f times as frequent as expected, and %.0f%% have under half of their peers' throughput%s",
             getOutlierFactor(),
-            100 * episode.depthCounts[1] / Math.max(1e-6, episode.depthCounts[0])));
+            100 * episode.depthCounts[1] / Math.max(1e-6, episode.depthCounts[0]),
+            isPauses ? "; they come in a few bursts, as from pauses of the host" : ""));
   }
 
   Decision testChronic() {

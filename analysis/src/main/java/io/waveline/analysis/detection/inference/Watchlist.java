@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The bounded set of links whose outlier flows are fetched and explained, open alarms included. */
@@ -109,6 +110,7 @@ public final class Watchlist {
       }
     }
     candidates.keySet().forEach(link -> Screen.resetLink(observation.baselines(), link));
+    candidates.keySet().forEach(observation.model()::adaptToLink);
     int[] links = candidates.keySet().stream().mapToInt(Integer::intValue).toArray();
     return new EvidenceQuery(
         links, computeHashLimits(links, observation), findExcludedLinks(links, observation));
@@ -158,9 +160,10 @@ public final class Watchlist {
         * Arrays.stream(maxCounts).map(count -> Math.min(count, cellLimit)).reduce(0, Double::sum);
   }
 
-  private static BitSet findExcludedLinks(int[] links, Observation observation) {
+  private BitSet findExcludedLinks(int[] links, Observation observation) {
     BitSet excluded = new BitSet();
     for (int link : links) {
+      excluded.set(link, Objects.requireNonNull(candidates.get(link)).isChanging);
       for (int cell = 0; cell < Episode.CELL_COUNT; cell++) {
         int channel = cell / BAND_COUNT;
         int band = cell % BAND_COUNT;

@@ -20,7 +20,7 @@ public final class GroupKey {
   private static final int SERVICE_SHIFT = 24;
   private static final int PORT_SHIFT = 33;
   private static final long SIZE_POOL = 1L << 50;
-  private static final long GLOBAL_POOL = 1L << 51;
+  private static final long PATH_POOL = 1L << 51;
 
   private GroupKey() {}
 
@@ -61,11 +61,13 @@ public final class GroupKey {
    */
   static long[] getTailPools(long key) {
     long modes = key & (PACKET_SAMPLED | SMALL_PACKETS);
-    return new long[] {getSizePool(key), modes | (key & SIZE_MASK) | 3, getGlobalPool(key)};
+    return new long[] {
+      getSizePool(key), modes | (key & SIZE_MASK) | 3, (key & PACKET_SAMPLED) | PATH_POOL
+    };
   }
 
-  /** Returns the group of all records with this key's sampling mode. */
-  static long getGlobalPool(long key) {
-    return (key & PACKET_SAMPLED) | GLOBAL_POOL;
+  /** Returns the group of all services and sizes with this key's path class and sampling mode. */
+  static long getPathPool(long key) {
+    return (key & ((1L << SERVICE_SHIFT) - 1) & ~(SMALL_PACKETS | SIZE_MASK)) | PATH_POOL;
   }
 }

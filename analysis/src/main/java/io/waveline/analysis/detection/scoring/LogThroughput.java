@@ -42,6 +42,10 @@ public final class LogThroughput {
     return (double) histogram.length * UNITS_PER_BIN;
   }
 
+  static double findMedian(float[] histogram) {
+    return findValueAtRank(histogram, sumCounts(histogram) / 2.0);
+  }
+
   /** Adds {@code source}, moved by {@code binOffset} bins, to {@code target}. */
   static void addShifted(float[] source, int binOffset, float[] target) {
     for (int bin = 0; bin < source.length; bin++) {

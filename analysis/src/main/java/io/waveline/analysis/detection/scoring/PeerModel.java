@@ -1,20 +1,19 @@
 package io.waveline.analysis.detection.scoring;
 
+import static io.waveline.analysis.detection.scoring.Densities.CENTER_BIN;
 import static io.waveline.analysis.detection.scoring.LogThroughput.BIN_COUNT;
 import static io.waveline.analysis.detection.scoring.LogThroughput.UNITS_PER_BIN;
 import static io.waveline.analysis.detection.scoring.LogThroughput.UNITS_PER_OCTAVE;
 import static io.waveline.analysis.detection.scoring.LogThroughput.addShifted;
+import static io.waveline.analysis.detection.scoring.LogThroughput.findMedian;
 import static io.waveline.analysis.detection.scoring.LogThroughput.findValueAtRank;
 import static io.waveline.analysis.detection.scoring.LogThroughput.sumCounts;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** The healthy throughput distribution of each peer group, pooled over earlier windows. */
@@ -36,23 +35,6 @@ public final class PeerModel {
 
   private static final int MAX_BORROW_DISTANCE = 3;
 
-  /** Quantiles below this rank are extrapolated, with the slope up to {@link #SLOPE_RANK}. */
-  private static final double ANCHOR_RANK = 4;
-
-  private static final double SLOPE_RANK = 64;
-
-  /** A level at a lower rank than this takes its depth from a pool of groups. */
-  private static final double POOL_RANK = 1;
-
-  /** The bin of the median in histograms of distances from the median. */
-  private static final int CENTER_BIN = BIN_COUNT * 3 / 4;
-
-  /** The least distance between two levels' thresholds, so that no point mass spans all levels. */
-  private static final int MIN_LEVEL_SPACING = UNITS_PER_OCTAVE / 7;
-
-  /** The least distance of each level from the median, in octaves, however narrow the group is. */
-  private static final double[] MIN_DEPTHS = {0.35, 0.55, 0.75, 0.9, 1.05, 1.2};
-
   private final TreeMap<Long, float[]> groups = new TreeMap<>();
 
   /**
@@ -68,7 +50,13 @@ public final class PeerModel {
     Map<Long, Integer> serviceShifts = computeServiceShifts(current);
     ThresholdTable table = new ThresholdTable();
     TreeMap<Long, float[]> pools = new TreeMap<>();
-    Map<Long, Tail> tails = poolTails();
+    Densities densities = new Densities();
+    groups.forEach(
+        (key, histogram) -> {
+          if (sumCounts(histogram) >= MIN_RECORD_COUNT) {
+            densities.addGroup(key, histogram);
+          }
+        });
     groups.forEach(
         (key, histogram) -> {
           addShifted(
@@ -78,7 +66,7 @@ public final class PeerModel {
           addShifted(
               histogram,
               0,
-              pools.computeIfAbsent(GroupKey.getGlobalPool(key), _ -> new float[BIN_COUNT]));
+              pools.computeIfAbsent(GroupKey.getPathPool(key), _ -> new float[BIN_COUNT]));
           float[] widened = borrowFromNeighbors(key, histogram);
           if (sumCounts(widened) >= MIN_RECORD_COUNT) {
             int shift = serviceShifts.getOrDefault(GroupKey.getService(key), 0);
@@ -86,22 +74,19 @@ public final class PeerModel {
             if (observed != null && sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
               shift = Math.min(shift, measureShift(observed, findMedian(histogram)));
             }
-            int[] entry = computeEntry(widened, shift);
-            deepenEntry(
-                entry,
-                sumCounts(widened),
-                findMedian(widened) + shift,
-                Arrays.stream(GroupKey.getTailPools(key))
-                    .mapToObj(tails::get)
-                    .filter(Objects::nonNull)
-                    .toList());
-            table.putEntry(key, entry);
+            table.putEntry(
+                key,
+                LevelSteps.rankThroughputs(
+                    densities.estimateDensity(key, widened), (int) findMedian(widened), shift));
           }
         });
     pools.forEach(
         (key, histogram) -> {
           if (sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
-            table.putEntry(key, computeEntry(histogram, 0));
+            table.putEntry(
+                key,
+                LevelSteps.rankThroughputs(
+                    Densities.estimateDensity(histogram), (int) findMedian(histogram), 0));
           }
         });
     return table;
@@ -158,55 +143,6 @@ public final class PeerModel {
     return FLOOD_SLACK + (pooled == null ? 0 : FLOOD_FACTOR * scale * sumCounts(pooled));
   }
 
-  /** The thresholds of a pool of groups, as distances from each group's median. */
-  private record Tail(double recordCount, int[] entry) {}
-
-  private Map<Long, Tail> poolTails() {
-    Map<Long, float[]> residuals = new HashMap<>();
-    groups.forEach(
-        (key, histogram) -> {
-          if (sumCounts(histogram) >= MIN_RECORD_COUNT) {
-            int offset = CENTER_BIN - (int) Math.round(findMedian(histogram) / UNITS_PER_BIN);
-            for (long pool : GroupKey.getTailPools(key)) {
-              addShifted(
-                  histogram, offset, residuals.computeIfAbsent(pool, _ -> new float[BIN_COUNT]));
-            }
-          }
-        });
-    Map<Long, Tail> tails = new HashMap<>();
-    residuals.forEach(
-        (pool, histogram) ->
-            tails.put(
-                pool,
-                new Tail(
-                    sumCounts(histogram), computeEntry(histogram, -CENTER_BIN * UNITS_PER_BIN))));
-    return tails;
-  }
-
-  /**
-   * A small group has not seen its rare slow modes, such as retransmission timeouts. For each level
-   * beyond its records, it takes the depth that the narrowest pool with enough records shows, if
-   * that is deeper.
-   */
-  private static void deepenEntry(
-      int[] entry, double recordCount, double median, List<Tail> tails) {
-    for (int level = 2; level <= Severity.TAIL_LEVEL_COUNT && !tails.isEmpty(); level++) {
-      double minCount = POOL_RANK / Severity.getTailProbability(level);
-      if (recordCount < minCount) {
-        Tail tail =
-            tails.stream()
-                .filter(pool -> pool.recordCount >= minCount)
-                .findFirst()
-                .orElse(tails.getLast());
-        entry[level - 1] =
-            Math.min(
-                entry[level - 1],
-                Math.min(
-                    entry[level - 2] - MIN_LEVEL_SPACING, (int) median + tail.entry[level - 1]));
-      }
-    }
-  }
-
   /**
    * Pools the distances from the group medians by service, for groups too small to show a shift.
    */
@@ -217,7 +153,7 @@ public final class PeerModel {
         (key, observed) -> {
           float[] pooled = groups.get(key);
           if (pooled != null && sumCounts(pooled) >= MIN_RECORD_COUNT) {
-            int medianBin = (int) Math.round(findMedian(pooled) / UNITS_PER_BIN);
+            int medianBin = Densities.findMedianBin(pooled);
             addShifted(
                 observed,
                 CENTER_BIN - medianBin,
@@ -264,38 +200,6 @@ public final class PeerModel {
       }
     }
     return widened;
-  }
-
-  /** Takes empirical quantiles where records support them, and an exponential tail beyond. */
-  private static int[] computeEntry(float[] histogram, int shift) {
-    double total = sumCounts(histogram);
-    double anchorRank = Math.min(ANCHOR_RANK, total / 8);
-    double slopeRank = Math.min(SLOPE_RANK, total / 2);
-    double anchor = findValueAtRank(histogram, anchorRank);
-    double slope =
-        (findValueAtRank(histogram, slopeRank) - anchor) / FastLog.log(slopeRank / anchorRank);
-    int[] entry = new int[ThresholdTable.ENTRY_LENGTH];
-    double median = findMedian(histogram);
-    double previous = median;
-    for (int level = 1; level <= Severity.TAIL_LEVEL_COUNT; level++) {
-      double rank = total * Severity.getTailProbability(level);
-      double quantile =
-          rank >= anchorRank
-              ? findValueAtRank(histogram, rank)
-              : anchor - slope * FastLog.log(anchorRank / rank);
-      previous =
-          Math.min(
-              Math.min(quantile, previous - MIN_LEVEL_SPACING),
-              median - MIN_DEPTHS[level - 1] * UNITS_PER_OCTAVE);
-      entry[level - 1] = (int) Math.round(previous) + shift;
-    }
-    entry[ThresholdTable.SHIFT_INDEX] = shift;
-    entry[ThresholdTable.MEDIAN_INDEX] = (int) median;
-    return entry;
-  }
-
-  private static double findMedian(float[] histogram) {
-    return findValueAtRank(histogram, sumCounts(histogram) / 2.0);
   }
 
   public void writeTo(BinaryWriter writer) {

@@ -1,9 +1,9 @@
 package io.waveline.analysis.detection.scoring;
 
 /**
- * Severity levels of a flow. Level 0 is normal, levels 1 to 6 are ever rarer lower tails of the
- * peer group's throughput, and level 7 is a connection that was never established. Per-link counts
- * use four bands: two levels each, and the stalled level alone.
+ * Severity levels of a flow. Level 0 is normal, levels 1 to 6 are ever rarer throughputs below the
+ * peer group's median (see {@link LevelSteps}), and level 7 is a connection that was never
+ * established. Per-link counts use four bands: two levels each, and the stalled level alone.
  */
 public final class Severity {
   public static final int TAIL_LEVEL_COUNT = 6;
@@ -27,7 +27,7 @@ public final class Severity {
     return (level - 1) >> 1;
   }
 
-  /** Returns the intended share of flows at {@code level} or deeper. Actual shares are measured. */
+  /** Returns the intended share of flows at {@code level} or higher. Actual shares are measured. */
   public static double getTailProbability(int level) {
     return TAIL_PROBABILITIES[level];
   }

@@ -37,6 +37,7 @@ public final class CountScan {
   private final HopCounters counters;
   private final ExportTally tally;
   private final RetainedRecords retained;
+  private final MaskedFlows masked;
   private final OutlierRecorder outliers;
 
   /** By row: what a record adds to its host links. All zero for one that does not count. */
@@ -64,9 +65,9 @@ public final class CountScan {
     counters = new HopCounters(context.topology(), hostOffsets);
     tally = new ExportTally(context.topology().getSwitchCount());
     retained = new RetainedRecords(context.topology(), traced.tracer, groups);
+    masked = new MaskedFlows(context.topology(), query.maskedLinks(), traits, scorer, traced);
     outliers =
-        new OutlierRecorder(
-            context, query.maskedLinks(), columns, traits, scorer, traced, retained.outliers);
+        new OutlierRecorder(context, masked, columns, traits, scorer, traced, retained.outliers);
   }
 
   public CountSummary scanMessages() {
@@ -93,6 +94,7 @@ public final class CountScan {
     countLaterRecords(selectLaterRecords(rowCount));
     checkPaths(batch.size());
     weighIncrements(batch.size());
+    masked.maskFlows(counters);
     outliers.recordOutliers(counters, flowIncrements);
     counters.addRecords(traits.senderLinks, rowCount, recordIncrements);
     counters.addRecords(traits.receiverLinks, rowCount, recordIncrements);

@@ -1,16 +1,16 @@
 package io.waveline.analysis.detection.shard;
 
 import static io.waveline.analysis.detection.scoring.LogThroughput.BIN_COUNT;
-import static io.waveline.analysis.detection.scoring.ThresholdTable.ENTRY_LENGTH;
 
 import io.waveline.analysis.detection.scoring.GroupHistograms;
 import io.waveline.analysis.detection.scoring.GroupKey;
+import io.waveline.analysis.detection.scoring.LevelSteps;
 import io.waveline.analysis.detection.scoring.LogThroughput;
-import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.detection.scoring.ThresholdTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
 
 /** The thresholds and histograms of the peer groups that a worker has met, in flat arrays. */
@@ -21,7 +21,6 @@ final class GroupTable {
   static final int NO_GROUP = 0;
   static final int NO_COUNTER = NO_GROUP * BIN_COUNT;
 
-  private static final int NO_THRESHOLD = Integer.MIN_VALUE;
   private static final int SIZE_CLASS_COUNT = GroupKey.LONG_RECORD_CLASS + 1;
 
   private final ThresholdTable source;
@@ -33,7 +32,9 @@ final class GroupTable {
   private int[] groupsBySizeClass = {};
 
   private final LongArrayList groupKeys = new LongArrayList();
-  private int[] entries = {};
+  private LevelSteps[] entries = {};
+  private int[] firstThresholds = {};
+  private int[] shifts = {};
   private int[] counts = {};
 
   GroupTable(ThresholdTable source) {
@@ -49,30 +50,24 @@ final class GroupTable {
     return group >= 0 ? group : createGroup(key, sizeClass);
   }
 
-  /** Returns the value below which a record is an outlier. */
+  /** Returns the value below which a record may be an outlier. */
   int getFirstThreshold(int group) {
-    return entries[group * ENTRY_LENGTH];
+    return firstThresholds[group];
   }
 
   /** Returns 1 if the group has thresholds, and otherwise 0. */
   int testThresholds(int group) {
-    return Predicates.testLess(NO_THRESHOLD, entries[group * ENTRY_LENGTH]);
+    return Predicates.testLess(Integer.MIN_VALUE, firstThresholds[group]);
   }
 
-  int findLevel(int group, int value) {
-    int level = 0;
-    int isBelow = 1;
-    for (int index = 0; index < Severity.TAIL_LEVEL_COUNT; index++) {
-      isBelow &= Predicates.testLess(value, entries[group * ENTRY_LENGTH + index]);
-      level += isBelow;
-    }
-    return level;
+  /** {@code correction} is what was added to the measured log throughput to give {@code value}. */
+  int findLevel(int group, int value, int correction) {
+    return entries[group].findLevel(value, value - correction);
   }
 
   /** Returns the index of the counter for {@code value} without the group's shift. */
   int findCounter(int group, int value) {
-    return group * BIN_COUNT
-        + LogThroughput.getBin(value - entries[group * ENTRY_LENGTH + ThresholdTable.SHIFT_INDEX]);
+    return group * BIN_COUNT + LogThroughput.getBin(value - shifts[group]);
   }
 
   /** Adds {@code increment} to a counter that {@link #findCounter} returned. */
@@ -88,7 +83,7 @@ final class GroupTable {
 
   /** Returns how many bins a counter lies below its group's median; 0 in {@link #NO_GROUP}. */
   int getDepthBins(int index) {
-    int median = entries[index / BIN_COUNT * ENTRY_LENGTH + ThresholdTable.MEDIAN_INDEX];
+    int median = entries[index / BIN_COUNT].median();
     return Math.max(0, LogThroughput.getBin(median) - index % BIN_COUNT);
   }
 
@@ -109,15 +104,13 @@ final class GroupTable {
     long key = GroupKey.withSizeClass(rowKey, sizeClass);
     groupKeys.add(key);
     groupsBySizeClass[rowOffsetsByKey.get(rowKey) + sizeClass] = group;
-    entries = IntArrays.grow(entries, (group + 1) * ENTRY_LENGTH);
+    entries = ObjectArrays.grow(entries, group + 1);
+    firstThresholds = IntArrays.grow(firstThresholds, group + 1);
+    shifts = IntArrays.grow(shifts, group + 1);
     counts = IntArrays.grow(counts, (group + 1) * BIN_COUNT);
-    int offset = group * ENTRY_LENGTH;
-    int[] entry = group == NO_GROUP ? null : source.findEntry(key);
-    if (entry == null) {
-      Arrays.fill(entries, offset, offset + Severity.TAIL_LEVEL_COUNT, NO_THRESHOLD);
-    } else {
-      System.arraycopy(entry, 0, entries, offset, ENTRY_LENGTH);
-    }
+    entries[group] = group == NO_GROUP ? LevelSteps.NONE : source.findEntry(key);
+    firstThresholds[group] = entries[group].getFirstThreshold();
+    shifts[group] = entries[group].shift();
     return group;
   }
 }

@@ -10,7 +10,6 @@ import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.PathColumns;
 import io.waveline.flow.RecordColumns;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** Counts the outliers of a traced chunk on their links, and stores them with their paths. */
 final class OutlierRecorder {
@@ -18,8 +17,7 @@ final class OutlierRecorder {
 
   private final long windowStartMs;
   private final int switchCount;
-  private final BitSet maskedLinks;
-  private final boolean hasMaskedCoreLink;
+  private final MaskedFlows masked;
   private final RecordColumns columns;
   private final RecordTraits traits;
   private final RecordScorer scorer;
@@ -30,13 +28,13 @@ final class OutlierRecorder {
 
   OutlierRecorder(
       WindowContext context,
-      BitSet maskedLinks,
+      MaskedFlows masked,
       RecordColumns columns,
       RecordTraits traits,
       RecordScorer scorer,
       TracedRecords traced,
       OutlierStore store) {
-    this.maskedLinks = maskedLinks;
+    this.masked = masked;
     this.columns = columns;
     this.traits = traits;
     this.scorer = scorer;
@@ -44,7 +42,6 @@ final class OutlierRecorder {
     this.store = store;
     windowStartMs = context.startMs();
     switchCount = context.topology().getSwitchCount();
-    hasMaskedCoreLink = maskedLinks.length() > context.topology().getHostCount();
   }
 
   /** The mild outliers, which are most, reach their core links through {@code flowIncrements}. */
@@ -129,9 +126,9 @@ final class OutlierRecorder {
       int offset = position * OutlierStore.ENTRY_LENGTH;
       int endHop = entries[offset + OutlierStore.END_HOP];
       int band = Severity.getBand(scorer.levels[row]);
-      if (isMasked(row, firstHop, endHop)) {
+      if (masked.isMaskedFlow(flow)) {
         OutlierStore.setMasked(entries, offset);
-        scorer.removeFromHistograms(row);
+
         countHops(firstHop, endHop, band, true, counters);
       } else {
         store.unmaskedCounts[scorer.levels[row]]++;
@@ -147,21 +144,10 @@ final class OutlierRecorder {
     }
   }
 
-  /** The link index of a bundle is above that of every link, so a bundle is never masked. */
-  private boolean isMasked(int row, int firstHop, int endHop) {
-    boolean isMasked =
-        maskedLinks.get(traits.senderLinks[row] >> 1)
-            || maskedLinks.get(traits.receiverLinks[row] >> 1);
-    for (int index = firstHop; hasMaskedCoreLink && index < endHop; index++) {
-      isMasked |= maskedLinks.get(hops[index] >> 2);
-    }
-    return isMasked;
-  }
-
   private void countHops(
       int firstHop, int endHop, int band, boolean isMasked, HopCounters counters) {
     for (int index = firstHop; index < endHop; index++) {
-      if (!isMasked || maskedLinks.get(hops[index] >> 2)) {
+      if (!isMasked || masked.isMaskedHop(hops[index] >> 1)) {
         counters.addOutlier(hops[index] >> 1, hops[index] & 1, band);
       }
     }

@@ -195,7 +195,7 @@ final class RecordScorer {
   private void findLevels(int slowCount) {
     for (int position = 0; position < slowCount; position++) {
       int row = slowRows[position];
-      levels[row] = groups.findLevel(sizeGroups[row], values[row]);
+      levels[row] = groups.findLevel(sizeGroups[row], values[row], corrections[row]);
     }
   }
 
@@ -210,7 +210,7 @@ final class RecordScorer {
       levels[row] =
           Math.max(
               levels[row] >= MIN_LONG_SIZE_LEVEL ? levels[row] : 0,
-              groups.findLevel(group, longValues[position]));
+              groups.findLevel(group, longValues[position], corrections[row]));
     }
   }
 }

@@ -21,25 +21,33 @@ class ScoringTest {
   }
 
   @Example
-  void thresholdsAreTheQuantilesOfTheGroup() {
-    int[] entry = learnModel().computeThresholds(new GroupHistograms()).findEntry(GROUP);
+  void levelsOfAUnimodalGroupBeginAtItsQuantiles() {
+    LevelSteps entry = learnModel().computeThresholds(new GroupHistograms()).findEntry(GROUP);
     double[] normalQuantiles = {1.150, 1.863, 2.418, 2.886, 3.487};
     for (int index = 0; index < normalQuantiles.length; index++) {
-      assertThat((double) entry[index])
-          .isCloseTo(MEDIAN - DEVIATION * normalQuantiles[index], within(0.15 * DEVIATION));
+      double quantile = MEDIAN - DEVIATION * normalQuantiles[index];
+      assertThat(entry.findLevel((int) (quantile + 0.15 * DEVIATION))).isEqualTo(index);
+      assertThat(entry.findLevel((int) (quantile - 0.15 * DEVIATION))).isEqualTo(index + 1);
     }
+    assertThat(entry.findLevel(0)).isEqualTo(Severity.TAIL_LEVEL_COUNT);
+  }
+
+  @Example
+  void gapAboveAModeOfPacedFlowsIsSevereAndTheModeIsNormal() {
+    PeerModel model = learnModel();
+    model.learnWindow(drawHistograms(50_000, MEDIAN - 10 * DEVIATION), 0.8f);
+    LevelSteps entry = model.computeThresholds(new GroupHistograms()).findEntry(GROUP);
+    assertThat(Severity.getBand(entry.findLevel(MEDIAN - 5 * DEVIATION)))
+        .isEqualTo(Severity.SEVERE);
+    assertThat(entry.findLevel(MEDIAN - 10 * DEVIATION)).isZero();
   }
 
   @Example
   void thresholdsFollowASlowdownOfTheWholeGroupButNotASpeedUp() {
     PeerModel model = learnModel();
-    assertThat(
-            model.computeThresholds(drawHistograms(2000, MEDIAN - 128))
-                .findEntry(GROUP)[ThresholdTable.SHIFT_INDEX])
+    assertThat(model.computeThresholds(drawHistograms(2000, MEDIAN - 128)).findEntry(GROUP).shift())
         .isCloseTo(-128, within(12));
-    assertThat(
-            model.computeThresholds(drawHistograms(2000, MEDIAN + 128))
-                .findEntry(GROUP)[ThresholdTable.SHIFT_INDEX])
+    assertThat(model.computeThresholds(drawHistograms(2000, MEDIAN + 128)).findEntry(GROUP).shift())
         .isZero();
   }
 

@@ -1,0 +1,92 @@
+package io.waveline.analysis.detection.shard;
+
+import static io.waveline.fabric.FlowBatch.CAPACITY;
+
+import io.waveline.fabric.PathColumns;
+import io.waveline.fabric.Topology;
+import java.util.BitSet;
+
+/**
+ * Finds the traced flows of a chunk that cross a masked link. Such a flow says nothing about its
+ * other links whether it is slow or not, so it counts there as a record without a score.
+ */
+final class MaskedFlows {
+  private final BitSet maskedLinks;
+  private final boolean hasMaskedCoreLink;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+  private final TracedRecords traced;
+  private final boolean[] isMasked = new boolean[CAPACITY];
+
+  MaskedFlows(
+      Topology topology,
+      BitSet maskedLinks,
+      RecordTraits traits,
+      RecordScorer scorer,
+      TracedRecords traced) {
+    this.maskedLinks = maskedLinks;
+    this.traits = traits;
+    this.scorer = scorer;
+    this.traced = traced;
+    hasMaskedCoreLink = maskedLinks.length() > topology.getHostCount();
+  }
+
+  /** Finds the masked flows, and takes them out of the histograms and the scored counts. */
+  void maskFlows(HopCounters counters) {
+    int flowCount = traced.batch.size();
+    for (int flow = 0; flow < flowCount; flow++) {
+      int row = traced.rows[flow];
+      isMasked[flow] =
+          isMaskedHop(traits.senderLinks[row]) || isMaskedHop(traits.receiverLinks[row]);
+    }
+    if (hasMaskedCoreLink) {
+      markCoreHops(traced.batch.getDataPaths());
+      markCoreHops(traced.batch.getAckPaths());
+    }
+    for (int flow = 0; flow < flowCount; flow++) {
+      if (isMasked[flow] && scorer.scoredCounts[traced.rows[flow]] == 1) {
+        unscoreFlow(flow, counters);
+      }
+    }
+  }
+
+  boolean isMaskedFlow(int flow) {
+    return isMasked[flow];
+  }
+
+  /** The link index of a bundle is above that of every link, so a bundle is never masked. */
+  boolean isMaskedHop(int hop) {
+    return maskedLinks.get(hop >> 1);
+  }
+
+  private void markCoreHops(PathColumns paths) {
+    for (int step = 0, stepCount = paths.getStepCount(); step < stepCount; step++) {
+      isMasked[paths.getStepFlow(step)] |= isMaskedHop(paths.getStepHop(step));
+    }
+  }
+
+  /** Histograms and host links count the records that are not traced too, and those stay scored. */
+  private void unscoreFlow(int flow, HopCounters counters) {
+    int row = traced.rows[flow];
+    int weight = traced.weights[flow];
+    scorer.removeFromHistograms(row);
+    PathColumns dataPaths = traced.getPaths(flow, 0);
+    for (int index = 1; index < dataPaths.getHopCount(flow) - 1; index++) {
+      unscoreData(dataPaths.getHop(flow, index), weight, counters);
+    }
+    unscoreData(traits.senderLinks[row], 1, counters);
+    unscoreData(traits.receiverLinks[row], 1, counters);
+    PathColumns ackPaths = traced.getPaths(flow, 1);
+    for (int index = 1; index < ackPaths.getHopCount(flow) - 1; index++) {
+      if (!isMaskedHop(ackPaths.getHop(flow, index))) {
+        counters.addUnscoredAcks(ackPaths.getHop(flow, index), weight);
+      }
+    }
+  }
+
+  private void unscoreData(int hop, int count, HopCounters counters) {
+    if (!isMaskedHop(hop)) {
+      counters.addRareCounts(hop, count, 0, 0);
+    }
+  }
+}
