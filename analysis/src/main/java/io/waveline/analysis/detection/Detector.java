@@ -158,6 +158,7 @@ public final class Detector {
 
   private Detection concludeWindow(EvidenceSummary summary, CountedWindow window) {
     Observation observation = window.observation;
+    observation.counts().setDeferredCounts(window.query.links(), summary.getDeferredCounts());
     double scoredCount = (double) window.statistics.get(Statistic.SCORED.getKey());
     double recordCount =
         scoredCount + (double) window.statistics.get(Statistic.UNSCORABLE.getKey());

@@ -3,7 +3,9 @@ package io.waveline.analysis.detection;
 import io.waveline.analysis.MessageSet;
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.rounds.CountQuery;
+import io.waveline.analysis.detection.rounds.CountSummary;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
+import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.Round;
 import io.waveline.analysis.detection.rounds.SampleQuery;
 import io.waveline.analysis.detection.shard.CountScan;
@@ -18,7 +20,16 @@ public final class ShardAnalysis {
   private final WindowContext context;
   private final MessageSet messages;
   private byte[] hostOffsets = {};
-  private @Nullable RetainedRecords retained;
+  private @Nullable CountedShard counted;
+
+  /** What the evidence round needs from the count round. */
+  private record CountedShard(CountSummary summary, RetainedRecords records) {
+    EvidenceSummary collectEvidence(EvidenceQuery query) {
+      EvidenceSummary evidence = records.collectEvidence(query);
+      summary.addDeferredCounts(query.links(), evidence.getDeferredCounts());
+      return evidence;
+    }
+  }
 
   public ShardAnalysis(WindowContext context, MessageSet messages) {
     this.context = context;
@@ -35,11 +46,11 @@ public final class ShardAnalysis {
       }
       case COUNT -> {
         CountScan scan = new CountScan(context, messages, CountQuery.readFrom(reader), hostOffsets);
-        retained = scan.getRetainedRecords();
-        yield scan.scanMessages().encode();
+        counted = new CountedShard(scan.scanMessages(), scan.getRetainedRecords());
+        yield counted.summary.encode();
       }
       case EVIDENCE ->
-          Objects.requireNonNull(retained, "the evidence query arrived before the count query")
+          Objects.requireNonNull(counted, "the evidence query arrived before the count query")
               .collectEvidence(EvidenceQuery.readFrom(reader))
               .encode();
     };

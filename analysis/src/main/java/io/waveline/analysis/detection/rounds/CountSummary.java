@@ -1,7 +1,10 @@
 package io.waveline.analysis.detection.rounds;
 
+import static io.waveline.analysis.detection.rounds.LinkRows.BLOCK_ROWS;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,10 +20,45 @@ public record CountSummary(
     CounterMap statistics, byte[] exactRows, byte[] weightedRows, byte[] squaredRows) {
   private static final int ROW_SET_COUNT = 3;
 
+  /** Leaves out the {@link LinkRows#DEFERRED_COLUMNS}. */
   public byte[] encode() {
-    BinaryWriter writer = Round.COUNT.createWriter();
+    BinaryWriter writer = Round.COUNT.writeTo(new BinaryWriter(exactRows.length));
     statistics.writeTo(writer);
-    return writer.writeRaw(squaredRows).writeRaw(weightedRows).writeRaw(exactRows).toByteArray();
+    for (byte[] rows : List.of(squaredRows, weightedRows, exactRows)) {
+      RowBlocks.copyColumns(rows, ~LinkRows.DEFERRED_COLUMNS, writer);
+    }
+    return writer.toByteArray();
+  }
+
+  /** Adds the deferred columns of the sorted {@code links} to {@code target}. */
+  public void addDeferredCounts(int[] links, CounterMap target) {
+    addDeferredCounts(exactRows, false, links, target);
+    addDeferredCounts(weightedRows, true, links, target);
+  }
+
+  static long getDeferredKey(int directedLink, int column, boolean isWeighted) {
+    return 2 * ((long) directedLink * LinkRows.COLUMN_COUNT + column) + (isWeighted ? 1 : 0);
+  }
+
+  private static void addDeferredCounts(
+      byte[] rows, boolean isWeighted, int[] links, CounterMap target) {
+    RowBlocks blocks = new RowBlocks(List.of(new BinaryReader(rows)));
+    int firstRow = -BLOCK_ROWS;
+    for (int link : links) {
+      if (2 * link - firstRow >= BLOCK_ROWS) {
+        firstRow = (2 * link) & -BLOCK_ROWS;
+        Arrays.fill(blocks.values, 0);
+        blocks.readBlockOfRow(firstRow);
+      }
+      for (int columns = LinkRows.DEFERRED_COLUMNS; columns != 0; columns &= columns - 1) {
+        int column = Integer.numberOfTrailingZeros(columns);
+        for (int row = 2 * link; row < 2 * link + 2; row++) {
+          target.add(
+              getDeferredKey(row, column, isWeighted),
+              blocks.values[column * BLOCK_ROWS + row - firstRow]);
+        }
+      }
+    }
   }
 
   /**

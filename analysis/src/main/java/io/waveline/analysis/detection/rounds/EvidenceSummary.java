@@ -22,6 +22,7 @@ public final class EvidenceSummary {
   private final CounterMap levelCounts = new CounterMap();
   private final CounterMap serviceCounts = new CounterMap();
   private final CounterMap linkReports = new CounterMap();
+  private final CounterMap deferredCounts = new CounterMap();
   private final List<byte[]> flows = new ArrayList<>();
   private int hashLimit = OutlierFlow.HASH_RANGE;
 
@@ -54,6 +55,11 @@ public final class EvidenceSummary {
     return (long) flowHash << Integer.SIZE | hop;
   }
 
+  /** Returns the counters of {@link CountSummary#addDeferredCounts}. */
+  public CounterMap getDeferredCounts() {
+    return deferredCounts;
+  }
+
   /** Returns the flow hash from which all outliers were dropped. */
   public int getHashLimit() {
     return hashLimit;
@@ -75,6 +81,7 @@ public final class EvidenceSummary {
     levelCounts.writeTo(writer);
     serviceCounts.writeTo(writer);
     linkReports.writeTo(writer);
+    deferredCounts.writeTo(writer);
     return writer
         .writeVarLong(hashLimit)
         .writeList(flows, (flow, _) -> writer.writeBytes(flow))
@@ -88,6 +95,7 @@ public final class EvidenceSummary {
       merged.levelCounts.addFrom(reader);
       merged.serviceCounts.addFrom(reader);
       merged.linkReports.addFrom(reader);
+      merged.deferredCounts.addFrom(reader);
       merged.hashLimit = Math.min(merged.hashLimit, reader.readVarInt());
       merged.flows.addAll(reader.readList(BinaryReader::readBytes));
     }

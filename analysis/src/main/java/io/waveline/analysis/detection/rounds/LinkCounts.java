@@ -29,6 +29,9 @@ public final class LinkCounts {
    */
   private final float[] squares;
 
+  private int[] candidateLinks = {};
+  private CounterMap deferredCounts = new CounterMap();
+
   private final int traceStride;
 
   /** Adds the rows that follow {@link CountSummary#readStatistics} in each of {@code readers}. */
@@ -98,18 +101,39 @@ public final class LinkCounts {
     return getValue(directedLink, LinkRows.LOAD) * 0x1p10f;
   }
 
+  /** Only for the links of {@link #setDeferredCounts}. */
   public float getLongLoadBytes(int directedLink) {
-    return getValue(directedLink, LinkRows.LONG_LOAD) * 0x1p20f;
+    return getDeferredValue(directedLink, LinkRows.LONG_LOAD) * 0x1p20f;
   }
 
-  /** Returns the standard error of {@link #getLoadBytes} due to sampling. */
+  /**
+   * Returns the standard error of {@link #getLoadBytes} due to sampling. Only for the links of
+   * {@link #setDeferredCounts}.
+   */
   public double getLoadErrorBytes(int directedLink) {
-    return Math.sqrt(getValue(directedLink, LinkRows.LOAD_VARIANCE)) * 0x1p20;
+    return Math.sqrt(getDeferredValue(directedLink, LinkRows.LOAD_VARIANCE)) * 0x1p20;
   }
 
   /** Copies a column of {@link LinkRows} for {@code count} directed links to {@code target}. */
   public void copyColumn(int column, int firstRow, int count, float[] target) {
     System.arraycopy(table, column * rowCount + firstRow, target, 0, count);
+  }
+
+  /** Takes the {@link EvidenceSummary#getDeferredCounts} of the sorted candidate {@code links}. */
+  public void setDeferredCounts(int[] links, CounterMap counts) {
+    candidateLinks = links;
+    deferredCounts = counts;
+  }
+
+  private float getDeferredValue(int directedLink, int column) {
+    if (Arrays.binarySearch(candidateLinks, directedLink >> 1) < 0) {
+      throw new IllegalArgumentException(
+          "column %d was not fetched for directed link %d, which is no candidate"
+              .formatted(column, directedLink));
+    }
+    return WEIGHT_SCALE
+            * deferredCounts.get(CountSummary.getDeferredKey(directedLink, column, true))
+        + deferredCounts.get(CountSummary.getDeferredKey(directedLink, column, false));
   }
 
   private float getValue(int directedLink, int column) {
@@ -143,9 +167,10 @@ public final class LinkCounts {
   }
 
   private void moveBlock(RowBlocks blocks, float scale) {
-    for (int columns = blocks.getColumnMask(); columns != 0; columns &= columns - 1) {
-      int column = Integer.numberOfTrailingZeros(columns);
-      addColumn(blocks, column, scale, table, column * rowCount);
+    for (int column = 0; column < LinkRows.COLUMN_COUNT; column++) {
+      if (blocks.masks[column] != 0) {
+        addColumn(blocks, column, scale, table, column * rowCount);
+      }
     }
     Arrays.fill(blocks.values, 0);
   }

@@ -46,12 +46,19 @@ public final class LinkRows {
    */
   public static final int FULL_WEIGHT = 4096;
 
-  public static final int BLOCK_ROWS = Long.SIZE;
+  static final int BLOCK_ROWS = Long.SIZE;
+
+  /**
+   * The mask of the columns that only candidates need. They would be a third of the count round's
+   * bytes, so a worker keeps them for the evidence round.
+   */
+  static final int DEFERRED_COLUMNS = 1 << LOAD_VARIANCE | 1 << LONG_LOAD;
 
   private final BinaryWriter writer;
-  private final long[] columnRows = new long[COLUMN_COUNT];
+
   private final byte[] packedColumns = new byte[RowBlocks.MAX_BLOCK_BYTES];
   private final long[] openBlock = new long[COLUMN_COUNT * BLOCK_ROWS];
+  private final long[] openMasks = new long[COLUMN_COUNT];
   private int openFirstRow;
   private int previousBlock = -1;
 
@@ -66,28 +73,21 @@ public final class LinkRows {
   /** Appends the row at {@code offset}, and clears it. */
   public void moveRow(int directedLink, long[] values, int offset) {
     if (directedLink - openFirstRow >= BLOCK_ROWS) {
-      moveBlock(openFirstRow, openBlock);
+      moveBlock(openFirstRow, openBlock, openMasks);
       openFirstRow = directedLink & -BLOCK_ROWS;
     }
+    int row = directedLink - openFirstRow;
     for (int column = 0; column < COLUMN_COUNT; column++) {
-      openBlock[column * BLOCK_ROWS + directedLink - openFirstRow] = values[offset + column];
+      long value = values[offset + column];
+      openBlock[column * BLOCK_ROWS + row] = value;
+      openMasks[column] |= (-value >>> 63) << row;
       values[offset + column] = 0;
     }
   }
 
-  /**
-   * Appends and clears the rows from {@code firstRow}, a multiple of {@link #BLOCK_ROWS}. One
-   * instance takes either rows or blocks.
-   *
-   * @param block the values, at {@code column * BLOCK_ROWS + directedLink - firstRow}
-   */
-  public void moveBlock(int firstRow, long[] block) {
-    moveColumns(firstRow, block, (1 << COLUMN_COUNT) - 1);
-  }
-
   /** Ends the encoding and returns it. */
   public byte[] toByteArray() {
-    moveBlock(openFirstRow, openBlock);
+    moveBlock(openFirstRow, openBlock, openMasks);
     RowBlocks.writeEnd(writer);
     return writer.toByteArray();
   }
@@ -96,30 +96,30 @@ public final class LinkRows {
   static void merge(List<BinaryReader> readers, BinaryWriter writer) {
     LinkRows merged = new LinkRows(writer);
     for (RowBlocks blocks = new RowBlocks(readers); blocks.readBlock(); ) {
-      merged.moveColumns(blocks.getFirstRow(), blocks.values, blocks.getColumnMask());
+      merged.moveBlock(blocks.getFirstRow(), blocks.values, blocks.masks);
     }
     RowBlocks.writeEnd(writer);
   }
 
-  /** The columns outside {@code possibleColumns} must be zero. */
-  private void moveColumns(int firstRow, long[] block, int possibleColumns) {
+  /** Appends and clears a block in the layout of {@link RowBlocks#values} and its masks. */
+  private void moveBlock(int firstRow, long[] block, long[] masks) {
     long rowMask = 0;
-    int columnMask = 0;
-    for (int columns = possibleColumns; columns != 0; columns &= columns - 1) {
-      int column = Integer.numberOfTrailingZeros(columns);
-      columnRows[column] = RowBlocks.findNonzeroRows(block, column * BLOCK_ROWS);
-      rowMask |= columnRows[column];
-      columnMask |= columnRows[column] == 0 ? 0 : 1 << column;
+    for (long mask : masks) {
+      rowMask |= mask;
     }
     if (rowMask == 0) {
       return;
     }
+    int columnMask = 0;
     int size = 0;
-    for (int columns = columnMask; columns != 0; columns &= columns - 1) {
-      int column = Integer.numberOfTrailingZeros(columns);
-      size =
-          RowBlocks.moveColumn(
-              block, column * BLOCK_ROWS, columnRows[column], rowMask, packedColumns, size);
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      if (masks[column] != 0) {
+        size =
+            RowBlocks.moveColumn(
+                block, column * BLOCK_ROWS, masks[column], rowMask, packedColumns, size);
+        columnMask |= 1 << column;
+        masks[column] = 0;
+      }
     }
     writer
         .writeVarLong(firstRow / BLOCK_ROWS - previousBlock)

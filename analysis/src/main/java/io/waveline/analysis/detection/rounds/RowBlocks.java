@@ -6,7 +6,9 @@ import static io.waveline.analysis.detection.rounds.LinkRows.COLUMN_COUNT;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.LittleEndian;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the sum of several {@link LinkRows} encodings, one block at a time, and defines the
@@ -27,13 +29,15 @@ final class RowBlocks {
 
   private static final int END = Integer.MAX_VALUE;
 
-  /** The current block, in the layout of {@link LinkRows#moveBlock}. The consumer clears it. */
+  /** The current block at {@code column * BLOCK_ROWS + row}. The consumer clears it. */
   final long[] values = new long[COLUMN_COUNT * BLOCK_ROWS];
+
+  /** By column: the rows of the current block that have a value. */
+  final long[] masks = new long[COLUMN_COUNT];
 
   private final List<BinaryReader> readers;
   private final int[] nextBlocks;
   private int block = -1;
-  private int columnMask;
 
   /** Each of {@code readers} is past its encoding when {@link #readBlock} has returned false. */
   RowBlocks(List<BinaryReader> readers) {
@@ -50,7 +54,7 @@ final class RowBlocks {
     for (int next : nextBlocks) {
       block = Math.min(block, next);
     }
-    columnMask = 0;
+    Arrays.fill(masks, 0);
     for (int index = 0; index < nextBlocks.length && block != END; index++) {
       if (nextBlocks[index] == block) {
         addBlock(readers.get(index));
@@ -64,9 +68,47 @@ final class RowBlocks {
     return block * BLOCK_ROWS;
   }
 
-  /** Returns the mask of the current block's nonzero columns. */
-  int getColumnMask() {
-    return columnMask;
+  /** Skips the blocks before that of {@code row}, and reads that one if an encoding has it. */
+  void readBlockOfRow(int row) {
+    boolean isPresent = false;
+    for (int index = 0; index < nextBlocks.length; index++) {
+      while (nextBlocks[index] < row / BLOCK_ROWS) {
+        block = nextBlocks[index];
+        copyBlock(readers.get(index), 0, null);
+        readNextBlockIndex(index);
+      }
+      isPresent |= nextBlocks[index] == row / BLOCK_ROWS;
+    }
+    if (isPresent) {
+      readBlock();
+    }
+  }
+
+  /** Copies {@code encoding} with only the columns of {@code columnMask}, without unpacking it. */
+  static void copyColumns(byte[] encoding, int columnMask, BinaryWriter writer) {
+    BinaryReader reader = new BinaryReader(encoding);
+    for (int distance = reader.readVarInt(); distance != 0; distance = reader.readVarInt()) {
+      copyBlock(reader, columnMask, writer.writeVarLong(distance));
+    }
+    writeEnd(writer);
+  }
+
+  /** Only skips the block if {@code writer} is null. */
+  private static void copyBlock(
+      BinaryReader reader, int columnMask, @Nullable BinaryWriter writer) {
+    long rowMask = reader.readLong();
+    int columns = reader.readVarInt();
+    if (writer != null) {
+      writer.writeLong(rowMask).writeVarLong(columns & columnMask);
+    }
+    for (; columns != 0; columns &= columns - 1) {
+      int start = reader.getPosition();
+      int header = reader.readByte();
+      reader.skipBytes(countValueBytes(header, readMask(reader, header, rowMask)));
+      if (writer != null && (Integer.lowestOneBit(columns) & columnMask) != 0) {
+        writer.writeRaw(reader.getBuffer(), start, reader.getPosition() - start);
+      }
+    }
   }
 
   private void readNextBlockIndex(int index) {
@@ -79,21 +121,27 @@ final class RowBlocks {
   }
 
   private void addBlock(BinaryReader reader) {
-    byte[] data = reader.getBuffer();
     long rowMask = reader.readLong();
-    int columns = reader.readVarInt();
-    int maskBytes = (Long.bitCount(rowMask) + 7) >> 3;
-    columnMask |= columns;
-    for (; columns != 0; columns &= columns - 1) {
+    for (int columns = reader.readVarInt(); columns != 0; columns &= columns - 1) {
+      int column = Integer.numberOfTrailingZeros(columns);
       int header = reader.readByte();
-      long mask =
-          (header & FULL_COLUMN) != 0
-              ? rowMask
-              : Long.expand(LittleEndian.getLong(data, reader.skipBytes(maskBytes)), rowMask);
-      int width = header & ~FULL_COLUMN;
-      int position = reader.skipBytes((Long.bitCount(mask) * width + 7) >> 3);
-      addValues(data, position, width, mask, Integer.numberOfTrailingZeros(columns) * BLOCK_ROWS);
+      long mask = readMask(reader, header, rowMask);
+      int position = reader.skipBytes(countValueBytes(header, mask));
+      addValues(reader.getBuffer(), position, header & ~FULL_COLUMN, mask, column * BLOCK_ROWS);
+      masks[column] |= mask;
     }
+  }
+
+  private static long readMask(BinaryReader reader, int header, long rowMask) {
+    if ((header & FULL_COLUMN) != 0) {
+      return rowMask;
+    }
+    int position = reader.skipBytes((Long.bitCount(rowMask) + 7) >> 3);
+    return Long.expand(LittleEndian.getLong(reader.getBuffer(), position), rowMask);
+  }
+
+  private static int countValueBytes(int header, long mask) {
+    return (Long.bitCount(mask) * (header & ~FULL_COLUMN) + 7) >> 3;
   }
 
   private void addValues(byte[] data, int position, int width, long mask, int offset) {
@@ -102,15 +150,6 @@ final class RowBlocks {
       values[offset + Long.numberOfTrailingZeros(mask)] +=
           LittleEndian.getLong(data, position + (bit >> 3)) >>> (bit & 7) & valueMask;
     }
-  }
-
-  /** Returns the rows with a nonzero value in the column at {@code offset} of {@code block}. */
-  static long findNonzeroRows(long[] block, int offset) {
-    long mask = 0;
-    for (int row = 0; row < BLOCK_ROWS; row++) {
-      mask |= (-block[offset + row] >>> 63) << row;
-    }
-    return mask;
   }
 
   /**

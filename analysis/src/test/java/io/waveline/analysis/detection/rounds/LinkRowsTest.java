@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,30 @@ class LinkRowsTest {
       assertThat(parts).allMatch(reader -> reader.getRemaining() == 0);
       assertThat(decodeTable(merged.toByteArray())).isEqualTo(expected);
       assertThat(merged.toByteArray()).isEqualTo(encodeTable(expected));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.002, 0.5})
+  void sendsDeferredColumnsOnlyForCandidates(double density) {
+    SplittableRandom random = new SplittableRandom(2);
+    long[] table = new long[ROW_COUNT * LinkRows.STRIDE];
+    Arrays.setAll(table, _ -> random.nextDouble() < density ? random.nextInt(1000) : 0);
+    byte[] noRows = new LinkRows().toByteArray();
+    CountSummary summary =
+        new CountSummary(new CounterMap(), encodeTable(table.clone()), noRows, noRows);
+    int[] links = {0, 31, 32, 33, 200, ROW_COUNT / 2 - 1};
+    CounterMap deferred = new CounterMap();
+    summary.addDeferredCounts(links, deferred);
+    byte[] encoded = summary.encode();
+    long[] sent = decodeTable(Arrays.copyOfRange(encoded, 2 + 2 * noRows.length, encoded.length));
+    for (int index = 0; index < table.length; index++) {
+      int row = index / LinkRows.STRIDE;
+      int column = index % LinkRows.STRIDE;
+      boolean isDeferred = (LinkRows.DEFERRED_COLUMNS >> column & 1) != 0;
+      assertThat(sent[index]).isEqualTo(isDeferred ? 0 : table[index]);
+      assertThat(deferred.get(CountSummary.getDeferredKey(row, column, false)))
+          .isEqualTo(isDeferred && Arrays.binarySearch(links, row / 2) >= 0 ? table[index] : 0);
     }
   }
 
