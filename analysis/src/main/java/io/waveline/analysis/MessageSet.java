@@ -7,9 +7,15 @@ import io.waveline.flow.FlowMessage;
  * and exporters are in the topology's locality order, after those that are not in the inventory.
  */
 public final class MessageSet {
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** Enough for the message of a full datagram. */
+  private static final int PREFETCHED_LINE_COUNT = 7;
+
   private final byte[][] batches;
   private final long[] locations;
   private final int[] exporterSwitches;
+  private final int[] sampleHashes;
   private final int messageCount;
   private final long recordCount;
 
@@ -18,11 +24,13 @@ public final class MessageSet {
       byte[][] batches,
       long[] locations,
       int[] exporterSwitches,
+      int[] sampleHashes,
       int messageCount,
       long recordCount) {
     this.batches = batches;
     this.locations = locations;
     this.exporterSwitches = exporterSwitches;
+    this.sampleHashes = sampleHashes;
     this.messageCount = messageCount;
     this.recordCount = recordCount;
   }
@@ -39,6 +47,29 @@ public final class MessageSet {
   /** Points {@code flyweight} at message {@code index} and returns it. */
   public FlowMessage getMessage(int index, FlowMessage flyweight) {
     return flyweight.wrap(batches[(int) (locations[index] >>> 32)], (int) locations[index]);
+  }
+
+  /** Returns a hash of the content of message {@code index}, without reading the message. */
+  public int getSampleHash(int index) {
+    return sampleHashes[index];
+  }
+
+  /**
+   * Loads the messages from {@code firstIndex} up to {@code endIndex} into the cache. They are
+   * scattered, so a reader would otherwise wait for each in turn.
+   *
+   * @return a sum that the caller must keep, or the compiler removes the loads
+   */
+  public int prefetchMessages(int firstIndex, int endIndex) {
+    int sum = 0;
+    for (int index = firstIndex; index < endIndex; index++) {
+      byte[] batch = batches[(int) (locations[index] >>> 32)];
+      int offset = (int) locations[index];
+      for (int line = 0; line < PREFETCHED_LINE_COUNT; line++) {
+        sum += batch[Math.min(offset + line * CACHE_LINE_BYTES, batch.length - 1)];
+      }
+    }
+    return sum;
   }
 
   /** Returns the switch that exported message {@code index}, or {@code Topology.NONE}. */

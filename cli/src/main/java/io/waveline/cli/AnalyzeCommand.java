@@ -1,17 +1,13 @@
 package io.waveline.cli;
 
 import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.offline.FeedAnalysis;
+import io.waveline.analysis.offline.DatasetAnalysis;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.analysis.offline.ResultFiles;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
-import io.waveline.fabric.RouteFeedReader;
-import io.waveline.fabric.Topology;
-import io.waveline.flow.admission.AdmissionSettings;
-import io.waveline.flow.capture.CaptureMerger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -19,6 +15,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,6 +26,7 @@ import picocli.CommandLine.Spec;
     description = "Analyzes a dataset in one process and writes windows.jsonl and alarms.jsonl.")
 final class AnalyzeCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
+  @Mixin private AdmissionOptions admissionOptions;
 
   @Parameters(
       paramLabel = "DATASET",
@@ -46,20 +44,13 @@ final class AnalyzeCommand implements Callable<Integer> {
       names = "--threads",
       paramLabel = "N",
       description = "Default: the number of cores, up to 16.")
-  private int threadCount = Math.min(16, Runtime.getRuntime().availableProcessors());
+  private int threadCount = DatasetAnalysis.DEFAULT_THREAD_COUNT;
 
   @Option(
       names = "--settings",
       paramLabel = "FILE",
       description = "YAML file with analysis settings.")
   private @Nullable Path settingsFile;
-
-  @Option(
-      names = "--allowed-lateness-ms",
-      paramLabel = "MS",
-      description =
-          "How long after its export second a message may be captured. Default: ${DEFAULT-VALUE}.")
-  private long allowedLatenessMs = AdmissionSettings.DEFAULTS.allowedLatenessMs();
 
   @Option(
       names = "--verdicts",
@@ -75,23 +66,18 @@ final class AnalyzeCommand implements Callable<Integer> {
         settingsFile == null
             ? AnalysisSettings.DEFAULT
             : Yaml.readFile(settingsFile, AnalysisSettings.class);
-    AdmissionSettings admissionSettings =
-        AdmissionSettings.DEFAULTS.withAllowedLatenessMs(allowedLatenessMs);
-    Topology topology = Topology.load(dataset);
     boolean createsDirectory = Files.notExists(outputDirectory, LinkOption.NOFOLLOW_LINKS);
     long windowCount = 0;
     long incompleteCount = 0;
     long recordCount = 0;
     long raisedCount = 0;
-    try (RouteFeedReader routes = RouteFeedReader.open(dataset.resolve("routes.jsonl"), topology);
-        FeedAnalysis analysis =
-            new FeedAnalysis(
-                topology,
-                routes::readThrough,
-                CaptureMerger.openDirectory(dataset.resolve("flows"), this::printWarning),
+    try (DatasetAnalysis analysis =
+            new DatasetAnalysis(
+                dataset,
                 settings,
-                admissionSettings,
-                threadCount);
+                admissionOptions.getSettings(),
+                threadCount,
+                this::printWarning);
         ResultFiles results = new ResultFiles(outputDirectory, writesVerdicts);
         StatusLine status = new StatusLine(spec.commandLine().getErr())) {
       for (AnalyzedWindow window; (window = analysis.analyzeNextWindow()) != null; ) {
@@ -107,9 +93,6 @@ final class AnalyzeCommand implements Callable<Integer> {
         status.update(
             "%,d windows, %,d records, %d alarms raised"
                 .formatted(windowCount, recordCount, raisedCount));
-      }
-      while (routes.readBatch() != null) {
-        // An invalid line after the last window also refuses the dataset.
       }
       results.commit();
       status.clear();

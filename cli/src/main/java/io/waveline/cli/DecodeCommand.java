@@ -1,13 +1,9 @@
 package io.waveline.cli;
 
-import io.waveline.common.IpAddress;
 import io.waveline.flow.Datagram;
-import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordJsonWriter;
 import io.waveline.flow.admission.Admission;
-import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.ProblemSummary;
-import io.waveline.flow.admission.Refusal;
 import io.waveline.flow.capture.CaptureMerger;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,31 +25,12 @@ final class DecodeCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
-  private record PrintingSink(RecordJsonWriter writer, ProblemSummary problems)
-      implements AdmissionSink {
-    @Override
-    public void onMessage(FlowMessage message) {
-      problems.onMessage(message);
-      writer.writeRecords(message);
-    }
-
-    @Override
-    public void onRefusal(Refusal refusal) {
-      problems.onRefusal(refusal);
-    }
-
-    @Override
-    public void onWarning(IpAddress exporter, String warning) {
-      problems.onWarning(exporter, warning);
-    }
-  }
-
   @Override
   public Integer call() throws IOException {
-    ProblemSummary problems = new ProblemSummary();
     RecordJsonWriter writer = new RecordJsonWriter(System.out);
+    ProblemSummary problems = new ProblemSummary(writer::writeRecords);
     try (CaptureMerger source = CaptureMerger.open(files, this::printWarning)) {
-      Admission admission = Admission.createUntimed(new PrintingSink(writer, problems));
+      Admission admission = Admission.createUntimed(problems);
       for (Datagram datagram = source.readNext();
           datagram != null && !System.out.checkError();
           datagram = source.readNext()) {

@@ -1,7 +1,7 @@
 package io.waveline.cli;
 
 import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.offline.FeedAnalysis;
+import io.waveline.analysis.offline.DatasetAnalysis;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
@@ -9,10 +9,7 @@ import io.waveline.client.ClusterClient;
 import io.waveline.client.relay.RelayStatus;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
-import io.waveline.fabric.RouteFeedReader;
-import io.waveline.fabric.Topology;
 import io.waveline.flow.admission.AdmissionSettings;
-import io.waveline.flow.capture.CaptureMerger;
 import io.waveline.runtime.Right;
 import io.waveline.server.http.ClusterStatus;
 import java.io.IOException;
@@ -109,18 +106,15 @@ final class DoctorCommand implements Callable<Integer> {
   }
 
   private void examineDataset(Path directory) throws IOException {
-    Topology topology = Topology.load(directory);
+
     List<String> warnings = Collections.synchronizedList(new ArrayList<>());
-    try (RouteFeedReader routes =
-            RouteFeedReader.open(directory.resolve("routes.jsonl"), topology);
-        FeedAnalysis analysis =
-            new FeedAnalysis(
-                topology,
-                routes::readThrough,
-                CaptureMerger.openDirectory(directory.resolve("flows"), warnings::add),
+    try (DatasetAnalysis analysis =
+            new DatasetAnalysis(
+                directory,
                 AnalysisSettings.DEFAULT,
                 AdmissionSettings.DEFAULTS,
-                Math.min(16, Runtime.getRuntime().availableProcessors()));
+                DatasetAnalysis.DEFAULT_THREAD_COUNT,
+                warnings::add);
         StatusLine status = new StatusLine(spec.commandLine().getErr())) {
       Verdict latest = null;
       Verdict latestComplete = null;

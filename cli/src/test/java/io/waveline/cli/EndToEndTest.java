@@ -47,12 +47,26 @@ class EndToEndTest {
   }
 
   @Test
-  void resultsDoNotDependOnTheThreadCount() {
-    runCommand(0, "analyze", dataset, "--output", directory.resolve("parallel"), "--threads", 7);
+  void resultsDoNotDependOnTheThreadCount() throws IOException {
+    Path dense = directory.resolve("dense");
+    runCommand(0, "simulate", "small", "--duration", 10, "--record-rate", 330, "--output", dense);
+    runCommand(0, "analyze", dense, "--output", directory.resolve("serial"), "--threads", 1);
+    runCommand(0, "analyze", dense, "--output", directory.resolve("parallel"), "--threads", 7);
+    // A window is divided among workers only if each gets 200,000 records.
+    assertThat(readLines(directory.resolve("serial/windows.jsonl"), WindowLine.class))
+        .filteredOn(window -> window.recordCount() > 450_000)
+        .hasSize(2);
     for (String name : List.of("windows.jsonl", "alarms.jsonl")) {
       assertThat(directory.resolve("parallel").resolve(name))
-          .hasSameBinaryContentAs(directory.resolve("expected").resolve(name));
+          .hasSameBinaryContentAs(directory.resolve("serial").resolve(name));
     }
+  }
+
+  @Test
+  void refusesALatenessOutOfRange() {
+    Path output = directory.resolve("refused");
+    runCommand(2, "analyze", dataset, "--output", output, "--allowed-lateness-ms", -1);
+    assertThat(output).doesNotExist();
   }
 
   @Test

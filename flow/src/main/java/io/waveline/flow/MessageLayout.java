@@ -1,5 +1,7 @@
 package io.waveline.flow;
 
+import io.waveline.common.LittleEndian;
+
 /**
  * Offsets and codes of the normalized message. All integers are little-endian.
  *
@@ -75,11 +77,19 @@ final class MessageLayout {
 
   /** Returns the sum of the widths before {@code field}; for {@link #FIELD_COUNT}, of all. */
   static int getFieldPosition(byte[] data, int widthsOffset, int field) {
-    int position = 0;
-    for (int previous = 0; previous < field; previous++) {
-      position += data[widthsOffset + previous];
+    int leadingCount = Math.min(field, Long.BYTES);
+    return sumWidths(data, widthsOffset, leadingCount)
+        + sumWidths(data, widthsOffset + Long.BYTES, field - leadingCount);
+  }
+
+  /** Adds up to 8 widths in one word. The bases after the rows keep the load inside a message. */
+  private static int sumWidths(byte[] data, int offset, int count) {
+    if (count == 0) {
+      return 0;
     }
-    return position;
+    long widths = LittleEndian.getLong(data, offset) << (Long.SIZE - Byte.SIZE * count);
+    long pairSums = (widths & 0x00ff00ff00ff00ffL) + (widths >>> Byte.SIZE & 0x00ff00ff00ff00ffL);
+    return (int) ((pairSums * 0x0001000100010001L) >>> 48);
   }
 
   static boolean hasRareFields(byte[] data, int widthsOffset) {

@@ -1,15 +1,12 @@
 package io.waveline.analysis.offline;
 
-import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.admission.AdmissionSettings;
-import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.CaptureFeed;
 import io.waveline.flow.admission.ProblemSummary;
-import io.waveline.flow.admission.Refusal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,7 +23,7 @@ final class WindowReader implements Closeable {
   private final Topology topology;
   private final int threadCount;
   private final Long2ObjectOpenHashMap<WindowMessages> openWindows = new Long2ObjectOpenHashMap<>();
-  private final ProblemSummary problems = new ProblemSummary();
+  private final ProblemSummary problems = new ProblemSummary(this::addMessage);
   private final CaptureFeed feed;
   private boolean hasInput = true;
   private long nextStartMs = NOT_STARTED;
@@ -36,7 +33,7 @@ final class WindowReader implements Closeable {
     this.topology = topology;
     this.threadCount = threadCount;
     // Decoding is about a quarter of the work, and each further thread costs two copies.
-    feed = new CaptureFeed(source, settings, new Sink(), Math.ceilDiv(threadCount, 4));
+    feed = new CaptureFeed(source, settings, problems, Math.ceilDiv(threadCount, 4));
   }
 
   /** Returns the next window, or null after the last. */
@@ -74,27 +71,13 @@ final class WindowReader implements Closeable {
     return watermarkMs >= nextStartMs + Windows.LENGTH_MS;
   }
 
-  private final class Sink implements AdmissionSink {
-    @Override
-    public void onMessage(FlowMessage message) {
-      long startMs = Windows.getStartMs(message.getExportTimeMs());
-      WindowMessages messages = openWindows.get(startMs);
-      if (messages == null) {
-        messages = new WindowMessages(topology);
-        openWindows.put(startMs, messages);
-      }
-      messages.add(message);
-      problems.onMessage(message);
+  private void addMessage(FlowMessage message) {
+    long startMs = Windows.getStartMs(message.getExportTimeMs());
+    WindowMessages messages = openWindows.get(startMs);
+    if (messages == null) {
+      messages = new WindowMessages(topology);
+      openWindows.put(startMs, messages);
     }
-
-    @Override
-    public void onRefusal(Refusal refusal) {
-      problems.onRefusal(refusal);
-    }
-
-    @Override
-    public void onWarning(IpAddress exporter, String warning) {
-      problems.onWarning(exporter, warning);
-    }
+    messages.add(message);
   }
 }

@@ -35,7 +35,12 @@ final class Deduplicator {
 
   private final WindowContext context;
   private final byte[][] batches;
+
+  /** For each message in order of arrival: its location, and the low half of its content hash. */
   private final LongArrayList allLocations = new LongArrayList();
+
+  private final IntArrayList allHashes = new IntArrayList();
+  private final IntArrayList countedHashes = new IntArrayList();
   private final LongArrayList countedLocations = new LongArrayList();
   private final IntArrayList exporterSwitches = new IntArrayList();
   private final List<StreamTally> tallies = new ArrayList<>();
@@ -44,6 +49,9 @@ final class Deduplicator {
   private long digestHigh;
   private long digestLow;
   private long recordCount;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchSum;
 
   Deduplicator(WindowContext context, List<byte[]> messageBatches, CountedSequences counted) {
     this.context = context;
@@ -59,6 +67,7 @@ final class Deduplicator {
         batches,
         countedLocations.elements(),
         exporterSwitches.elements(),
+        countedHashes.elements(),
         countedLocations.size(),
         recordCount);
   }
@@ -79,7 +88,7 @@ final class Deduplicator {
                   .formatted(message.getExportTimeMs(), context.startMs()));
         }
         // Hashing here reads memory in order; the few messages that do not count are subtracted.
-        addToDigest(message, 1);
+        allHashes.add((int) addToDigest(message, 1).low());
         Domain domain =
             new Domain(
                 message.getExporterHigh(),
@@ -111,6 +120,7 @@ final class Deduplicator {
     long[] entries = domain.entries().elements();
     int entryCount = domain.entries().size();
     sortBySequence(entries, entryCount);
+    prefetchHeaders(entries, entryCount);
     ExportProtocol protocol = ExportProtocol.fromCode(domain.key().protocol());
     SequenceUnit unit =
         protocol.countsRecords()
@@ -145,6 +155,15 @@ final class Deduplicator {
     tallyByPort.values().forEach(StreamTally::finish);
   }
 
+  /** Overlaps the cache misses that the loop over the entries would take one at a time. */
+  private void prefetchHeaders(long[] entries, int entryCount) {
+    int sum = 0;
+    for (int index = 0; index < entryCount; index++) {
+      sum += wrapEntry(message, entries[index]).getLength() + message.getUndecodedBytes();
+    }
+    prefetchSum = sum;
+  }
+
   private void countMessage(long entry, int exporterSwitch, StreamTally tally) {
     int second = (int) (message.getExportTimeMs() - context.startMs()) / 1000;
     tally.addMessage(
@@ -156,6 +175,7 @@ final class Deduplicator {
     if (message.getRecordCount() > 0) {
       countedLocations.add(allLocations.getLong((int) entry));
       exporterSwitches.add(exporterSwitch);
+      countedHashes.add(allHashes.getInt((int) entry));
       recordCount += message.getRecordCount();
     }
   }
@@ -213,9 +233,10 @@ final class Deduplicator {
     return flyweight.wrap(batches[(int) (location >>> 32)], (int) location);
   }
 
-  private void addToDigest(FlowMessage counted, int sign) {
+  private ContentHash addToDigest(FlowMessage counted, int sign) {
     ContentHash hash = ContentHash.of(counted.getData(), counted.getOffset(), counted.getLength());
     digestHigh += sign * hash.high();
     digestLow += sign * hash.low();
+    return hash;
   }
 }

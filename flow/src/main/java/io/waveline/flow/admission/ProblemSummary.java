@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Counts refusals, missing templates and warnings by exporter, for a few lines on a terminal. */
 public final class ProblemSummary implements AdmissionSink {
@@ -27,9 +28,20 @@ public final class ProblemSummary implements AdmissionSink {
   }
 
   private final Map<String, Map<IpAddress, Tally>> talliesByProblem = new TreeMap<>();
+  private final Consumer<FlowMessage> messageConsumer;
+
+  public ProblemSummary() {
+    this(_ -> {});
+  }
+
+  /** Passes every message on to {@code messageConsumer}. */
+  public ProblemSummary(Consumer<FlowMessage> messageConsumer) {
+    this.messageConsumer = messageConsumer;
+  }
 
   @Override
   public void onMessage(FlowMessage message) {
+    messageConsumer.accept(message);
     if (message.getUndecodedBytes() > 0) {
       countMissingTemplate(message.getExporter());
     }

@@ -57,4 +57,10 @@ record CounterFields(Field octets, Field packets, int flags, List<String> warnin
             | (isBiflow ? FlowRecord.BIFLOW : 0);
     return new CounterFields(octets, fields.get(packetElement), flags, List.copyOf(warnings));
   }
+
+  void readInto(byte[] data, int offset, FlowRecord record) {
+    record.octets = octets.read(data, offset);
+    record.packets = packets.read(data, offset);
+    record.flags = flags;
+  }
 }

@@ -36,16 +36,17 @@ record FlowLayout(
         fields.get(InformationElement.FLOW_DIRECTION));
   }
 
-  /** Sets the protocol, class of service, TCP flags, counters, interfaces and flags. */
-  void readIntegers(byte[] data, int offset, FlowRecord record) {
+  void readHeaderFields(byte[] data, int offset, FlowRecord record) {
     record.protocol = (int) protocol.read(data, offset);
     record.classOfService = (int) classOfService.read(data, offset);
     record.tcpFlags = (int) tcpFlags.read(data, offset);
-    record.octets = counters.octets().read(data, offset);
-    record.packets = counters.packets().read(data, offset);
+  }
+
+  /** Follows {@link CounterFields#readInto}. */
+  void readInterfaces(byte[] data, int offset, FlowRecord record) {
     record.ingressIfindex = (int) ingress.read(data, offset);
     record.egressIfindex = (int) egress.read(data, offset);
-    record.flags = counters.flags() | (direction.read(data, offset) == 1 ? FlowRecord.EGRESS : 0);
+    record.flags |= direction.read(data, offset) == 1 ? FlowRecord.EGRESS : 0;
   }
 
   int readSamplingInterval(byte[] data, int offset, ExporterOptions options) {

@@ -35,11 +35,14 @@ final class FlowSetReader implements BiConsumer<DataSet, FlowMessageWriter> {
   public void accept(DataSet set, FlowMessageWriter writer) {
     FlowLayout layout = CONSTANT_LAYOUT != null ? CONSTANT_LAYOUT : variableLayout;
     byte[] data = set.data;
+    FlowRecord record = set.record;
     for (int index = 0; index < set.recordCount; index++) {
       int offset = set.offset + index * set.recordLength;
-      FlowRecord record = new FlowRecord();
+
       layout.addresses().readInto(data, offset, record);
-      layout.readIntegers(data, offset, record);
+      layout.readHeaderFields(data, offset, record);
+      layout.counters().readInto(data, offset, record);
+      layout.readInterfaces(data, offset, record);
       layout.timing().readInto(data, offset, set.exportTimeMs, set.exportUptimeMs, record);
       record.samplingInterval = layout.readSamplingInterval(data, offset, set.options);
       record.flags |= set.flags;

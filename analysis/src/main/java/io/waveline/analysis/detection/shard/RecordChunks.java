@@ -9,6 +9,8 @@ import java.util.Arrays;
 
 /** A cursor that decodes a worker's messages into columns, as many rows as a batch of flows. */
 final class RecordChunks {
+  private static final int PREFETCH_COUNT = 32;
+
   final RecordColumns columns = new RecordColumns(CAPACITY);
 
   /** The exporting switch of each row, or {@code Topology.NONE}. */
@@ -20,6 +22,10 @@ final class RecordChunks {
   private final int messageStride;
   private final FlowMessage message = new FlowMessage();
   private int nextMessage;
+  private int prefetchedCount;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchSum;
 
   /** The records of a message that is larger than a chunk. */
   private final RecordColumns largeMessage = new RecordColumns(0);
@@ -36,8 +42,12 @@ final class RecordChunks {
   boolean readChunk() {
     columns.clear();
     for (; nextMessage < messages.getMessageCount(); nextMessage++) {
-      messages.getMessage(nextMessage, message);
-      if (messageStride == 1 || Long.remainderUnsigned(message.hashId(), messageStride) == 0) {
+      if (messageStride == 1 && nextMessage == prefetchedCount) {
+        prefetchedCount = Math.min(nextMessage + PREFETCH_COUNT, messages.getMessageCount());
+        prefetchSum = messages.prefetchMessages(nextMessage, prefetchedCount);
+      }
+      if (Integer.remainderUnsigned(messages.getSampleHash(nextMessage), messageStride) == 0) {
+        messages.getMessage(nextMessage, message);
         int firstRow = columns.size;
         if (firstRow + message.getRecordCount() > CAPACITY) {
           if (firstRow == 0) {

@@ -1,0 +1,65 @@
+package io.waveline.analysis.offline;
+
+import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
+import io.waveline.fabric.RouteFeedReader;
+import io.waveline.fabric.Topology;
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.capture.CaptureMerger;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Analyzes a directory with an inventory, a route feed and captures, window by window. */
+public final class DatasetAnalysis implements Closeable {
+  public static final int DEFAULT_THREAD_COUNT =
+      Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  private final RouteFeedReader routes;
+  private final FeedAnalysis feed;
+
+  /** {@code warnings} receives the problems of capture files, possibly on another thread. */
+  public DatasetAnalysis(
+      Path directory,
+      AnalysisSettings settings,
+      AdmissionSettings admissionSettings,
+      int threadCount,
+      Consumer<String> warnings)
+      throws IOException {
+    Topology topology = Topology.load(directory);
+    routes = RouteFeedReader.open(directory.resolve("routes.jsonl"), topology);
+    try {
+      CaptureMerger captures = CaptureMerger.openDirectory(directory.resolve("flows"), warnings);
+      feed =
+          new FeedAnalysis(
+              topology, routes::readThrough, captures, settings, admissionSettings, threadCount);
+    } catch (IOException | RuntimeException failure) {
+      routes.close();
+      throw failure;
+    }
+  }
+
+  /** Returns the next window's result, or null after the last window. */
+  public @Nullable AnalyzedWindow analyzeNextWindow() throws IOException {
+    AnalyzedWindow window = feed.analyzeNextWindow();
+    while (window == null && routes.readBatch() != null) {
+      // An invalid line after the last window also refuses the dataset.
+    }
+    return window;
+  }
+
+  /** Describes the skipped datagrams. Call it after the last window. */
+  public List<String> formatWarnings() {
+    return feed.formatWarnings();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (routes) {
+      feed.close();
+    }
+  }
+}
