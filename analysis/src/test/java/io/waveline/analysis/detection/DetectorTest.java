@@ -1,6 +1,8 @@
 package io.waveline.analysis.detection;
 
 import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.slowFlows;
+import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
@@ -12,7 +14,6 @@ import io.waveline.analysis.verdict.Verdict;
 import io.waveline.fabric.EcmpHash;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -249,13 +250,5 @@ class DetectorTest {
 
   private Diagnostics getDiagnostics() {
     return fabric.verdicts.getLast().details().diagnostics();
-  }
-
-  private static Consumer<Flow> slowLink(String link) {
-    return slowFlows(flow -> flow.crosses(link));
-  }
-
-  private static Consumer<Flow> slowFlows(Predicate<Flow> isSlow) {
-    return flow -> flow.durationMs *= isSlow.test(flow) ? 10 : 1;
   }
 }

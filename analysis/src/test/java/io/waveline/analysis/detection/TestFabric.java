@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A leaf-spine fabric with synthetic traffic, analyzed one window at a time. */
@@ -126,6 +127,14 @@ final class TestFabric {
     return "rack" + rack + "-spine" + spine;
   }
 
+  static Consumer<Flow> slowLink(String link) {
+    return slowFlows(flow -> flow.crosses(link));
+  }
+
+  static Consumer<Flow> slowFlows(Predicate<Flow> isSlow) {
+    return flow -> flow.durationMs *= isSlow.test(flow) ? 10 : 1;
+  }
+
   long getWindowStartMs() {
     return START_MS + verdicts.size() * Windows.LENGTH_MS;
   }
@@ -144,6 +153,13 @@ final class TestFabric {
     routeRack(rack, spine, timeMs);
     Prefix prefix = Prefix.containing(getHostAddress(rack * HOSTS_PER_RACK), 24);
     pendingRoutes.add(new RouteUpdate(timeMs, "spine" + spine, prefix, new int[0]));
+  }
+
+  /** Routes all racks around a spine, which keeps its own routes. */
+  void avoidSpine(int spine) {
+    for (int rack = 0; rack < RACK_COUNT; rack++) {
+      routeRack(rack, spine, getWindowStartMs() + 2500);
+    }
   }
 
   TestFabric runWindows(int windowCount, Consumer<Flow> impairment) {

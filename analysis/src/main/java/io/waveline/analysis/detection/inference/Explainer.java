@@ -29,6 +29,9 @@ final class Explainer {
   /** The prior cost of a cause, in nats. */
   private static final double CAUSE_COST = 9;
 
+  /** Open alarms are fitted first, so that a link with the same flows cannot take them over. */
+  private static final double ALARM_STRENGTH = 1e7;
+
   private static final int REFIT_PASSES = 3;
 
   private static final Comparator<WindowEvidence> STRONGEST_FIRST =
@@ -158,7 +161,9 @@ final class Explainer {
   }
 
   private static double getStrength(WindowEvidence evidence) {
-    return evidence.candidate.priority + evidence.conditionalEvidence;
+    return evidence.candidate.priority
+        + evidence.conditionalEvidence
+        + (evidence.candidate.alarm == null ? 0 : ALARM_STRENGTH);
   }
 
   /**
@@ -178,14 +183,15 @@ final class Explainer {
       flow.baselineRate =
           Math.max(flow.baselineRate, observation.model().getExcessRate(link, channel, band));
       WindowEvidence evidence = evidenceByLink.get(link);
-      if (evidence != null
-          && (!record.isMasked()
-              || (record.isCertain(index) && observation.maskedLinks().get(link)))) {
+      if (evidence != null) {
+        // A masked flow counts only on the masked links, but any cause on its paths can explain it.
+        boolean isCounted =
+            !record.isMasked() || (record.isCertain(index) && observation.maskedLinks().get(link));
         Member member =
             new Member(
                 flow, channel, weight, (double) narrowedWeights[index] / LinkRows.FULL_WEIGHT);
         evidence.crossings.add(member);
-        if (record.hash() < evidence.fractions[band] * OutlierFlow.HASH_RANGE) {
+        if (isCounted && record.hash() < evidence.fractions[band] * OutlierFlow.HASH_RANGE) {
           evidence.members.add(member);
         }
       }

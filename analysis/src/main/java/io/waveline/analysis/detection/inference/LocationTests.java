@@ -18,6 +18,9 @@ final class LocationTests {
   /** The share of the slow flows from which one service is a cause that parallel links share. */
   private static final double DOMINANT_SERVICE_SHARE = 0.75;
 
+  /** The evidence, in nats, for a mostly healthy switch that a link needs if a sibling is slow. */
+  private static final double SWITCH_MARGIN = 4;
+
   private final Candidate candidate;
   private final Episode episode;
 
@@ -82,7 +85,7 @@ final class LocationTests {
                         == neighborTier);
     return new Decision(
         Cause.SWITCH,
-        vote.evidence() >= 0 || hasHealthyPeers,
+        vote.evidence() >= (vote.slowCount() > 0 ? SWITCH_MARGIN : 0) || hasHealthyPeers,
         List.of(device, 1 + vote.slowCount()),
         describeVote(vote, "other links of " + topology.getDeviceName(device)));
   }

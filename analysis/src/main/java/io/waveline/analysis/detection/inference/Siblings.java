@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -35,6 +36,17 @@ final class Siblings {
   /** The share of a sibling's explained outliers that counts as its background, for their noise. */
   private static final double EXPLAINED_NOISE_SHARE = 0.3;
 
+  /**
+   * The flows that a sibling shares with a cause are estimated from outliers, so with this reserve.
+   */
+  private static final double COVERED_FACTOR = 1.3;
+
+  /**
+   * A sibling is a cause itself if its own excess is this share of what its group's causes explain.
+   */
+  private static final double MIN_OWN_SHARE = 0.3;
+
+  private static final double MIN_RATE_BOUND = 0.4;
   private static final double MIN_COMPARED_GAIN = 1;
   private static final double MIN_RESPONSIBILITY = 0.05;
 
@@ -54,7 +66,16 @@ final class Siblings {
   private final Int2ObjectOpenHashMap<List<Overlap>> overlaps = new Int2ObjectOpenHashMap<>();
 
   /** By cell of another link: the outliers that {@code cause} explains. */
-  private record Overlap(int cause, float[] counts) {}
+  private record Overlap(WindowEvidence cause, float[] counts) {}
+
+  /**
+   * A sibling's outliers by cell.
+   *
+   * @param unexplained the excess that counts against its health
+   * @param covered those that it would have at the candidate's rate on flows that say nothing about
+   *     it
+   */
+  private record SiblingExcess(float[] unexplained, float[] covered) {}
 
   Siblings(Watchlist watchlist, List<WindowEvidence> evidences, Observation observation) {
     this.watchlist = watchlist;
@@ -69,7 +90,7 @@ final class Siblings {
                 (link, counts) ->
                     overlaps
                         .computeIfAbsent((int) link, _ -> new ArrayList<>())
-                        .add(new Overlap(cause.candidate.link, counts)));
+                        .add(new Overlap(cause, counts)));
       }
     }
   }
@@ -140,21 +161,18 @@ final class Siblings {
     IntSet links = IntOpenHashSet.toSet(IntStream.of(directedLinks).map(link -> link >> 1));
     links.remove(candidate.link);
     int pattern = candidate.getPattern();
-    int firstBand = candidate.episode.findStrongestBand(pattern);
+    int firstBand = findFirstBand(candidate.episode, pattern);
     float[] increments = new float[directedLinks.length];
     float[] noCounts = new float[Episode.CELL_COUNT];
     for (int index = 0; index < increments.length; index++) {
       int link = directedLinks[index] >> 1;
-      increments[index] =
-          !isCompared(candidate.link, link)
-              ? SiblingEvidence.NOT_COMPARED
-              : testSibling(
-                  evidence,
-                  pattern,
-                  firstBand,
-                  directedLinks[index],
-                  shared.getOrDefault(link, noCounts),
-                  countUnexplained(link, links, shared.getOrDefault(link, noCounts)));
+      if (isCompared(candidate.link, link)) {
+        SiblingExcess excess =
+            splitExcess(evidence, link, links, shared.getOrDefault(link, noCounts), firstBand);
+        increments[index] = testSibling(evidence, pattern, firstBand, directedLinks[index], excess);
+      } else {
+        increments[index] = SiblingEvidence.NOT_COMPARED;
+      }
     }
     candidate.episode.siblings.addEvidence(group, increments);
   }
@@ -162,17 +180,9 @@ final class Siblings {
   /**
    * Returns the Poisson log-likelihood ratio of a healthy over a slow sibling, for the outliers
    * from {@code firstBand} on.
-   *
-   * @param shared by cell of the sibling: the outliers that the candidate explains
-   * @param unexplained by cell: the excess that neither it nor a cause outside the group explains
    */
   private float testSibling(
-      WindowEvidence evidence,
-      int pattern,
-      int firstBand,
-      int directedLink,
-      float[] shared,
-      float[] unexplained) {
+      WindowEvidence evidence, int pattern, int firstBand, int directedLink, SiblingExcess excess) {
     LinkCounts counts = observation.counts();
     int link = directedLink >> 1;
     double count = 0;
@@ -186,19 +196,22 @@ final class Siblings {
         double exposure = counts.getExposure(link, channel, band);
         double outlierCount = counts.getOutlierCount(link, channel, band);
         double expected = exposure * observation.model().getRate(link, channel, band);
-        double explained = Math.max(0, outlierCount - expected - unexplained[cell]);
+        double explained = Math.max(0, outlierCount - expected - excess.unexplained[cell]);
         count += weight * (outlierCount - (1 - EXPLAINED_NOISE_SHARE) * explained);
         background += weight * (expected + EXPLAINED_NOISE_SHARE * explained);
-        double otherExposure = Math.max(0, exposure - Math.max(0, explained - shared[cell]));
+        double otherExposure =
+            Math.max(0, exposure - Math.max(0, explained - excess.covered[cell]));
         fullExcess +=
             weight
                 * (evidence.rates[Episode.getCell(ownChannel, band)] * otherExposure
-                    - shared[cell]);
+                    - excess.covered[cell]);
       }
     }
     if (fullExcess <= 0) {
       return 0;
     }
+    // The candidate was selected for its high count, so its rate is taken at a lower bound.
+    fullExcess *= Math.max(MIN_RATE_BOUND, 1 - 1 / Math.sqrt(evidence.hurtCount));
     double healthyCount = background + HEALTHY_RATE_SHARE * fullExcess;
     double slowCount = background + SLOW_RATE_SHARE * fullExcess;
     return (float)
@@ -207,11 +220,73 @@ final class Siblings {
   }
 
   /**
-   * Returns, by cell, the excess of {@code link} that is its own or that of another of {@code
-   * groupLinks}. A link that is not on the watchlist has no fit; it passed the screen, which
-   * expects the fabric's rates.
+   * Splits the outliers of the sibling {@code link}. If it is a cause itself, the flows that it
+   * shares with the other causes in {@code groupLinks} count as slow; otherwise they say nothing
+   * about it.
+   *
+   * @param shared by cell: the sibling's outliers that the candidate explains
    */
-  private float[] countUnexplained(int link, IntSet groupLinks, float[] shared) {
+  private SiblingExcess splitExcess(
+      WindowEvidence evidence, int link, IntSet groupLinks, float[] shared, int firstBand) {
+    float[] own = countOwnExcess(link, shared);
+    float[] others = new float[Episode.CELL_COUNT];
+    float[] covered = shared.clone();
+    double rate = getHighestRate(evidence, firstBand);
+    for (Overlap overlap : overlaps.getOrDefault(link, List.of())) {
+      int cause = overlap.cause.candidate.link;
+      if (cause != link && groupLinks.contains(cause) && evidenceByLink.containsKey(link)) {
+        double rateRatio =
+            Math.min(1, rate / Math.max(1e-9, getHighestRate(overlap.cause, firstBand)));
+        for (int cell = 0; cell < others.length; cell++) {
+          others[cell] += overlap.counts[cell];
+          covered[cell] += (float) (COVERED_FACTOR * rateRatio * overlap.counts[cell]);
+        }
+      }
+    }
+    double balance = 0;
+    for (int cell = 0; cell < own.length; cell++) {
+      balance += cell % BAND_COUNT < firstBand ? 0 : own[cell] - MIN_OWN_SHARE * others[cell];
+    }
+    if (balance < 0) {
+      return new SiblingExcess(own, covered);
+    }
+    for (int cell = 0; cell < own.length; cell++) {
+      own[cell] += others[cell];
+    }
+    return new SiblingExcess(own, shared);
+  }
+
+  /** Returns the strongest band, or a lower deep one with much of the excess. */
+  private static int findFirstBand(Episode episode, int pattern) {
+    int band = episode.findStrongestBand(pattern);
+    while (band > Severity.MEDIUM
+        && episode.sumCounts(Episode.EXCESS, pattern, band - 1)
+            > Math.max(
+                episode.sumCounts(Episode.EXPECTED, pattern, band - 1),
+                episode.sumCounts(Episode.EXCESS, pattern, band) / 2)) {
+      band--;
+    }
+    return band;
+  }
+
+  /** Returns the fitted rate from {@code firstBand} on, in the channel where it is highest. */
+  private static double getHighestRate(WindowEvidence evidence, int firstBand) {
+    double highestRate = 0;
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      double rate = 0;
+      for (int band = firstBand; band < BAND_COUNT; band++) {
+        rate += evidence.rates[Episode.getCell(channel, band)];
+      }
+      highestRate = Math.max(highestRate, rate);
+    }
+    return highestRate;
+  }
+
+  /**
+   * Returns, by cell, the excess of {@code link} that no other cause explains. A link that is not
+   * on the watchlist has no fit; it passed the screen, which expects the fabric's rates.
+   */
+  private float[] countOwnExcess(int link, float[] shared) {
     float[] counts = new float[Episode.CELL_COUNT];
     WindowEvidence sibling = evidenceByLink.get(link);
     for (int cell = 0; cell < counts.length; cell++) {
@@ -227,13 +302,6 @@ final class Siblings {
                           * Math.max(
                               fabricRates[band], observation.model().getRate(link, channel, band))
                       - shared[cell]);
-    }
-    for (Overlap overlap : overlaps.getOrDefault(link, List.of())) {
-      if (sibling != null && overlap.cause != link && groupLinks.contains(overlap.cause)) {
-        for (int cell = 0; cell < counts.length; cell++) {
-          counts[cell] += overlap.counts[cell];
-        }
-      }
     }
     return counts;
   }
