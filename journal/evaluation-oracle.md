@@ -61,3 +61,64 @@ row's seeds were released for tuning afterwards.
 The headline figures did not move measurably between these commits; start-up faults (29% to 87% named) and whole-second
 timestamps (24 false alarms to none) did. At full size without events, four runs of 400 s with an earlier detector had 7
 false alarms, and 11 runs of 330 s at dc045ad had none.
+
+## An oracle that keeps its budget
+
+The oracle above (now the *informed* one) raised 32 false alarms in 360 runs, and was told of host pauses. A yardstick
+that breaks the budget can call a fault clear that no method within the budget could name.
+
+The guess above, that the mix of hosts changes, was wrong. Printing the links that each false alarm's outliers crossed
+showed that all were errors of localization next to a real fault:
+
+1. A flow that stalled on a blackhole is still backing off after a route change, and its next slice blamed the new path.
+2. Two links with the same flows differed by 6% to 9% of their score through their estimated healthy rates, which soon
+   exceeds a fixed margin.
+3. A link next to two faults that were not named yet passed the threshold with their outliers.
+
+Figures are on seeds from 101 on. The 10 runs are those in which the informed oracle had false alarms; the 79 add the
+69 smallest other runs of `faults`, and have 290 clear faults by the informed oracle.
+
+| Step | False alarms in the 10 runs | Clear faults lost |
+| --- | --- | --- |
+| Informed oracle | 18 | |
+| Trace a flow from its start; count a burst towards one host once, without being told of pauses | 7 | 0 of 30 |
+| Failed: require evidence apart from every link that has evidence of its own | 3 | 11 of 262. With six strong faults, every link has such evidence |
+| Compare the best set of links with the best set without the link | 3 | 0 of 44 |
+| Add 10% of the contested score to the margin; exclude two links together when they have the same substitutes | 0 | 10 of 290, of which the detector named the 8 that fell beyond the oracle |
+| Let healthy flows through a named link clear its neighbors; no extra margin against a larger set | 0 | 0 of 290 |
+
+The last row matters as much as the zero: most of the 8 links carried exactly the flows of two or three others, so
+only the prior tells them apart, and a yardstick that the detector beats there would be too weak.
+
+On the 79 runs, one of 384 faults changes class (marginal to clear). Four runs of 15 minutes with a pause in every
+hundredth second of every host had no false alarm. Eleven runs of `events` had one: a rack-wide incast's own flows
+reached a chronically slow host over uplinks that were not full, and changed its mix of flows. They are now ignored.
+
+### What it is still told
+
+Without the labels of congestion and slow services, and with no other change, it raised 14 false alarms in 5 runs of
+`mixed`. To keep the budget without labels it would need load estimates, tests for bursts and a model of services: a
+second detector, whose every abstention would move a fault out of the clear class and flatter the first. The labels
+stay. They make it an upper bound on methods within the budget, except on congested links.
+
+The bound is loose in time. Elephants fill a link one active timeout before their first record, so no method within the budget
+names added delay or mild loss before that record could have come: at least 10 s after the onset, against the oracle's
+median of 7 s. Of 265 elephant events in 24 seeds of `exporters`, 37 are hidden for 30 s or more and 8 for 60 s; of
+2,293 in `events`, 88 are hidden for 30 s or more.
+
+It is not the strongest possible test either. On 180 runs the detector was earlier than the informed oracle on 91 of
+1,187 faults, 48 of them blackholes, where the oracle does not use TCP flags. Taking the earlier of the two would make
+17 more faults clear and 5 more marginal, all of them successes, so it was not done.
+
+### A mislabelled event
+
+Elephants were placed by the initial routes. A drain elsewhere could rehash them off their link while its queue and
+loss stayed: a fault in all but name, on which an alarm counted as false. They are now placed by the routes of their
+lifetime, and end with their congestion if no flow stays on the link.
+
+## Cheaper iterations
+
+A profile of four runs put 22% of the time in the oracle's run without events, about 11% in its scoring, 39% in the
+analysis and the rest in the simulator. The oracle does not depend on the detector, so `--against` copies its results,
+and `--failed` repeats only the runs with errors. At full size, without an oracle, the simulator has 39% of the
+samples and no method in it more than 5%; it was left as it is.

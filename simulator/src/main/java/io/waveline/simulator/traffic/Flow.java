@@ -24,6 +24,9 @@ public final class Flow {
   public boolean isPersistent;
   public long startUs;
 
+  /** Whether an incast added the flow to the usual traffic. */
+  public boolean isIncast;
+
   int sourceRack;
   int destinationRack;
   boolean isNewConnection;

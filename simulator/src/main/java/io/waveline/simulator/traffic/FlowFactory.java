@@ -160,6 +160,7 @@ final class FlowFactory {
     flow.waitUs = 0;
     flow.isServiceSlow = false;
     flow.isPaused = false;
+    flow.isIncast = false;
     long draws = random.nextLong();
     flow.timeoutDraw = (draws >>> 24) * 0x1.0p-40;
     flow.admissionDraw = (draws & 0xffffff) * 0x1.0p-24;

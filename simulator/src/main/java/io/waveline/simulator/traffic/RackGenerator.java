@@ -223,6 +223,7 @@ public final class RackGenerator {
             Math.ceil(sender.blockBytes() * (0.8 + 0.4 * random.nextDouble())),
             startUs,
             random);
+        flow.isIncast = true;
         runTransfer();
       }
     }
