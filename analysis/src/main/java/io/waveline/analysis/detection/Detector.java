@@ -175,7 +175,10 @@ public final class Detector {
     Findings findings = reports.createFindings(listSlowHostLinks());
     Details details = reports.createDetails(createDiagnostics(window.statistics));
 
-    boolean isHealthy = healthyShare >= MIN_HEALTHY_SHARE || isWarmingUp();
+    boolean isDisturbed =
+        state.rates().trackDisturbance(outlierCounts, exposureShare * scoredCount)
+            && !model.isTrafficShifted();
+    boolean isHealthy = (healthyShare >= MIN_HEALTHY_SHARE && !isDisturbed) || isWarmingUp();
     if (isHealthy) {
       state
           .peers()
@@ -199,13 +202,19 @@ public final class Detector {
     return new Detection(inference.getAlarmChanges(), findings, details);
   }
 
-  /** A drained link keeps its baseline for its return. */
+  /**
+   * A drained link keeps its baseline for its return, and begins one with its first scored flows.
+   */
   private void learnLinks(Observation observation, BitSet frozenLinks) {
     for (int link = context.topology().getHostCount();
         link < context.topology().getLinkCount();
         link++) {
-      if (observation.counts().getExposure(link, 0, Severity.STALLED) == 0
-          && !context.routing().isRouted(2 * link)) {
+      LinkCounts counts = observation.counts();
+      if (counts.getExposure(link, 0, Severity.MILD) == 0
+          && (state.baselines().getAge(link) == 0
+              ? counts.getExposure(link, 1, Severity.MILD) == 0
+              : counts.getExposure(link, 0, Severity.STALLED) == 0
+                  && !context.routing().isRouted(2 * link))) {
         frozenLinks.set(link);
       }
     }

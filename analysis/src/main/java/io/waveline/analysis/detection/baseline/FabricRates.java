@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.baseline;
 
 import io.waveline.analysis.detection.rounds.Codecs;
+import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -18,6 +19,17 @@ public final class FabricRates {
 
   private static final float MAX_DISPERSION = 8;
 
+  /** A disturbed window has this multiple of the usual medium and severe outliers. */
+  private static final double DISTURBANCE_FACTOR = 1.6;
+
+  private static final double DISTURBANCE_EVIDENCE = 5;
+
+  /** A disturbance that outlasts the deadline for naming its faults is learned as normal. */
+  private static final int MAX_DISTURBED_WINDOWS = 30;
+
+  /** The rates are still settling before this many windows. */
+  private static final int MIN_DISTURBED_AGE = 12;
+
   private final float[] outlierMeans = new float[Severity.LEVEL_COUNT];
 
   /** The mean exposure of the tail levels, then of the stalled level. */
@@ -30,6 +42,7 @@ public final class FabricRates {
   final Heterogeneity coreHeterogeneity = new Heterogeneity();
 
   private int age;
+  private int disturbedWindowCount;
 
   public FabricRates() {
     Arrays.fill(dispersions, 1);
@@ -62,6 +75,25 @@ public final class FabricRates {
     return dispersions[(isHostLink ? 0 : Severity.BAND_COUNT) + band];
   }
 
+  /**
+   * Returns whether a window has far more deep outliers than usual outside the suspected links.
+   * Many faults at once do that before any is suspected, and their flows must not be learned.
+   */
+  public boolean trackDisturbance(double[] outlierCounts, double scoredCount) {
+    double count = 0;
+    for (int level = 2 * Severity.MEDIUM + 1; level <= Severity.TAIL_LEVEL_COUNT; level++) {
+      count += outlierCounts[level];
+    }
+    double expected = scoredCount * (getBandRate(Severity.MEDIUM) + getBandRate(Severity.SEVERE));
+    boolean isDisturbed =
+        age >= MIN_DISTURBED_AGE
+            && FastLog.computeExcessEvidence(count, DISTURBANCE_FACTOR * expected)
+                >= DISTURBANCE_EVIDENCE;
+    disturbedWindowCount =
+        Math.clamp(disturbedWindowCount + (isDisturbed ? 1 : -1), 0, MAX_DISTURBED_WINDOWS);
+    return isDisturbed && disturbedWindowCount < MAX_DISTURBED_WINDOWS;
+  }
+
   /** Learns the outliers by level among one window's flows that crossed no suspected link. */
   public void learnRates(double[] outlierCounts, double scoredCount, double recordCount) {
     float rate = getLearningRate(age);
@@ -81,7 +113,7 @@ public final class FabricRates {
   }
 
   public void writeTo(BinaryWriter writer) {
-    Codecs.writeFloats(writer.writeVarLong(age), outlierMeans);
+    Codecs.writeFloats(writer.writeVarLong(age).writeVarLong(disturbedWindowCount), outlierMeans);
     Codecs.writeFloats(writer, exposureMeans);
     Codecs.writeFloats(writer, dispersions);
     hostHeterogeneity.writeTo(writer);
@@ -91,6 +123,7 @@ public final class FabricRates {
   public static FabricRates readFrom(BinaryReader reader) {
     FabricRates rates = new FabricRates();
     rates.age = reader.readVarInt();
+    rates.disturbedWindowCount = reader.readVarInt();
     Codecs.readFloats(reader, rates.outlierMeans);
     Codecs.readFloats(reader, rates.exposureMeans);
     Codecs.readFloats(reader, rates.dispersions);
