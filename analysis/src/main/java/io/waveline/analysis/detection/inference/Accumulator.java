@@ -201,17 +201,9 @@ final class Accumulator {
     for (Member member : evidence.members) {
       OutlierFlow record = member.flow.record;
       int band = record.getBand();
-      double share = member.unexplainedShare - (member.isRepeat ? member.responsibility : 0);
-      float count =
-          (float)
-              (share
-                  * member.weight
-                  * evidence.getScale(member)
-                  * Hypotheses.getChannelWeight(pattern, member.channel));
+      float count = (float) evidence.countDistinct(member, pattern);
       if (count > 0) {
         rivals.totals[band] += count;
-        rivals.smallTotals[band] += record.isSmall() ? count : 0;
-        rivals.services.getOrCreateCounts(record.servicePort())[band] += count;
         rivals.hostPairs.getOrCreateCounts(hashHostPair(record))[band] += count;
         if (observation.getTopology().isHostLink(candidate.link)) {
           Pauses.addFlow(rivals, record, member.channel, observation.context().startMs(), count);

@@ -1,13 +1,26 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.inference.Decision.Cause;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
 /** Compares a fault on one candidate with every other cause that could produce its evidence. */
 final class AlarmGate {
+  private static final Set<Cause> LASTING_CAUSES =
+      EnumSet.of(
+          Cause.SWITCH,
+          Cause.PARALLEL_LINKS,
+          Cause.SERVICE,
+          Cause.OTHER_CONGESTION,
+          Cause.LOAD_RISE);
+
+  /** One more than the windows of the wait for long flows. */
+  private static final int MAX_OBJECTION_COUNT = 4;
+
   private AlarmGate() {}
 
   /**
@@ -20,10 +33,7 @@ final class AlarmGate {
   }
 
   static List<Decision> testCauses(
-      WindowEvidence evidence,
-      Misrouting misrouting,
-      Observation observation,
-      Set<Integer> slowPorts) {
+      WindowEvidence evidence, OtherCongestion otherCongestion, Observation observation) {
     Candidate candidate = evidence.candidate;
     Topology topology = observation.getTopology();
     Episode episode = candidate.episode;
@@ -35,12 +45,11 @@ final class AlarmGate {
     List<Decision> decisions = new ArrayList<>();
     decisions.addAll(location.testSiblings());
     if (topology.isHostLink(candidate.link)) {
-      decisions.add(traffic.testService(slowPorts, location::computeRackExcess));
-    } else {
-      decisions.add(misrouting.testCandidate(evidence));
+      decisions.add(new ServiceTests(candidate, location::computeRackExcess).testServices());
     }
     decisions.addAll(
         List.of(
+            otherCongestion.testCandidate(evidence),
             location.testOtherLinks(),
             load.testLoadRise(),
             traffic.testPeers(),
@@ -49,6 +58,33 @@ final class AlarmGate {
             load.testCoverage(),
             load.testBurst(),
             load.testUnseenLoad()));
+    decisions.add(testEarlierCauses(candidate, decisions, load, topology));
     return decisions;
+  }
+
+  /**
+   * The gate is tried in every window, so a cause that has held for a while must be beaten for a
+   * while too. This also waits for the load of an event that begins during another.
+   */
+  private static Decision testEarlierCauses(
+      Candidate candidate, List<Decision> decisions, LoadTests load, Topology topology) {
+    Episode episode = candidate.episode;
+    List<Cause> objections =
+        decisions.stream().filter(decision -> !decision.isRejected()).map(Decision::cause).toList();
+    boolean isExplained = objections.stream().anyMatch(LASTING_CAUSES::contains);
+    if (!isExplained) {
+      episode.objectionCount =
+          Math.max(0, episode.objectionCount - (candidate.quietWindowCount == 0 ? 1 : 0));
+    } else if (candidate.getScore() >= computeThreshold(topology)
+        && !objections.contains(Cause.UNSEEN_LOAD)) {
+      episode.objectionCount = Math.min(MAX_OBJECTION_COUNT, episode.objectionCount + 1);
+    }
+    return new Decision(
+        Cause.EARLIER_CAUSE,
+        isExplained || episode.objectionCount == 0 || load.isInterruption(),
+        List.of(),
+        isExplained || episode.objectionCount == 0
+            ? "no other cause has only just been ruled out"
+            : "another cause explained the slow flows until a moment ago");
   }
 }

@@ -56,6 +56,9 @@ final class Candidate {
   /** By direction: the utilization in the latest window. */
   final float[] utilizations = new float[2];
 
+  /** By direction: the highest recent utilization, which decays. */
+  final float[] peakUtilizations = new float[2];
+
   @Nullable OpenAlarm alarm;
 
   final List<WindowCounts> history = new ArrayList<>();
@@ -145,6 +148,7 @@ final class Candidate {
         .writeVarLong(holdExtension)
         .writeVarLong(congestionSignCount);
     Codecs.writeFloats(writer, utilizations);
+    Codecs.writeFloats(writer, peakUtilizations);
     Codecs.writeFloats(writer, signature.sums);
     writer.writeBoolean(alarm != null);
     if (alarm != null) {
@@ -176,6 +180,7 @@ final class Candidate {
     candidate.holdExtension = reader.readVarInt();
     candidate.congestionSignCount = reader.readVarInt();
     Codecs.readFloats(reader, candidate.utilizations);
+    Codecs.readFloats(reader, candidate.peakUtilizations);
     Codecs.readFloats(reader, candidate.signature.sums);
     candidate.alarm = reader.readBoolean() ? OpenAlarm.readFrom(reader) : null;
     candidate.history.addAll(

@@ -15,7 +15,7 @@ record Decision(Cause cause, boolean isRejected, List<Integer> subjects, String 
     SWITCH("a whole switch"),
     PARALLEL_LINKS("the traffic of all parallel links"),
     SERVICE("one slow service"),
-    MISROUTING("congestion on a wrongly traced path"),
+    OTHER_CONGESTION("congestion on another link"),
     OTHER_LINK("another link"),
     LOAD_RISE("bursts of load"),
     PEER("one or two pairs of hosts"),
@@ -23,7 +23,8 @@ record Decision(Cause cause, boolean isRejected, List<Integer> subjects, String 
     VARIATION("normal variation"),
     MISSING_RECORDS("missing records"),
     BURST("a short burst"),
-    UNSEEN_LOAD("load not yet exported");
+    UNSEEN_LOAD("load not yet exported"),
+    EARLIER_CAUSE("an earlier cause");
 
     final String description;
 

@@ -37,6 +37,7 @@ final class Episode {
   static final long NO_TIME = 0;
 
   final Rivals rivals;
+  final ServiceEvidence services = new ServiceEvidence();
   final RivalLinks rivalLinks = new RivalLinks();
   final SiblingEvidence siblings = new SiblingEvidence();
   int windowCount;
@@ -49,6 +50,9 @@ final class Episode {
 
   /** Whether a slowdown with the score for an alarm has returned after a pause. */
   boolean isRecurring;
+
+  /** Windows in which only another cause prevented an alarm, less those in which none did. */
+  int objectionCount;
 
   /** A bit for each window of an active timeout that has been incomplete since the onset. */
   long missedSlicePhases;
@@ -88,6 +92,7 @@ final class Episode {
         counts[index] /= 2;
       }
       rivals.halveCounts();
+      services.halveCounts();
       rivalLinks.halveSums();
       siblings.halveSums();
     }
@@ -140,6 +145,7 @@ final class Episode {
 
   void writeTo(BinaryWriter writer) {
     rivals.writeTo(writer);
+    services.writeTo(writer);
     rivalLinks.writeTo(writer);
     siblings.writeTo(writer);
     writer
@@ -148,6 +154,7 @@ final class Episode {
         .writeLong(onsetMs)
         .writeVarLong(missedSlicePhases)
         .writeBoolean(isRecurring)
+        .writeVarLong(objectionCount)
         .writeList(impairedSlots, (slot, _) -> writer.writeVarLong(slot));
     Codecs.writeFloats(writer, coverageSums);
     Codecs.writeFloats(writer, loadSums);
@@ -157,6 +164,7 @@ final class Episode {
 
   static Episode readFrom(BinaryReader reader) {
     Episode episode = new Episode(Rivals.readFrom(reader));
+    episode.services.addFrom(reader);
     episode.rivalLinks.addFrom(reader);
     episode.siblings.addFrom(reader);
     episode.hasShiftedTraffic = reader.readBoolean();
@@ -164,6 +172,7 @@ final class Episode {
     episode.onsetMs = reader.readLong();
     episode.missedSlicePhases = reader.readVarLong();
     episode.isRecurring = reader.readBoolean();
+    episode.objectionCount = reader.readVarInt();
     episode.impairedSlots.addAll(reader.readList(BinaryReader::readVarLong));
     Codecs.readFloats(reader, episode.coverageSums);
     Codecs.readFloats(reader, episode.loadSums);

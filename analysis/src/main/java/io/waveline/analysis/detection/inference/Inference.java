@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Advances the watchlist by one complete window: explains, accumulates, gates and closes alarms.
@@ -29,8 +28,6 @@ public final class Inference {
 
   private static final double MIN_RETAINED_PRIORITY = 10;
   private static final double CAUSE_EVIDENCE = 8;
-  private static final double SLOW_PORT_SHARE = 0.55;
-  private static final int SLOW_PORT_HOST_COUNT = 2;
 
   /**
    * A baseline stops learning at this evidence of a change, for a limited time unless it is
@@ -55,8 +52,7 @@ public final class Inference {
   private final Watchlist watchlist;
   private final Observation observation;
   private final Siblings siblings;
-  private final Misrouting misrouting;
-  private final Set<Integer> slowPorts;
+  private final OtherCongestion otherCongestion;
   private final List<AlarmChange> alarmChanges = new ArrayList<>();
   private final List<Assessment> assessments = new ArrayList<>();
   private final BitSet frozenLinks = new BitSet();
@@ -73,9 +69,8 @@ public final class Inference {
             List.copyOf(watchlist.candidates.values()), query, summary, observation);
     siblings = new Siblings(watchlist, evidences, observation);
     evidences.forEach(this::accumulateEvidence);
-    addServiceCounts(summary.getServiceCounts());
-    misrouting = new Misrouting(watchlist.candidates.values(), observation);
-    slowPorts = findSlowPorts();
+    addServices(evidences, summary.getServiceCounts());
+    otherCongestion = new OtherCongestion(watchlist.candidates.values(), observation);
     evidences.forEach(this::assessCandidate);
     evidences.forEach(this::freezeCrossedLinks);
     evidences.forEach(this::markTiedLinks);
@@ -125,30 +120,23 @@ public final class Inference {
     }
   }
 
-  private void addServiceCounts(CounterMap serviceCounts) {
+  private void addServices(List<WindowEvidence> evidences, CounterMap serviceCounts) {
+    Map<Integer, Map<Integer, long[]>> countsByLink = new HashMap<>();
     for (long key : serviceCounts.getSortedKeys()) {
-      Candidate candidate = watchlist.candidates.get((int) (key >>> Short.SIZE));
-      if (candidate != null) {
-        candidate.episode.rivals.serviceRecords.getOrCreateCounts((int) key & 0xffff)[0] +=
-            (float) serviceCounts.get(key);
+      int directedLink = (int) (key >>> Short.SIZE);
+      long[] counts =
+          countsByLink
+              .computeIfAbsent(directedLink >> 1, _ -> new HashMap<>())
+              .computeIfAbsent((int) key & 0xffff, _ -> new long[2]);
+      counts[directedLink & 1] = serviceCounts.get(key);
+    }
+    for (WindowEvidence evidence : evidences) {
+      Candidate candidate = evidence.candidate;
+      if (candidate.getScore() > 0) {
+        candidate.episode.services.addWindow(
+            evidence, countsByLink.getOrDefault(candidate.link, Map.of()), observation);
       }
     }
-  }
-
-  /** Returns the services that have most of the slow flows of several hosts. */
-  private Set<Integer> findSlowPorts() {
-    Map<Integer, Integer> hostCounts = new HashMap<>();
-    for (Candidate candidate :
-        watchlist.candidates.headMap(observation.getTopology().getHostCount()).values()) {
-      Rivals rivals = candidate.episode.rivals;
-      if (candidate.isCause && candidate.alarm == null) {
-        rivals.services.rankEntries().stream()
-            .filter(entry -> rivals.getShare(entry) >= SLOW_PORT_SHARE)
-            .forEach(entry -> hostCounts.merge(entry.id(), 1, Integer::sum));
-      }
-    }
-    hostCounts.values().removeIf(count -> count < SLOW_PORT_HOST_COUNT);
-    return hostCounts.keySet();
   }
 
   private void assessCandidate(WindowEvidence evidence) {
@@ -158,7 +146,7 @@ public final class Inference {
         new Assessment(
             evidence,
             score >= ASSESSMENT_SCORE
-                ? AlarmGate.testCauses(evidence, misrouting, observation, slowPorts)
+                ? AlarmGate.testCauses(evidence, otherCongestion, observation)
                 : List.of());
     assessments.add(assessment);
     if (candidate.alarm == null

@@ -20,6 +20,7 @@ final class LoadMonitor {
   private static final double USUAL_ARRIVAL_FACTOR = 1.2;
   private static final double SURGE_EVIDENCE = 8;
   private static final double HIGH_UTILIZATION = 0.6;
+  private static final double NEARLY_FULL_UTILIZATION = 0.75;
   private static final double FULL_UTILIZATION = 0.85;
 
   /** A baseline above this shows that sampling intervals or link speeds are misstated. */
@@ -60,6 +61,8 @@ final class LoadMonitor {
   private static final double LARGE_RISE_UTILIZATION = 0.1;
 
   private static final double LARGE_RISE_ERRORS = 1.4;
+  private static final double SUDDEN_RISE_UTILIZATION = 0.15;
+  private static final float PEAK_RETENTION = 0.8f;
 
   private static final int LOAD = 0;
   private static final int VARIANCE = 2;
@@ -91,6 +94,10 @@ final class LoadMonitor {
     for (int direction = 0; direction < 2; direction++) {
       LoadMonitor monitor = new LoadMonitor(evidence, direction, observation);
       candidate.utilizations[direction] = (float) monitor.getUtilization();
+      candidate.peakUtilizations[direction] =
+          Math.max(
+              candidate.utilizations[direction],
+              PEAK_RETENTION * candidate.peakUtilizations[direction]);
       candidate.congestionHolds[direction] = monitor.advanceHold();
     }
     if (!candidate.isCongested()) {
@@ -113,6 +120,12 @@ final class LoadMonitor {
       }
     }
     return false;
+  }
+
+  /** Returns whether a direction is congested and has recently shown the load of a full link. */
+  static boolean isFull(Candidate candidate, int direction) {
+    return candidate.congestionHolds[direction] > 0
+        && candidate.peakUtilizations[direction] >= HIGH_UTILIZATION;
   }
 
   private int advanceHold() {
@@ -217,6 +230,34 @@ final class LoadMonitor {
             / sums[BASELINE + direction];
   }
 
+  /**
+   * Returns whether the load is too high to rule congestion out: near the capacity over the
+   * episode, or rising in this window, as when the first slices of a slow incast arrive.
+   */
+  static boolean mayBeFull(Candidate candidate, int direction, Observation observation) {
+    Episode episode = candidate.episode;
+    int directedLink = 2 * candidate.link + direction;
+    double capacityBytes =
+        LinkBaselines.getWindowCapacityBytes(observation.getTopology(), candidate.link);
+    double meanLoad = episode.loadSums[LOAD + direction] / episode.windowCount;
+    double rise =
+        candidate.utilizations[direction]
+            - episode.loadSums[BASELINE + direction] / episode.windowCount;
+    return (meanLoad >= NEARLY_FULL_UTILIZATION
+            && observation.baselines().getMeanUtilization(directedLink) < FULL_UTILIZATION)
+        || (episode.loadSums[BASELINE + direction] > 0
+            && rise >= SUDDEN_RISE_UTILIZATION
+            && rise >= 2 * observation.counts().getLoadErrorBytes(directedLink) / capacityBytes);
+  }
+
+  /** Returns whether {@code directedLink} has a high load or a surge of arrivals in this window. */
+  static boolean isLoaded(int directedLink, Observation observation) {
+    return observation.counts().getLoadBytes(directedLink)
+            >= NEARLY_FULL_UTILIZATION
+                * LinkBaselines.getWindowCapacityBytes(observation.getTopology(), directedLink >> 1)
+        || hasArrivalSurge(directedLink, observation);
+  }
+
   /** Returns whether the episode has a surge of arrivals too sparse for one window to show. */
   static boolean hasArrivalRise(Episode episode, int direction) {
     return episode.loadSums[BASELINE + direction] > 0
@@ -252,7 +293,7 @@ final class LoadMonitor {
   }
 
   /** Returns whether {@code directedLink} has far more new flows than usual in this window. */
-  static boolean hasArrivalSurge(int directedLink, Observation observation) {
+  private static boolean hasArrivalSurge(int directedLink, Observation observation) {
     return observation.baselines().getAge(directedLink >> 1) > 0
         && isSurge(
             observation.counts().getArrivalCount(directedLink),

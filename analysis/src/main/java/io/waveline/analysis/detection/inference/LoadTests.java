@@ -17,6 +17,11 @@ final class LoadTests {
   /** A slowdown that has recurred need not outlast the wait for long flows. */
   private static final int MAX_RECURRING_QUIET_WINDOWS = 3;
 
+  /**
+   * After this many complete windows, slices are no longer assumed to be in the incomplete ones.
+   */
+  private static final int MAX_WAIT_WINDOWS = 8;
+
   /** A link has lost its flows if this share of the usual ones is left, with this evidence. */
   private static final double COLLAPSE_SHARE = 0.3;
 
@@ -49,7 +54,9 @@ final class LoadTests {
     for (int direction = 0; direction < 2; direction++) {
       if (Hypotheses.hasDirection(pattern, direction)) {
         hasMoreArrivals |= LoadMonitor.hasArrivalRise(episode, direction);
-        hasBursts |= LoadMonitor.hasBursts(episode, direction);
+        hasBursts |=
+            LoadMonitor.hasBursts(episode, direction)
+                || LoadMonitor.mayBeFull(candidate, direction, observation);
         rise = Math.max(rise, LoadMonitor.computeLoadRise(episode, direction));
         concurrentUtilization =
             Math.max(
@@ -87,11 +94,9 @@ final class LoadTests {
 
   Decision testBurst() {
     long spanMs = episode.impairedSlots.size() * Timing.SLOT_MS;
-    boolean isInterruption =
-        strongestBand == Severity.STALLED || (isOutage() && signature.isInterrupted());
     return new Decision(
         Cause.BURST,
-        spanMs >= (isInterruption ? MIN_INTERRUPTION_SPAN_MS : MIN_SPAN_MS)
+        spanMs >= (isInterruption() ? MIN_INTERRUPTION_SPAN_MS : MIN_SPAN_MS)
             && candidate.quietWindowCount
                 <= (episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0),
         List.of(),
@@ -107,18 +112,24 @@ final class LoadTests {
           List.of(),
           "no queue stalls so many connections, delays ACKs so long or slows both directions");
     }
+    boolean mayHaveMissedSlices =
+        episode.missedSlicePhases != 0 && episode.windowCount < MAX_WAIT_WINDOWS;
     long elapsedMs =
         episode.onsetMs == Episode.NO_TIME ? 0 : observation.context().getEndMs() - episode.onsetMs;
     return new Decision(
         Cause.UNSEEN_LOAD,
-        elapsedMs >= observation.sliceLatencyMs() && episode.missedSlicePhases == 0,
+        elapsedMs >= observation.sliceLatencyMs() && !mayHaveMissedSlices,
         List.of(),
         String.format(
             Locale.ROOT,
             "the slowdown began %.1f s ago, and a long flow is first exported after %.1f s%s",
             elapsedMs / 1e3,
             observation.sliceLatencyMs() / 1e3,
-            episode.missedSlicePhases == 0 ? "" : ", perhaps in an incomplete window"));
+            mayHaveMissedSlices ? ", perhaps in an incomplete window" : ""));
+  }
+
+  boolean isInterruption() {
+    return strongestBand == Severity.STALLED || (isOutage() && signature.isInterrupted());
   }
 
   /** Slow data in both directions is a fault, unless both have gained traffic. */
@@ -161,7 +172,8 @@ final class LoadTests {
     for (int band = Severity.MEDIUM; band < Severity.STALLED; band++) {
       ackCount -= observation.counts().getOutlierCount(link, ackChannel, band);
     }
-    return Math.min(expectedCount, expectedAckCount) >= MIN_COLLAPSE_FLOW_COUNT
+    return Math.min(expectedCount, expectedAckCount)
+            >= MIN_COLLAPSE_FLOW_COUNT * (isHostLink ? 1 : observation.counts().getTraceStride())
         && observation.counts().getArrivalCount(2 * link + direction)
             <= COLLAPSE_SHARE * expectedCount
         && ackCount <= COLLAPSE_SHARE * expectedAckCount;

@@ -52,20 +52,12 @@ final class LocationTests {
         Siblings.isInterRegion(topology, candidate.link)
             && vote.siblingCount() < MIN_REGION_SIBLING_COUNT
             && !episode.hasShiftedTraffic
-            && !hasDominantService();
+            && episode.services.getTopShare() < DOMINANT_SERVICE_SHARE;
     return new Decision(
         Cause.PARALLEL_LINKS,
         vote.evidence() >= 0 || mayFailTogether,
         List.of(),
         describeVote(vote, "parallel links"));
-  }
-
-  private boolean hasDominantService() {
-    int band = episode.findStrongestBand(candidate.getPattern());
-    Rivals rivals = episode.rivals;
-    double minCount = DOMINANT_SERVICE_SHARE * (rivals.totals[band] - rivals.expected[band] / 2);
-    return rivals.services.rankEntries().stream()
-        .anyMatch(service -> service.counts()[band] >= minCount);
   }
 
   /**

@@ -12,32 +12,23 @@ import java.util.List;
 
 /**
  * What a candidate's distinct slow flows have in common besides the link: for the most frequent
- * host pairs and services, how many of them each could account for, by severity band.
+ * host pairs, how many of them each could account for, by severity band.
  */
 final class Rivals {
   /** The weight of a band when rivals are ranked; deep outliers carry more evidence. */
   private static final double[] BAND_WEIGHTS = {0.25, 1, 2, 2};
 
   private static final int MIN_RETAINED_COUNT = 6;
-  private static final int MAX_RETAINED_COUNT = 128;
 
   /** The candidate's outliers that no other link explains, and the number expected by chance. */
   final float[] totals = new float[BAND_COUNT];
 
   final float[] expected = new float[BAND_COUNT];
 
-  /** The part of the totals that is small flows. */
-  final float[] smallTotals = new float[BAND_COUNT];
-
   final Table hostPairs = new Table();
-
-  final Table services = new Table();
 
   /** Of a host link: see {@link Pauses}. */
   final Table timeSlots = new Table();
-
-  /** All records of a host link by service port, in the first band. */
-  final Table serviceRecords = new Table();
 
   static double weighBands(float[] counts) {
     double weight = 0;
@@ -47,22 +38,14 @@ final class Rivals {
     return weight;
   }
 
-  /** Returns the share of the candidate's slow flows that {@code entry} has. */
-  double getShare(Entry entry) {
-    return weighBands(entry.counts) / Math.max(1e-6, weighBands(totals));
-  }
-
   void truncateTables() {
     hostPairs.retainLargest(MIN_RETAINED_COUNT);
-    services.retainLargest(MIN_RETAINED_COUNT);
     timeSlots.retainLargest(Pauses.MAX_SLOT_COUNT);
-    serviceRecords.retainLargest(MAX_RETAINED_COUNT);
   }
 
   void halveCounts() {
     halveBands(totals);
     halveBands(expected);
-    halveBands(smallTotals);
     getTables().forEach(table -> table.entries.values().forEach(entry -> halveBands(entry.counts)));
   }
 
@@ -73,13 +56,12 @@ final class Rivals {
   }
 
   private List<Table> getTables() {
-    return List.of(hostPairs, services, serviceRecords, timeSlots);
+    return List.of(hostPairs, timeSlots);
   }
 
   void writeTo(BinaryWriter writer) {
     Codecs.writeFloats(writer, totals);
     Codecs.writeFloats(writer, expected);
-    Codecs.writeFloats(writer, smallTotals);
     for (Table table : getTables()) {
       writer.writeList(
           table.rankEntries(),
@@ -91,7 +73,6 @@ final class Rivals {
     Rivals rivals = new Rivals();
     Codecs.readFloats(reader, rivals.totals);
     Codecs.readFloats(reader, rivals.expected);
-    Codecs.readFloats(reader, rivals.smallTotals);
     for (Table table : rivals.getTables()) {
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         Codecs.readFloats(reader, table.getOrCreateCounts(reader.readVarInt()));
@@ -100,7 +81,7 @@ final class Rivals {
     return rivals;
   }
 
-  /** The hash of a host pair or a port with its counts by band. */
+  /** The hash of a host pair with its counts by band. */
   record Entry(int id, float[] counts) {}
 
   /** The rivals of one kind. */

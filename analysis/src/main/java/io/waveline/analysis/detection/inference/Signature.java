@@ -177,7 +177,7 @@ final class Signature {
           ? (hop & 3) == 3 - member.channel
           : candidate.isCongested()
               && (observation.maskedLinks().get(link)
-                  || LoadMonitor.hasArrivalSurge(2 * link + (hop & 1), observation))) {
+                  || LoadMonitor.isLoaded(2 * link + (hop & 1), observation))) {
         return true;
       }
     }

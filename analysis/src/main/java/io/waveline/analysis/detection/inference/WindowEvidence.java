@@ -155,6 +155,17 @@ final class WindowEvidence {
     return scales[member.getCell()];
   }
 
+  /**
+   * Returns the distinct flows of {@code pattern} that a member stands for and no other cause
+   * explains.
+   */
+  double countDistinct(Member member, int pattern) {
+    return Math.max(0, member.unexplainedShare - (member.isRepeat ? member.responsibility : 0))
+        * member.weight
+        * getScale(member)
+        * Hypotheses.getChannelWeight(pattern, member.channel);
+  }
+
   double getExposure(int cell) {
     return exposures[cell];
   }

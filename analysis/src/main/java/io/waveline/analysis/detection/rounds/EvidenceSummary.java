@@ -41,8 +41,8 @@ public final class EvidenceSummary {
     return serviceCounts;
   }
 
-  public static long getServiceKey(int link, int port) {
-    return (long) link << Short.SIZE | port;
+  public static long getServiceKey(int directedLink, int port) {
+    return (long) directedLink << Short.SIZE | port;
   }
 
   /** Returns the hops of opaque paths that switches reported, keyed by {@link #getReportKey}. */

@@ -94,7 +94,10 @@ public final class RetainedRecords {
         if ((hopBits[link >> 5] >>> (2 * link) & 1) != 0) {
           summary
               .getServiceCounts()
-              .add(EvidenceSummary.getServiceKey(link, (int) packed & 0xffff), 1);
+              .add(
+                  EvidenceSummary.getServiceKey(
+                      2 * link + (shift == Short.SIZE ? 1 : 0), (int) packed & 0xffff),
+                  1);
         }
       }
     }

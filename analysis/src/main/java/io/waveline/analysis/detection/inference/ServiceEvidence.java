@@ -1,0 +1,264 @@
+package io.waveline.analysis.detection.inference;
+
+import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
+
+import io.waveline.analysis.detection.inference.WindowEvidence.Member;
+import io.waveline.analysis.detection.rounds.Codecs;
+import io.waveline.analysis.detection.rounds.OutlierFlow;
+import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** An episode's distinct slow flows by service port, and when each service became slow. */
+final class ServiceEvidence {
+  private static final int MAX_SERVICE_COUNT = 24;
+
+  /** One service of a healthy host can have this multiple of the host's outlier rates. */
+  private static final double RATE_TOLERANCE = 2.5;
+
+  private static final double MIN_EXPECTED_COUNT = 0.02;
+
+  /** The evidence in one window, against the service's earlier rates, that marks an onset. */
+  private static final double ONSET_EVIDENCE = 6;
+
+  /** Deep outliers that end closer together count once: a host that pauses delays all its flows. */
+  private static final double CLUSTER_MS = 300;
+
+  /** The clusters that a window has room for, per expected outlier. */
+  private static final double MIN_CLUSTERS_PER_OUTLIER = 8;
+
+  private final Map<Integer, Service> services = new TreeMap<>();
+
+  /** The counts of one port. Only a host link has records and expected counts. */
+  static final class Service {
+    private static final int COUNTS = 0;
+    private static final int EXPECTED = BAND_COUNT;
+    private static final int RECORDS = 2 * BAND_COUNT;
+    private static final int ALL_RECORDS = RECORDS + 1;
+    private static final int SLOW = RECORDS + 2;
+    private static final int SMALL = RECORDS + 3;
+    private static final int CLIENT = RECORDS + 4;
+
+    final int port;
+    private final float[] sums = new float[CLIENT + 1];
+
+    /** Bit n is set if the service became slower n windows ago. */
+    private long onsets;
+
+    private Service(int port) {
+      this.port = port;
+    }
+
+    double getCount(int band) {
+      return sums[COUNTS + band];
+    }
+
+    double getExpectedCount(int band) {
+      return sums[EXPECTED + band];
+    }
+
+    /** Returns the records in the directions that are tested. */
+    double getRecordCount() {
+      return sums[RECORDS];
+    }
+
+    /** Returns the records in both directions. */
+    double getTotalRecordCount() {
+      return sums[ALL_RECORDS];
+    }
+
+    /** Returns the flows that the link slows. */
+    double getSlowCount() {
+      return sums[SLOW];
+    }
+
+    double getSmallSlowCount() {
+      return sums[SMALL];
+    }
+
+    /** Returns the slow flows of which the host is the client. */
+    double getClientSlowCount() {
+      return sums[CLIENT];
+    }
+
+    boolean hasOnset() {
+      return onsets != 0;
+    }
+
+    /**
+     * Returns whether both became slow in the same or adjacent windows, or either did gradually.
+     */
+    boolean coincidesWith(Service other) {
+      return !hasOnset()
+          || !other.hasOnset()
+          || ((onsets | onsets << 1 | onsets >>> 1) & other.onsets) != 0;
+    }
+
+    /**
+     * Returns the evidence that it is slower than tolerated, beyond {@code otherCounts} by band.
+     */
+    double computeEvidence(double[] otherCounts) {
+      double evidence = 0;
+      for (int band = 0; band < BAND_COUNT; band++) {
+        evidence +=
+            FastLog.computeExcessEvidence(
+                getCount(band),
+                RATE_TOLERANCE * getExpectedCount(band) + otherCounts[band] + MIN_EXPECTED_COUNT);
+      }
+      return evidence;
+    }
+
+    private void addWindow(Service window) {
+      double[] earlierCounts = new double[BAND_COUNT];
+      for (int band = 0; band < BAND_COUNT; band++) {
+        earlierCounts[band] =
+            getCount(band) * window.getRecordCount() / Math.max(1, getRecordCount());
+      }
+      if (window.computeEvidence(earlierCounts) >= ONSET_EVIDENCE) {
+        onsets |= 1;
+      }
+      for (int index = 0; index < sums.length; index++) {
+        sums[index] += window.sums[index];
+      }
+    }
+  }
+
+  /**
+   * Adds one window.
+   *
+   * @param recordCounts by port: a host link's records in each direction
+   */
+  void addWindow(
+      WindowEvidence evidence, Map<Integer, long[]> recordCounts, Observation observation) {
+    Map<Integer, Service> window = new TreeMap<>();
+    countRecords(evidence, recordCounts, observation, window);
+    countSlowFlows(evidence, window);
+    // The highest bit stays set, so that an old onset is not mistaken for none.
+    services
+        .values()
+        .forEach(
+            service -> service.onsets = service.onsets << 1 | (service.onsets & Long.MIN_VALUE));
+    window.forEach(
+        (port, counts) -> services.computeIfAbsent(port, Service::new).addWindow(counts));
+    if (services.size() > MAX_SERVICE_COUNT) {
+      rankServices().stream()
+          .skip(MAX_SERVICE_COUNT)
+          .forEach(service -> services.remove(service.port));
+    }
+  }
+
+  /** Returns the services, the one with most slow flows first. */
+  List<Service> rankServices() {
+    return services.values().stream()
+        .sorted(
+            Comparator.comparingDouble(Service::getSlowCount)
+                .thenComparingDouble(Service::getTotalRecordCount)
+                .reversed())
+        .toList();
+  }
+
+  /** Returns the share of the slow flows that the first service has. */
+  double getTopShare() {
+    double maxCount = 0;
+    double totalCount = 0;
+    for (Service service : services.values()) {
+      maxCount = Math.max(maxCount, service.getSlowCount());
+      totalCount += service.getSlowCount();
+    }
+    return maxCount / Math.max(1e-6, totalCount);
+  }
+
+  void halveCounts() {
+    for (Service service : services.values()) {
+      for (int index = 0; index < service.sums.length; index++) {
+        service.sums[index] /= 2;
+      }
+    }
+  }
+
+  private static void countRecords(
+      WindowEvidence evidence,
+      Map<Integer, long[]> recordCounts,
+      Observation observation,
+      Map<Integer, Service> window) {
+    Candidate candidate = evidence.candidate;
+    for (int direction = 0; direction < 2; direction++) {
+      double weight = Hypotheses.getChannelWeight(candidate.getPattern(), direction);
+      long totalCount = 0;
+      for (long[] counts : recordCounts.values()) {
+        totalCount += counts[direction];
+      }
+      for (Map.Entry<Integer, long[]> entry : recordCounts.entrySet()) {
+        float[] sums = window.computeIfAbsent(entry.getKey(), Service::new).sums;
+        double count = (double) entry.getValue()[direction];
+        sums[Service.ALL_RECORDS] += (float) count;
+        sums[Service.RECORDS] += (float) (weight * count);
+        for (int band = 0; band < BAND_COUNT; band++) {
+          sums[Service.EXPECTED + band] +=
+              (float)
+                  (weight
+                      * count
+                      / (double) Math.max(1, totalCount)
+                      * evidence.getExposure(Episode.getCell(direction, band))
+                      * observation.model().getRate(candidate.link, direction, band));
+        }
+      }
+    }
+  }
+
+  private static void countSlowFlows(WindowEvidence evidence, Map<Integer, Service> window) {
+    int pattern = evidence.candidate.getPattern();
+    Map<Integer, Integer> lastEndsMs = new TreeMap<>();
+    List<Member> members =
+        evidence.members.stream()
+            .filter(member -> Hypotheses.getChannelWeight(pattern, member.channel) > 0)
+            .sorted(Comparator.comparingInt(member -> member.flow.record.endOffsetMs()))
+            .toList();
+    for (Member member : members) {
+      OutlierFlow record = member.flow.record;
+      int band = record.getBand();
+      Service service = window.computeIfAbsent(record.servicePort(), Service::new);
+      double count = evidence.countDistinct(member, pattern);
+      float slowCount = (float) (count * member.responsibility * member.responsibility);
+      int hostPort = member.channel == 0 ? record.ports() >>> Short.SIZE : record.ports() & 0xffff;
+      service.sums[Service.SLOW] += slowCount;
+      service.sums[Service.SMALL] += record.isSmall() ? slowCount : 0;
+      service.sums[Service.CLIENT] += hostPort == service.port ? 0 : slowCount;
+      Integer lastEndMs = lastEndsMs.get(service.port * BAND_COUNT + band);
+      double clusterMs =
+          Math.min(
+              CLUSTER_MS,
+              Windows.LENGTH_MS / (MIN_CLUSTERS_PER_OUTLIER * service.getExpectedCount(band)));
+      if (count > 0
+          && (band == Severity.MILD
+              || lastEndMs == null
+              || record.endOffsetMs() - lastEndMs >= clusterMs)) {
+        service.sums[Service.COUNTS + band] += (float) count;
+        lastEndsMs.put(service.port * BAND_COUNT + band, record.endOffsetMs());
+      }
+    }
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        services.values(),
+        (service, _) ->
+            Codecs.writeFloats(
+                writer.writeVarLong(service.port).writeSignedVarLong(service.onsets),
+                service.sums));
+  }
+
+  void addFrom(BinaryReader reader) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      Service service = services.computeIfAbsent(reader.readVarInt(), Service::new);
+      service.onsets = reader.readSignedVarLong();
+      Codecs.readFloats(reader, service.sums);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.waveline.analysis.detection.inference;
+
+import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
+
+import io.waveline.analysis.detection.inference.Decision.Cause;
+import io.waveline.analysis.detection.inference.ServiceEvidence.Service;
+import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Tests whether slow services explain the slow flows of a host. A link slows several services, and
+ * all from the same moment; services become slow one at a time.
+ */
+final class ServiceTests {
+  /** The evidence that other services must give, in nats. */
+  private static final double MARGIN = 6;
+
+  /** Services that are tested together must have this share of the host's excess rate. */
+  private static final double MIN_RATE_SHARE = 0.15;
+
+  private static final double POOLED_TOLERANCE = 1.4;
+
+  /** A host that has only one service, and this many slow flows, is taken to have a link fault. */
+  private static final double SOLE_SERVICE_SHARE = 0.97;
+
+  private static final int SOLE_SERVICE_FLOW_COUNT = 10;
+
+  private static final double MIN_SPARED_FLOW_COUNT = 15;
+  private static final double MIN_SMALL_FLOW_SHARE = 0.3;
+  private static final double MAX_CLIENT_SHARE = 0.15;
+
+  private final Episode episode;
+  private final int pattern;
+  private final int strongestBand;
+  private final List<Service> services;
+
+  /** By band: the excess that the other hosts of the rack have too. */
+  private final double[] rackCounts;
+
+  /** The margin grows with the number of windows in which chance could have reached it. */
+  private final double margin;
+
+  ServiceTests(Candidate candidate, IntToDoubleFunction rackExcess) {
+    episode = candidate.episode;
+    pattern = candidate.getPattern();
+    strongestBand = episode.findStrongestBand(pattern);
+    services = episode.services.rankServices();
+    rackCounts = IntStream.range(0, BAND_COUNT).mapToDouble(rackExcess).toArray();
+    margin = MARGIN + FastLog.log(episode.windowCount);
+  }
+
+  Decision testServices() {
+    if (services.isEmpty() || services.getFirst().port == 0) {
+      return new Decision(
+          Cause.SERVICE, true, List.of(), "most slow flows belong to no frequent service");
+    }
+    Service top = services.getFirst();
+    double recordShare =
+        top.getTotalRecordCount()
+            / Math.max(1, sumServices(services, Service::getTotalRecordCount));
+    boolean isSoleService =
+        recordShare >= SOLE_SERVICE_SHARE
+            && episode.rivals.totals[strongestBand] >= SOLE_SERVICE_FLOW_COUNT;
+    boolean areSeveralSlow =
+        services.stream()
+            .anyMatch(service -> (service == top || service.hasOnset()) && areOthersSlow(service));
+    return new Decision(
+        Cause.SERVICE,
+        isSoleService || (areSeveralSlow && !areTwoServersSlow()),
+        List.of(top.port),
+        String.format(
+            Locale.ROOT,
+            "port %d has %.0f%% of the host's records and %.0f%% of the slow flows",
+            top.port,
+            100 * recordShare,
+            100 * episode.services.getTopShare()));
+  }
+
+  /** Tests the services that became slow with {@code first}, each by itself and all together. */
+  private boolean areOthersSlow(Service first) {
+    List<Service> others =
+        services.stream()
+            .filter(service -> service != first && service.coincidesWith(first))
+            .toList();
+    if (first != services.getFirst() && first.computeEvidence(rackCounts) < margin) {
+      return false;
+    }
+    double evidence = 0;
+    for (int band = 0; band < BAND_COUNT; band++) {
+      double expected =
+          POOLED_TOLERANCE
+                  * Math.max(0.02 * episode.rivals.expected[band], sumExpected(others, band))
+              + rackCounts[band];
+      evidence +=
+          episode.computeEvidence(pattern, band, sumCounts(others, band) - expected, expected);
+    }
+    return others.stream().anyMatch(service -> service.computeEvidence(rackCounts) >= margin)
+        || (evidence >= margin
+            && Math.max(compareRates(others, 0), compareRates(others, strongestBand))
+                >= MIN_RATE_SHARE);
+  }
+
+  /**
+   * Loss spares services with only small flows, and any fault slows the host as a client too. Small
+   * slow flows of two servers beside healthy services are therefore no fault.
+   */
+  private boolean areTwoServersSlow() {
+    List<Service> slow = services.subList(0, Math.min(2, services.size()));
+    List<Service> others = services.subList(slow.size(), services.size());
+    double slowCount = sumServices(slow, Service::getSlowCount);
+    return strongestBand != Severity.STALLED
+        && getRecordShare(others) * slowCount >= MIN_SPARED_FLOW_COUNT
+        && sumServices(slow, Service::getSmallSlowCount) >= MIN_SMALL_FLOW_SHARE * slowCount
+        && sumServices(slow, Service::getClientSlowCount) <= MAX_CLIENT_SHARE * slowCount
+        && others.stream().noneMatch(service -> service.computeEvidence(rackCounts) >= margin)
+        && compareRates(others, strongestBand) < MIN_RATE_SHARE / 2;
+  }
+
+  /** Returns the excess rate of {@code others} over that of all flows, from a band on. */
+  private double compareRates(List<Service> others, int firstBand) {
+    double otherExcess = 0;
+    double excess = 0;
+    for (int band = firstBand; band < BAND_COUNT; band++) {
+      otherExcess += sumCounts(others, band) - sumExpected(others, band) - rackCounts[band];
+      excess += episode.rivals.totals[band] - episode.rivals.expected[band];
+    }
+    return otherExcess / Math.max(1e-6, getRecordShare(others) * excess);
+  }
+
+  private double getRecordShare(List<Service> subset) {
+    return sumServices(subset, Service::getRecordCount)
+        / Math.max(1, sumServices(services, Service::getRecordCount));
+  }
+
+  private static double sumCounts(List<Service> subset, int band) {
+    return sumServices(subset, service -> service.getCount(band));
+  }
+
+  private static double sumExpected(List<Service> subset, int band) {
+    return sumServices(subset, service -> service.getExpectedCount(band));
+  }
+
+  private static double sumServices(List<Service> subset, ToDoubleFunction<Service> count) {
+    return subset.stream().mapToDouble(count).reduce(0, Double::sum);
+  }
+}

@@ -1,0 +1,139 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.HOSTS_PER_RACK;
+import static io.waveline.analysis.detection.TestFabric.SERVICE_PORTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.analysis.verdict.Findings;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Congestion and slow services, alone and together with a fault. */
+class OtherEventsTest {
+  private static final int HOST = 20;
+  private static final String HOST_LINK = "host" + HOST;
+  private static final int RACK = 2;
+  private static final String UPLINK = TestFabric.getUplinkId(RACK, 1);
+
+  private final TestFabric fabric = new TestFabric().runWindows(12, HEALTHY);
+
+  @ParameterizedTest
+  @CsvSource({"20, 0", "600, 1"})
+  void waitsForLongFlowsOnlyIfAQueueCouldAddTheDelay(double delayMs, int expectedAlarmCount) {
+    fabric.runWindows(1, flow -> flow.durationMs += flow.hasHost(HOST) ? delayMs : 0);
+    assertThat(fabric.listAlarmChanges()).hasSize(expectedAlarmCount);
+  }
+
+  @Test
+  void waitsForSlicesThatFellIntoAnIncompleteWindow() {
+    Consumer<Flow> congestion = slowFlows(flow -> flow.destination == HOST && flow.octets < 1e9);
+    fabric.runWindows(1, congestion).silentRack = 0;
+    fabric.runWindows(2, congestion).silentRack = -1;
+    fabric.runWindows(1, congestion);
+    fabric.extraFlows.add(createElephant(fabric.new Flow(0, HOST), 10));
+    assertThat(fabric.runWindows(2, congestion).listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void ignoresBurstsOfLoadThatHardlyRaiseTheMean() {
+    for (int window = 0; window < 12; window++) {
+      long burstEndMs = fabric.getWindowStartMs() + 1000 + 2000L * (window % 2);
+      for (int sender = 0; sender < 18; sender++) {
+        Flow block = fabric.new Flow(sender, HOST);
+        block.octets = 2_500_000;
+        block.durationMs = 90;
+        block.endMs = burstEndMs;
+        fabric.extraFlows.add(block);
+      }
+      fabric.runWindows(
+          1,
+          flow -> {
+            if (flow.destination == HOST && flow.octets < 1e7 && flow.source % 2 == 0) {
+              flow.endMs = burstEndMs - 2L * flow.source;
+              flow.durationMs *= 10;
+            }
+          });
+    }
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void reportsAnIncastThatMakesNoOutliers() {
+    for (int sender = 0; sender < 200; sender++) {
+      Flow block = fabric.new Flow(sender % HOST, HOST);
+      block.octets = 25_000_000;
+      block.durationMs = 200;
+      fabric.extraFlows.add(block);
+    }
+    assertThat(fabric.runWindows(1, HEALTHY).verdicts.getLast().window().findings().congestion())
+        .extracting(Findings.Congestion::link)
+        .containsExactly(HOST_LINK);
+  }
+
+  @Test
+  void namesAFaultInTheOtherDirectionOfACongestedLink() {
+    runCongestedUplink(4, HEALTHY);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    runCongestedUplink(
+        6,
+        slowFlows(flow -> flow.destination / HOSTS_PER_RACK == RACK && flow.sendsDataOver(UPLINK)));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void ignoresFlowsThatAWrongRouteCouldHaveSentIntoCongestion() {
+    String sibling = TestFabric.getUplinkId(RACK, 2);
+    runCongestedUplink(
+        10, slowFlows(flow -> leavesRackOver(flow, sibling) && flow.key.sourcePort() % 4 == 0));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "4, 0"})
+  void takesTwoSlowServicesForAFaultOnlyIfTheyBeginTogether(
+      int leadWindowCount, int expectedAlarmCount) {
+    fabric
+        .runWindows(leadWindowCount, slowService(0))
+        .runWindows(8, slowService(0).andThen(slowService(1)));
+    assertThat(fabric.listAlarmChanges()).hasSize(expectedAlarmCount);
+  }
+
+  private void runCongestedUplink(int windowCount, Consumer<Flow> impairment) {
+    for (int window = 0; window < windowCount; window++) {
+      if (window % 2 == 0) {
+        Stream.generate(() -> fabric.new Flow(RACK * HOSTS_PER_RACK, 0))
+            .filter(flow -> flow.sendsDataOver(UPLINK))
+            .limit(1)
+            .forEach(flow -> fabric.extraFlows.add(createElephant(flow, 40)));
+      }
+      fabric.runWindows(
+          1,
+          slowFlows(flow -> leavesRackOver(flow, UPLINK) && flow.octets < 1e9).andThen(impairment));
+    }
+  }
+
+  private static Flow createElephant(Flow flow, int gbps) {
+    flow.octets = gbps * 1_100_000_000L;
+    flow.durationMs = 10_000;
+    return flow;
+  }
+
+  private static boolean leavesRackOver(Flow flow, String link) {
+    return flow.source / HOSTS_PER_RACK == RACK && flow.sendsDataOver(link);
+  }
+
+  private static Consumer<Flow> slowService(int index) {
+    return slowFlows(
+        flow -> flow.hasHost(HOST) && flow.key.destinationPort() == SERVICE_PORTS[index]);
+  }
+
+  private static Consumer<Flow> slowFlows(Predicate<Flow> isSlow) {
+    return flow -> flow.durationMs *= isSlow.test(flow) ? 10 : 1;
+  }
+}
