@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Write failures arrive at exceptionCaught.
 final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final Logger LOGGER = LoggerFactory.getLogger(NettyConnection.class);
-  private static final int CHUNK_BYTES = 128 << 10;
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final SystemEventLoop loop;
   private final String remoteAddress;

@@ -2,6 +2,7 @@ package io.waveline.runtime;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ResourceLeakDetector;
 import io.waveline.runtime.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class NettyNetwork implements Network {
   /** A node that starts a thousand handshakes at once on one core needs this long for the last. */
   private static final long TLS_HANDSHAKE_TIMEOUT_MS = 60_000;
+
+  static {
+    // With the pooled allocator this saves a third of a transfer's CPU time: journal/transport.md.
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+  }
 
   private final EventLoopGroup group;
   private final SystemEventLoop loop;
@@ -125,6 +132,7 @@ final class NettyNetwork implements Network {
 
   private static void initializeChannel(
       Channel channel, NettyConnection connection, @Nullable SslContext context) {
+    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
     if (context != null) {
       SslHandler tls = context.newHandler(channel.alloc());
       tls.setHandshakeTimeoutMillis(TLS_HANDSHAKE_TIMEOUT_MS);
