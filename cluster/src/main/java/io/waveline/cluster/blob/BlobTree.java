@@ -211,6 +211,11 @@ final class BlobTree {
       if (roundCount > 1) {
         Collections.shuffle(missingIds, loop.getRandom());
       }
+      // The last member is a leaf, which spares the leader's thread the forwarding.
+      int leaderId = membership.getLeaderId().orElse(localId);
+      if (missingIds.remove(Integer.valueOf(leaderId))) {
+        missingIds.add(leaderId);
+      }
       List<byte[]> pieces = BlobBundle.encodePieces(blobs);
       roundTimeoutMs = 2 * PieceSender.computeTimeoutMs(messenger, pieces.size());
       roundTimer = loop.schedule(roundTimeoutMs, this::startRound);

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Compression;
 
 /**
  * The query of {@link Round#SAMPLE}.
@@ -17,10 +18,12 @@ public record SampleQuery(int messageStride, int[] servicePorts, byte[] hostOffs
   public byte[] encode() {
     BinaryWriter writer = Round.SAMPLE.createWriter().writeVarLong(messageStride);
     Codecs.writeInts(writer, servicePorts);
-    return writer.writeBytes(hostOffsets).toByteArray();
+    // Each level of the tree sends this to its children in turn, and most offsets are small.
+    return writer.writeBytes(Compression.compress(hostOffsets)).toByteArray();
   }
 
   public static SampleQuery readFrom(BinaryReader reader) {
-    return new SampleQuery(reader.readVarInt(), Codecs.readInts(reader), reader.readBytes());
+    return new SampleQuery(
+        reader.readVarInt(), Codecs.readInts(reader), Compression.decompress(reader.readBytes()));
   }
 }
