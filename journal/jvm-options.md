@@ -39,4 +39,37 @@ The loss is scheduling delay against a 4 MiB socket buffer. ZGC only costs CPU, 
 
 ## Batch commands
 
-They keep the parallel collector. Their compilation thresholds are from [analyze-speed.md](analyze-speed.md).
+They keep the parallel collector, except `replay`, which holds batches as a relay does.
+
+## Compilation on nodes
+
+The thresholds of [analyze-speed.md](analyze-speed.md) had shown no gain on four cores. On one core they do. A new node,
+the full topology, 12 windows of 1.5M records, unpaced; variants at the same time, one run each:
+
+| Options | Compiler, CPU-s | Analysis threads, CPU-s | Last window, s |
+| --- | --- | --- | --- |
+| Default | 20.8 | 24.1 | 2.4 |
+| Tenfold thresholds and `InlineSmallCode=1500` (chosen for all commands) | 10.6 | 19.6 | 1.5 |
+| C1 only | 1.5 | 30.2 | 2.7 |
+
+What remains is spread over 1,300 compilations; the largest method takes 1 s. The serial collector on one core was no
+faster than G1.
+
+## Heap growth
+
+On these virtual machines the first touch of a page costs 1.5 to 3.5 CPU-seconds per GB. That lengthens G1's pauses, G1
+answers long pauses by growing the heap, and it starts marking only at a share of the grown heap, so dead batches are
+never reused and every promotion touches new pages. `replay` of 119M records into three new nodes on four cores, with
+16 GiB limits; ranges over the nodes, one run each:
+
+| Options | Peak resident, GB | System time, s |
+| --- | --- | --- |
+| Initial heap 2 GiB | 2.8 to 3.8 | 12.2 to 16.5 |
+| 600 MiB, young generation at most 400 MiB, 16 MiB regions | 2.9 to 4.2 | 12.1 to 15.3 |
+| 600 MiB, young at most 256 MiB, 4 MiB regions, `GCTimeRatio=4` | 1.9 to 2.4 | 7.4 to 9.3 |
+| The same without huge pages | 1.9 to 2.3 | 3.9 to 6.1 |
+| 600 MiB, 4 MiB regions, `GCTimeRatio=4` | 2.1 to 2.4 | 5.9 to 6.8 |
+
+The time ratio is what matters, and the launcher sets it with a 512 MiB initial heap. Huge pages stay: their cost is paid
+once, and the tracer's tables are large. A tighter heap marks more often, so the topology's two million host and link
+objects became a few arrays; marking then took 0.2 to 0.3 s of such a run instead of 0.5 to 0.9.

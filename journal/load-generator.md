@@ -15,3 +15,10 @@ for a slow cluster. Collection and compilation cannot be split and are charged t
 
 Acknowledgement latency is counted from the export time. Counting from when a batch is sent would
 hide the seconds for which a partly filled batch waits.
+
+## Failures and large clusters
+
+The results were read through the URLs on the command line, so cutting those nodes off lost a whole run. They now come
+from a node that the last scrape found ready. All nodes were also scraped at once on the thread that detects a phase's
+end, which an unreachable node delayed by 3 s; periodic scrapes now have their own thread and are spread out. With the
+only given node of seven killed and two more stopped, a run reported correct counts and both alarms.

@@ -35,13 +35,27 @@ nfcapd stored only 6 to 17% of the records in these runs. The design study had 1
 for it with as many exporters; the difference is unexplained, so these figures are no basis for a
 ratio.
 
-## Open: pauses lose datagrams
+## Pauses lost datagrams
 
 The worst window had coverage 0.98 in one run, and 0.91 in the run at load average 118. The socket
 buffer was capped at 4 MiB, about 90 ms of this traffic. The suspected cause is garbage collection:
 on this machine the first touch of memory costs up to 1.6 s per GB, and the load generator showed
-young collections of 700 to 960 ms while its heap grew. Not yet tried: ZGC, a fixed heap size, and
-the 64 MiB buffer that the relay asks for.
+young collections of 700 to 960 ms while its heap grew. ZGC did not help ([jvm-options.md](jvm-options.md)): the cause is any delay in scheduling
+the receiving thread.
+
+The kernel's limit is for each socket, so the relay now binds up to 16 with `SO_REUSEPORT`, which needs no privilege.
+That option would also let a second relay bind the port and silently take half of the exporters, so a socket without it
+is bound first, as a probe. One exporter still has only one socket's buffer.
+
+`compare-udp medium 160 45`, one run on a busy machine, 43.64M records sent:
+
+| Collector | Records kept | Records per CPU-second, last two thirds | Whole run |
+| --- | --- | --- | --- |
+| Relay, 16 sockets of 4 MiB | all | 3.29M | 2.22M |
+| nfcapd, one socket | 94.2% | 2.78M | 2.91M |
+
+The gain in CPU over the earlier 1.9M to 2.5M is not attributed: smaller messages, less compilation and a smaller heap
+came at the same time. `recvmmsg` was not tried; the receiving thread is under a quarter of the process.
 
 ## A restarted relay's sender id
 

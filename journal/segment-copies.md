@@ -107,3 +107,39 @@ counts and alarms. After the warm-up it reached 956,000, 967,000 and 1,019,000 r
 to 952 ns, senders 89 to 94 ns), and published 2.2 to 2.4 s (p50) and 2.7 to 2.9 s (p99) after the watermark.
 The target of 1.25M is missed by a fifth. The data path measured 230 ns of the nodes' time, so the rest has to come
 from the step.
+
+## Direct writes after all
+
+The table above made `O_DIRECT` look worthless, but a profile of three nodes showed 63 ns a record in the writing
+threads. Until retention starts recycling, every write takes new page cache, and memory that the virtual machine has not
+used lately is very expensive. `dd` of 1 GiB in synced 4 MiB writes, system seconds:
+
+| Writes | New file | The same file again |
+| --- | --- | --- |
+| Buffered | 4.56 | 0.29 |
+| Direct | 0.16 | 0.14 |
+
+Entries need no alignment: a write reads the partly filled last block, and pads its own end with zeros, which end a scan
+like a torn header. A node's writing threads went from 8.2 CPU-s for 7.1 GB to 4.9 for 9.8 GB, or 25 ns a record for three
+copies.
+
+## Where the time goes now
+
+Three nodes with TLS on four cores, 585M records in windows of 65M, before the change of allocator in
+[transport.md](transport.md). Nanoseconds a record over all nodes, start-up included:
+
+| Threads | User | System |
+| --- | --- | --- |
+| Event loops: three hops, TLS, validation, hashes | 73 | 57 |
+| Disk writes | 11 | 14 |
+| Garbage collection | 36 | 23 |
+
+That is three times the design study's 66 ns, which had no TLS. Each pass that was suspected of being redundant is small:
+validation and the identity index about 8 ns together, the hash 4 ns. None was removed.
+
+## What grew after an hour
+
+A node's directory was still growing after an hour. Four simulated hours of `small` with a 128 MiB limit showed segments
+constant once full, and indexes constant after the first hour. Blobs hold the verdict and manifest of the last 720
+windows, released in pages of 240, so they grow for 80 minutes. An unreferenced blob also stays for a minute of real
+time, so in that unpaced run they rose to 310 MB and fell to 200 MB with its speed.
