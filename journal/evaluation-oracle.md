@@ -47,6 +47,10 @@ The detector's peak score leaves out links that have an alarm, so the scores tha
 now counts as a peak at the threshold. Rates were also first scaled by link count to the full fabric, which counts
 twice, since the detector's threshold already depends on the number of links.
 
+Later, the peaks of 40 quiet minutes all lay within 0.4 nats of each other, just below the score at which a link is
+examined and then explained. The fit gave a scale of 0.02 and a rate of exactly zero. The scale is now at least 1, which
+gives 0.0005 a week for the same minutes. Most of the evidence for that figure is still that no peak left the crowd.
+
 ## Results by commit
 
 Each row is on seeds that had not been run before, so differences of a few points are within the noise. The first

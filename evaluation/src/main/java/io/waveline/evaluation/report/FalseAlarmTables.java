@@ -16,6 +16,12 @@ final class FalseAlarmTables {
   private static final int MIN_PEAK_COUNT = 30;
   private static final double[] TAIL_FRACTIONS = {0.2, 0.05};
 
+  /**
+   * The tail scale of a log-likelihood ratio whose null model is exact. Peaks crowd below the score
+   * at which the detector examines a link more closely, and would give a steeper tail.
+   */
+  private static final double MIN_TAIL_SCALE = 1;
+
   private FalseAlarmTables() {}
 
   /** A fabric-week is a week of a fabric of the suite's size, which the table states. */
@@ -115,8 +121,12 @@ final class FalseAlarmTables {
             int tailCount = (int) Math.ceil(tailFraction * peaks.length);
             double tailStart = peaks[peaks.length - tailCount - 1];
             double scale =
-                Arrays.stream(peaks, peaks.length - tailCount, peaks.length).average().orElseThrow()
-                    - tailStart;
+                Math.max(
+                    MIN_TAIL_SCALE,
+                    Arrays.stream(peaks, peaks.length - tailCount, peaks.length)
+                            .average()
+                            .orElseThrow()
+                        - tailStart);
             table.addRow(
                 suite,
                 peaks.length,
