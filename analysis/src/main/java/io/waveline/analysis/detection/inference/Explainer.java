@@ -83,7 +83,7 @@ final class Explainer {
     ReroutedFlows.explainFlows(causes, candidates, observation);
     refitCauses(causes);
     evidences.sort(STRONGEST_FIRST);
-    new RivalFits(evidenceByLink).compareCandidates(evidences);
+    new RivalFits(evidenceByLink, observation).compareCandidates(evidences);
     for (WindowEvidence evidence : evidences) {
       evidence.removeRates();
       evidence.conditionalEvidence = evidence.fitRates();

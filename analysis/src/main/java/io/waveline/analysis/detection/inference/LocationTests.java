@@ -62,24 +62,34 @@ final class LocationTests {
 
   /**
    * Faults on several links to one tier also slow all links to the other tier, so a core link is
-   * also cleared by a minority of its own tier that is certainly healthy.
+   * also cleared by a minority of its own tier that is certainly healthy. If a switch's hash or
+   * routes are misstated, one fault slows all its uplinks.
    */
   private Decision testSwitch(int end) {
     int device = Siblings.getEndDevice(topology, candidate.link, end);
     Vote vote = episode.siblings.countVotes(end);
     int neighborTier = topology.getTier(Siblings.getEndDevice(topology, candidate.link, 1 - end));
-    boolean hasHealthyPeers =
-        !topology.isHostLink(candidate.link)
-            && episode.siblings.hasHealthyMinority(
-                end,
-                port ->
-                    topology.getTier(topology.getTargetDevice(topology.getEgressLink(device, port)))
-                        == neighborTier);
+    Vote peers =
+        episode.siblings.countVotes(
+            end,
+            port ->
+                topology.getTier(topology.getTargetDevice(topology.getEgressLink(device, port)))
+                    == neighborTier);
+    boolean isSwitchHealthy =
+        vote.evidence() >= (vote.slowCount() > 0 ? SWITCH_MARGIN : 0)
+            || (peers.hasHealthyMinority() && !topology.isHostLink(candidate.link));
+    boolean areUplinksSlow =
+        neighborTier > topology.getTier(device)
+            && peers.evidence() < 0
+            && !peers.hasHealthyMinority();
+    String name = topology.getDeviceName(device);
     return new Decision(
         Cause.SWITCH,
-        vote.evidence() >= (vote.slowCount() > 0 ? SWITCH_MARGIN : 0) || hasHealthyPeers,
+        isSwitchHealthy && !areUplinksSlow,
         List.of(device, 1 + vote.slowCount()),
-        describeVote(vote, "other links of " + topology.getDeviceName(device)));
+        isSwitchHealthy && areUplinksSlow
+            ? describeVote(peers, "other uplinks of " + name)
+            : describeVote(vote, "other links of " + name));
   }
 
   private static String describeVote(Vote vote, String subject) {

@@ -84,17 +84,19 @@ final class OpenAlarm {
                 0,
                 2 * RECOVERY_SCORE);
     explainedWindowCount = evidence.isExplainedByOthers() ? explainedWindowCount + 1 : 0;
-    if (isRecovering() && explainedWindowCount >= RELOCALIZATION_WINDOWS) {
-      return AlarmReason.RELOCALIZED;
-    }
     int minQuietCount =
         longestGap == 0 && faultyWindowCount >= STEADY_WINDOWS
             ? MIN_STEADY_QUIET_WINDOWS
             : MIN_QUIET_WINDOWS;
-    return isRecovering()
-            && quietWindowCount >= Math.clamp(2L * longestGap, minQuietCount, MAX_QUIET_WINDOWS)
-        ? AlarmReason.RECOVERED
-        : null;
+    boolean isExplained = explainedWindowCount >= RELOCALIZATION_WINDOWS;
+    // An alarm that has had evidence of its own for a while may be in a pause of its fault.
+    boolean isOver =
+        (isExplained && faultyWindowCount < RELOCALIZATION_WINDOWS)
+            || quietWindowCount >= Math.clamp(2L * longestGap, minQuietCount, MAX_QUIET_WINDOWS);
+    if (!isRecovering() || !isOver) {
+      return null;
+    }
+    return isExplained ? AlarmReason.RELOCALIZED : AlarmReason.RECOVERED;
   }
 
   /** Returns the highest of the sums. */

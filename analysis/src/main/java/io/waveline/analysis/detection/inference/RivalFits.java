@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.inference.RivalLinks.Comparison;
 import io.waveline.analysis.detection.inference.WindowEvidence.Member;
 import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.fabric.RoutingView;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -32,8 +33,10 @@ final class RivalFits {
   private static final double REPLACEMENT_ADVANTAGE = 6;
 
   private final Int2ObjectMap<WindowEvidence> evidenceByLink;
+  private final Observation observation;
 
-  RivalFits(Int2ObjectMap<WindowEvidence> evidenceByLink) {
+  RivalFits(Int2ObjectMap<WindowEvidence> evidenceByLink, Observation observation) {
+    this.observation = observation;
     this.evidenceByLink = evidenceByLink;
   }
 
@@ -57,8 +60,16 @@ final class RivalFits {
     if (gain >= MIN_TESTED_GAIN) {
       evidence.assignResponsibilities();
       double hurtCount = evidence.hurtCount;
+      // A withdrawn direction stays a possible hop of only the slow flows, since they last longer.
+      RoutingView routing = observation.context().routing();
+      int link = evidence.candidate.link;
+      boolean isWithdrawn =
+          evidence.isOpaque() && !(routing.isRouted(2 * link) && routing.isRouted(2 * link + 1));
       for (WindowEvidence rival : findRivals(evidence)) {
-        evidence.comparisons.add(compareRival(evidence, gain, hurtCount, rival));
+        evidence.comparisons.add(
+            isWithdrawn
+                ? new Comparison(rival.candidate.link, (float) gain, 0)
+                : compareRival(evidence, gain, hurtCount, rival));
       }
     }
     evidence.restoreRates();

@@ -34,8 +34,13 @@ final class SiblingEvidence {
 
   private final float[][] sums = new float[Siblings.GROUP_COUNT][0];
 
-  /** The compared siblings, those that are slow, and the evidence that most are healthy. */
-  record Vote(int siblingCount, int slowCount, double evidence) {}
+  /**
+   * The result for the compared siblings of a group.
+   *
+   * @param evidence that most of them are healthy, in nats
+   * @param hasHealthyMinority whether those that are certainly healthy outweigh the slow ones
+   */
+  record Vote(int siblingCount, int slowCount, double evidence, boolean hasHealthyMinority) {}
 
   void addEvidence(int group, float[] increments) {
     sums[group] = Arrays.copyOf(sums[group], increments.length);
@@ -52,28 +57,25 @@ final class SiblingEvidence {
   }
 
   Vote countVotes(int group) {
+    return countVotes(group, _ -> true);
+  }
+
+  /** Counts the siblings whose index in the group is included. */
+  Vote countVotes(int group, IntPredicate isIncluded) {
     int siblingCount = 0;
     int slowCount = 0;
     double evidence = 0;
-    for (float sum : sums[group]) {
-      if (sum != NOT_COMPARED) {
+    double minorityEvidence = 0;
+    for (int index = 0; index < sums[group].length; index++) {
+      float sum = sums[group][index];
+      if (sum != NOT_COMPARED && isIncluded.test(index)) {
         siblingCount++;
         slowCount += sum <= -SLOW_SIBLING_EVIDENCE ? 1 : 0;
         evidence += Math.clamp(sum, -MAX_SIBLING_EVIDENCE, MAX_SIBLING_EVIDENCE);
+        minorityEvidence += Math.max(sum, -MAX_SIBLING_EVIDENCE);
       }
     }
-    return new Vote(siblingCount, slowCount, evidence);
-  }
-
-  /** Repeats the vote for the siblings with an included index, without the bound on health. */
-  boolean hasHealthyMinority(int group, IntPredicate isIncluded) {
-    double evidence = 0;
-    for (int index = 0; index < sums[group].length; index++) {
-      if (sums[group][index] != NOT_COMPARED && isIncluded.test(index)) {
-        evidence += Math.max(sums[group][index], -MAX_SIBLING_EVIDENCE);
-      }
-    }
-    return evidence >= MAX_SIBLING_EVIDENCE;
+    return new Vote(siblingCount, slowCount, evidence, minorityEvidence >= MAX_SIBLING_EVIDENCE);
   }
 
   void halveSums() {

@@ -259,6 +259,9 @@ final class WindowEvidence {
         }
       }
     }
+    if (isOpaque()) {
+      AckRateBound.limitRates(rates, exposures, bandRates);
+    }
     double[] logSums = new double[Episode.CELL_COUNT];
     for (int cell = 0; cell < rates.length; cell++) {
       if (plainCounts[cell] > 0) {
