@@ -67,8 +67,11 @@ more than they had to.
 | The outside of a separated majority is cut off (`9c35005`) | Yes: a relay outside must be given up when another is inside. The correction also made P4 apply to the inside, which is stricter | With *no* sender inside, two thirds of these partitions, all relays are cut off together and must lose nothing. That was checked before and not after | Those relays stay protected |
 
 Listing the promises against the faults showed one more gap: with 64 MiB buffers and 10 KB windows, back-pressure and
-shedding never ran together with a fault. A sixth of the seeds now have 64 KiB. Only their surge windows may lose
-messages.
+shedding never ran together with a fault. A sixth of the seeds now have little memory, and only their surge windows may
+lose messages. 128 and 64 KiB never shed anything. 40 KiB shed in 1% of all seeds, but one in 2,500 failed: a single
+remaining owner shed part of a *normal* window. An owner promises a window half of its buffer, and a whole normal window
+takes more than 20 KiB, so the test was wrong. It now has 96 KiB and sends the surge six times over, with the same
+exemption.
 
 ## Speed
 

@@ -9,6 +9,7 @@ import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,9 @@ import java.util.random.RandomGenerator;
  */
 final class RelayHost extends SenderHost {
   static final long LATENESS_MS = 3_000;
+
+  /** Copies take an owner's memory without changing what the detector sees. */
+  private static final int OVERLOAD_COPY_COUNT = 6;
 
   private record Delivery(long timeMs, Message message) {}
 
@@ -42,7 +46,8 @@ final class RelayHost extends SenderHost {
         stragglers.set(message.index());
         timeMs = message.getWindowStartMs() + LATENESS_MS + random.nextLong(5_001, 12_000);
       }
-      deliveries.add(new Delivery(timeMs, message));
+      int copyCount = cluster.mayExceedBuffer(message.getWindowStartMs()) ? OVERLOAD_COPY_COUNT : 1;
+      deliveries.addAll(Collections.nCopies(copyCount, new Delivery(timeMs, message)));
       if (random.nextInt(30) == 0) {
         deliveries.add(new Delivery(timeMs + random.nextLong(LATENESS_MS), message));
       }

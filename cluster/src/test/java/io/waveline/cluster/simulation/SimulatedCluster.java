@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 final class SimulatedCluster {
   private static final long LARGE_BUFFER_BYTES = 64 << 20;
 
-  /** Holds a few normal windows, but less than one of the surge. */
-  private static final long SMALL_BUFFER_BYTES = 40 << 10;
+  /** Half of it holds a normal window even on a single owner, but not one of the surge. */
+  private static final long SMALL_BUFFER_BYTES = 96 << 10;
 
   final Simulation simulation;
   final Workload workload;
