@@ -22,6 +22,17 @@ Three in-process nodes with real sockets and files, one 3 MB blob and two small 
 three rounds: p50 21, 17 and 17 ms to a majority, worst 166 ms in the first round. The files of one call share a
 directory sync, and need no temporary name because the name is the checksum.
 
+### Pieces
+
+At first each node received all blobs before it sent four copies, so at 1,000 nodes the five levels took 20 sends of a 9 MB
+checkpoint in series; the commit took 1.4 s on 100 one-core machines. Now the blobs of one call are cut into pieces of
+256 KiB, and a node forwards each piece as it arrives. The time is then that of one inner node, which receives one copy
+and sends three, plus three pieces for each level. A fan-out of 2 would cost a quarter less, but one slow child of the root
+would then hold back half of the members, and the majority with them. A child that misses any receipt is replaced for
+the whole transfer, so a member always gets all pieces from one parent.
+
+The leader is put last, where it is a leaf.
+
 ## Garbage collection
 
 A blob is on disk before any command names it, so "not referenced" does not mean garbage.

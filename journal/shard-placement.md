@@ -19,6 +19,10 @@ A failure then moves only the failed node's shards. With the busiest 1% of 10,00
 records and exact weights, the busiest of 3 to 48 one-core nodes stays below 1.5 times the mean, before and after
 a failure (`ShardBalancerTest`).
 
+With real processes (`bench`, 12 one-core nodes, 2,048 exporters of which 20 adjacent ones sent 36% of 0.6M records/s,
+through a simulator patched to make them so), the first placement had an imbalance of 2.77. One rebalancing, 22 s after
+the start, brought it to 1.05, and the busiest node used 1.53 times the mean CPU.
+
 Load is measured for each shard, from the manifests, rather than for each exporter: a report to the leader is a
 few bytes a shard. The leader scales its per-switch weights to match, and keeps their proportions inside a shard,
 so successive cuts narrow down a hot spot.

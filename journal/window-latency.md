@@ -33,6 +33,8 @@ Storage is off the path already, because segments are copied while the window fi
   seven others and the root still had eight. Subtrees are now equal ranges of neighbouring owners, with the least
   fan-out that adds no level.
 
+The later work on the cost of each stage is in [window-cost.md](window-cost.md).
+
 ## Considered and not built
 
 - **Run the step speculatively**, and confirm at the watermark that no owner has received more. The step cannot

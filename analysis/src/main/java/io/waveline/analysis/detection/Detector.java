@@ -22,7 +22,9 @@ import io.waveline.analysis.detection.rounds.SampleQuery;
 import io.waveline.analysis.detection.rounds.SampleSummary;
 import io.waveline.analysis.detection.rounds.Statistic;
 import io.waveline.analysis.detection.rounds.TraceSample;
+import io.waveline.analysis.detection.scoring.GroupHistograms;
 import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.analysis.detection.scoring.ThresholdTable;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Diagnostics;
 import io.waveline.analysis.verdict.Findings;
@@ -32,6 +34,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The localizer side of the detector for one window. */
@@ -50,6 +53,7 @@ public final class Detector {
   private final WindowContext context;
   private final DetectorState state;
   private final NullModel model;
+  private final Function<GroupHistograms, ThresholdTable> thresholdsBySample;
   private final BitSet slowHostLinks;
   private final BitSet maskedLinks;
   private TraceSample traceSample = TraceSample.ALL_RECORDS;
@@ -67,6 +71,7 @@ public final class Detector {
     this.context = context;
     this.state = DetectorState.readFrom(state, context);
     model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
+    thresholdsBySample = this.state.peers().prepareThresholds();
     slowHostLinks = model.findSlowHostLinks();
     maskedLinks = this.state.watchlist().findEstablishedCauses();
     maskedLinks.or(slowHostLinks);
@@ -125,7 +130,7 @@ public final class Detector {
         TraceSample.select(context.topology(), coverage.recordCount(), sample.getMeanLoadBytes());
     return new CountQuery(
         state.ports().selectPorts(),
-        state.peers().computeThresholds(sample.histograms()),
+        thresholdsBySample.apply(sample.histograms()),
         maskedLinks,
         exports.findDistrustedSwitches(),
         exports.usesLaterEvidence(),

@@ -1,10 +1,12 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.step.Localizer;
 import io.waveline.analysis.step.WindowResult;
 import io.waveline.cluster.segment.SegmentContent;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Compression;
+import io.waveline.common.Windows;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -24,8 +26,13 @@ final class StepRunner {
   private final long attempt;
   private final Deque<WindowCommit> queue = new ArrayDeque<>();
 
-  /** The input of the cluster's first step, whose window is not known before it freezes. */
-  private byte @Nullable [] initialCheckpoint;
+  /** The inputs of the next step, until both are there. */
+  private byte @Nullable [] nextCheckpoint;
+
+  private @Nullable WindowContext nextContext;
+
+  /** False while the window of the cluster's first step is unknown, which is until it freezes. */
+  private boolean hasFirstWindow = true;
 
   /** The next step, once it has decoded its checkpoint. That does not wait for the freeze. */
   private @Nullable Localizer preparedStep;
@@ -71,8 +78,9 @@ final class StepRunner {
   void start() {
     CommittedWindow last = services.state().getLastWindow();
     if (last == null) {
-      initialCheckpoint = new byte[0];
-      handover.setCompressed(SegmentContent.of(List.of(Compression.compress(initialCheckpoint))));
+      hasFirstWindow = false;
+      nextCheckpoint = new byte[0];
+      handover.setCompressed(SegmentContent.of(List.of(Compression.compress(nextCheckpoint))));
       return;
     }
 
@@ -95,9 +103,9 @@ final class StepRunner {
 
   void addWindow(WindowCommit window) {
     queue.add(window);
-    if (initialCheckpoint != null) {
-      prepareStep(window.getStartMs(), initialCheckpoint);
-      initialCheckpoint = null;
+    if (!hasFirstWindow) {
+      hasFirstWindow = true;
+      loadNextContext(window.getStartMs());
     }
     startNextStep();
   }
@@ -109,19 +117,39 @@ final class StepRunner {
   private void decodeCheckpoint(long endMs, byte[] compressed) {
 
     offload(() -> SegmentContent.of(List.of(compressed)), handover::setCompressed);
-    offload(() -> Compression.decompress(compressed), checkpoint -> prepareStep(endMs, checkpoint));
+    offload(() -> Compression.decompress(compressed), this::setNextCheckpoint);
+    loadNextContext(endMs);
   }
 
-  private void prepareStep(long startMs, byte[] checkpoint) {
-    Consumer<Localizer> onPrepared =
-        step -> {
-          preparedStep = step;
-          startNextStep();
-        };
+  private void setNextCheckpoint(byte[] checkpoint) {
+    nextCheckpoint = checkpoint;
+    prepareStep();
+  }
+
+  private void loadNextContext(long startMs) {
     services
         .routing()
         .loadContext(
-            startMs, context -> offload(() -> new Localizer(context, checkpoint), onPrepared));
+            startMs,
+            context -> {
+              nextContext = context;
+              prepareStep();
+            });
+  }
+
+  private void prepareStep() {
+    byte[] checkpoint = nextCheckpoint;
+    WindowContext context = nextContext;
+    if (checkpoint != null && context != null) {
+      nextCheckpoint = null;
+      nextContext = null;
+      offload(
+          () -> new Localizer(context, checkpoint),
+          step -> {
+            preparedStep = step;
+            startNextStep();
+          });
+    }
   }
 
   private void startNextStep() {
@@ -135,6 +163,7 @@ final class StepRunner {
 
     roundCount = 0;
     runRound(window, step);
+    loadNextContext(window.getStartMs() + Windows.LENGTH_MS);
   }
 
   private void runRound(WindowCommit window, Localizer step) {
@@ -178,6 +207,8 @@ final class StepRunner {
 
     window.logProgress("result", result.checkpoint().length);
     Handover next = handover;
+    // In a backlog the next step starts first, so that one core compresses while the owners work.
+    setNextCheckpoint(result.checkpoint());
     offload(
         () ->
             new WindowCommit.Output(
@@ -188,7 +219,6 @@ final class StepRunner {
           window.setOutput(output);
           next.setCompressed(output.checkpoint());
         });
-    prepareStep(result.verdict().window().endMs(), result.checkpoint());
   }
 
   private <T> void offload(Supplier<T> work, Consumer<T> onResult) {

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** The healthy throughput distribution of each peer group, pooled over earlier windows. */
 public final class PeerModel {
@@ -37,11 +38,59 @@ public final class PeerModel {
 
   private final TreeMap<Long, float[]> groups = new TreeMap<>();
 
+  /** The healthy density of a group or a pool, and its levels if the window has no slowdown. */
+  private record Ranking(float[] density, LevelSteps steps) {
+    static Ranking create(float[] density, float[] histogram) {
+      return new Ranking(
+          density, LevelSteps.rankThroughputs(density, (int) findMedian(histogram), 0));
+    }
+
+    LevelSteps shiftSteps(int shift) {
+      return shift == 0 ? steps : LevelSteps.rankThroughputs(density, steps.median(), shift);
+    }
+  }
+
   /**
-   * Returns thresholds from the pooled windows, lowered where {@code sample} shows a general
-   * slowdown.
+   * Ranks the pooled windows, which needs no sample and is most of the work. The returned function
+   * gives the thresholds, lowered where its sample shows a general slowdown. It is valid until the
+   * next {@link #learnWindow}.
    */
-  public ThresholdTable computeThresholds(GroupHistograms sample) {
+  public Function<GroupHistograms, ThresholdTable> prepareThresholds() {
+    Densities densities = new Densities();
+    TreeMap<Long, float[]> pools = new TreeMap<>();
+    groups.forEach(
+        (key, histogram) -> {
+          if (sumCounts(histogram) >= MIN_RECORD_COUNT) {
+            densities.addGroup(key, histogram);
+          }
+          for (long pool : new long[] {GroupKey.getSizePool(key), GroupKey.getPathPool(key)}) {
+            addShifted(histogram, 0, pools.computeIfAbsent(pool, _ -> new float[BIN_COUNT]));
+          }
+        });
+    Map<Long, Ranking> groupRankings = new HashMap<>();
+    groups.forEach(
+        (key, histogram) -> {
+          float[] widened = borrowFromNeighbors(key, histogram);
+          if (sumCounts(widened) >= MIN_RECORD_COUNT) {
+            groupRankings.put(
+                key, Ranking.create(densities.estimateDensity(key, widened), widened));
+          }
+        });
+    Map<Long, Ranking> poolRankings = new HashMap<>();
+    pools.forEach(
+        (key, histogram) -> {
+          if (sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
+            poolRankings.put(key, Ranking.create(Densities.estimateDensity(histogram), histogram));
+          }
+        });
+    return sample -> {
+      ThresholdTable table = shiftThresholds(groupRankings, sample);
+      poolRankings.forEach((key, ranking) -> table.putEntry(key, ranking.steps));
+      return table;
+    };
+  }
+
+  private ThresholdTable shiftThresholds(Map<Long, Ranking> rankings, GroupHistograms sample) {
     Map<Long, float[]> current = sample.convertToFloats();
     double scale = computeScale(current);
     current
@@ -49,44 +98,16 @@ public final class PeerModel {
         .removeIf(entry -> sumCounts(entry.getValue()) > getUsualLimit(entry.getKey(), scale));
     Map<Long, Integer> serviceShifts = computeServiceShifts(current);
     ThresholdTable table = new ThresholdTable();
-    TreeMap<Long, float[]> pools = new TreeMap<>();
-    Densities densities = new Densities();
     groups.forEach(
         (key, histogram) -> {
-          if (sumCounts(histogram) >= MIN_RECORD_COUNT) {
-            densities.addGroup(key, histogram);
-          }
-        });
-    groups.forEach(
-        (key, histogram) -> {
-          addShifted(
-              histogram,
-              0,
-              pools.computeIfAbsent(GroupKey.getSizePool(key), _ -> new float[BIN_COUNT]));
-          addShifted(
-              histogram,
-              0,
-              pools.computeIfAbsent(GroupKey.getPathPool(key), _ -> new float[BIN_COUNT]));
-          float[] widened = borrowFromNeighbors(key, histogram);
-          if (sumCounts(widened) >= MIN_RECORD_COUNT) {
+          Ranking ranking = rankings.get(key);
+          if (ranking != null) {
             int shift = serviceShifts.getOrDefault(GroupKey.getService(key), 0);
             float[] observed = current.get(key);
             if (observed != null && sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
               shift = Math.min(shift, measureShift(observed, findMedian(histogram)));
             }
-            table.putEntry(
-                key,
-                LevelSteps.rankThroughputs(
-                    densities.estimateDensity(key, widened), (int) findMedian(widened), shift));
-          }
-        });
-    pools.forEach(
-        (key, histogram) -> {
-          if (sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
-            table.putEntry(
-                key,
-                LevelSteps.rankThroughputs(
-                    Densities.estimateDensity(histogram), (int) findMedian(histogram), 0));
+            table.putEntry(key, ranking.shiftSteps(shift));
           }
         });
     return table;

@@ -22,7 +22,8 @@ class ScoringTest {
 
   @Example
   void levelsOfAUnimodalGroupBeginAtItsQuantiles() {
-    LevelSteps entry = learnModel().computeThresholds(new GroupHistograms()).findEntry(GROUP);
+    LevelSteps entry =
+        learnModel().prepareThresholds().apply(new GroupHistograms()).findEntry(GROUP);
     double[] normalQuantiles = {1.150, 1.863, 2.418, 2.886, 3.487};
     for (int index = 0; index < normalQuantiles.length; index++) {
       double quantile = MEDIAN - DEVIATION * normalQuantiles[index];
@@ -36,7 +37,7 @@ class ScoringTest {
   void gapAboveAModeOfPacedFlowsIsSevereAndTheModeIsNormal() {
     PeerModel model = learnModel();
     model.learnWindow(drawHistograms(50_000, MEDIAN - 10 * DEVIATION), 0.8f);
-    LevelSteps entry = model.computeThresholds(new GroupHistograms()).findEntry(GROUP);
+    LevelSteps entry = model.prepareThresholds().apply(new GroupHistograms()).findEntry(GROUP);
     assertThat(Severity.getBand(entry.findLevel(MEDIAN - 5 * DEVIATION)))
         .isEqualTo(Severity.SEVERE);
     assertThat(entry.findLevel(MEDIAN - 10 * DEVIATION)).isZero();
@@ -45,9 +46,19 @@ class ScoringTest {
   @Example
   void thresholdsFollowASlowdownOfTheWholeGroupButNotASpeedUp() {
     PeerModel model = learnModel();
-    assertThat(model.computeThresholds(drawHistograms(2000, MEDIAN - 128)).findEntry(GROUP).shift())
+    assertThat(
+            model
+                .prepareThresholds()
+                .apply(drawHistograms(2000, MEDIAN - 128))
+                .findEntry(GROUP)
+                .shift())
         .isCloseTo(-128, within(12));
-    assertThat(model.computeThresholds(drawHistograms(2000, MEDIAN + 128)).findEntry(GROUP).shift())
+    assertThat(
+            model
+                .prepareThresholds()
+                .apply(drawHistograms(2000, MEDIAN + 128))
+                .findEntry(GROUP)
+                .shift())
         .isZero();
   }
 

@@ -1,0 +1,67 @@
+# The fixed cost of a window
+
+## Problem
+
+At full size a window cost about 2.5 s on the serial path whatever the record rate, and 4.7 s on 100 one-core machines
+([separate-machines.md](separate-machines.md)). Those machines spend about 1 CPU-second on 150 MB at each end of a
+connection, so bytes on the path are time.
+
+## Roofline
+
+For 624,000 directed links at 4M records/s, on one core:
+
+| Work | Bound | Why |
+| --- | --- | --- |
+| Add one dense summary | 7 ms | 5.5M nonzero counters at about 1.2 ns |
+| Screen | 10 ms | 3.4M cells of channel and band at about 3 ns |
+| Learn, decode and encode the baselines | 3 ms each | 5M half-precision floats in vector loops |
+| Compress the checkpoint | 25 ms | 16 MB, half of it incompressible |
+| Summaries through a tree of fan-out *k* | about 4 summaries received on the path | A summary grows with the square root of its records (1.6, 3.0, 5.6 and 11.2 MB for 1/64, 1/16, 1/4 and all of a window), so the path receives *k* / (sqrt(*k*) - 1) of the root's size: 4.1, 4.0 and 4.4 for *k* of 3, 4 and 8 |
+| Checkpoint to a majority | *k* + 1 checkpoints | One inner node's receiving and sending, if all levels work at once |
+
+So the localizer's passes need about 0.1 s, the fan-out of the summary tree hardly matters, and the rest is bytes and inference.
+
+## Method
+
+The windows of the `wavecrest` scenario (19.4M records each) were analyzed once and their summaries saved; the localizer
+alone then replayed them, timed by its thread's CPU clock. The machine was shared, and one run's times vary by a factor
+of two, so times are the best of several windows and shares come from a sampling profile. Byte counts are exact.
+
+## Changes
+
+| Change | Its own gain |
+| --- | --- |
+| Counters in blocks of 64 rows, each column bit-packed behind a mask of its nonzero values, instead of varint rows | Count summary 11.2 to 7.9 MB. A merge of the top level 99 to 59 ms |
+| Load variance and the load of long flows only for candidates, in the evidence round. The worker keeps its encoded rows and copies the other columns without unpacking them | 7.9 to 5.3 MB, for 5 KB more evidence. With masks kept instead of recomputed, that merge takes about 30 ms |
+| The root adds its children's summaries straight into its table, and a localizer without shards runs no empty worker | One merge and one decoding of the largest summary less |
+| The screen computes the slope and cost of its likelihood ratio once for each exposure, since most links share the fabric's rates | With the cheaper decoding, the count round's central part 88 to 50 ms |
+| Baselines in columns, learned and encoded by vector loops; a Gaussian bound before each logarithm of the excess test; no nested copies of the checkpoint | Preparation 37 to 26 ms; the passes over links after inference from about 10% to 8% of a window |
+| A warm-up window passes only its 128 strongest host candidates on | In windows 2 to 11, evidence 7 to 1.2 MB and the last stage about 520 to 150 ms. The same core links are candidates |
+| Thresholds are ranked before the freeze, and only shifted after the sample | 83 to 40 ms after the sample round; nothing in a backlog |
+| Host offsets compressed in the first query | 399 to 187 KB, which each level sends once for each child |
+| Blobs stream through the tree in pieces ([blobs.md](blobs.md)) | By the model above, 20 checkpoints on the path become 4 at 1,000 nodes |
+| The checkpoint is broadcast while the segments are still being synced; its copy for `verify` is stored during the count round; in a backlog the next step starts before the compression | Waits that were in series overlap. Not measured by themselves |
+
+## Wrong guesses and failures
+
+- **The passes over all links were not most of the localizer's time.** Inference was 55% of it. On a healthy fabric
+  1,900 chronically slow hosts became causes in the first scored window, before their offsets were learned, and their
+  scores took over a minute to decay, with 100,000 flows fetched in every window. That is when the code is cold too.
+- **Admitting only 64 host hits in each warm-up window** was the first cure. The slow hosts that were left out had no
+  cause, so 330 of their racks' uplinks became causes instead, and 90 still were ten windows later. Hosts must be explained
+  in the window in which they are hits; they need not be remembered.
+- **One fused loop for the baselines** (convert, update, convert back) was not vectorized and took 20% of the profile, five
+  times the scalar code that it replaced. As three loops it takes 1.5%.
+- **Keeping the state decoded between windows** would save the 1.5% that decoding takes once the baselines are columns, and
+  would make every field that is not encoded exactly a way for digests to depend on failovers. Not built.
+
+## Considered and not built
+
+| Idea | Why not |
+| --- | --- |
+| Fewer bits for the baselines | A mean that learns at 1/100 needs steps of about 0.01 standard deviations, or rounding adds to its noise. That saves 11 of 76 compressed bits a link |
+| Learn a rotating quarter of the links | Three quiet minutes would give nine samples instead of 36 |
+| Checkpoints as differences, with a rotating eighth in full | Estimated 5.3 MB instead of 9: each window brings about 4.5 new bits for each mean, and a quarter of the bytes has no fixed layout. A new localizer and `verify` would need eight blobs |
+| Three stripes of the checkpoint down three trees | The root sends a third, but one slow node at the top of any tree delays every member |
+| Fewer owners than nodes | The lowest level of the tree has the smallest summaries, so removing it gains the least, and a surge would begin with a resend |
+| Count window N + 1 while the localizer concludes window N | Its thresholds, masks and offsets would be a window older, which changes detection. Only deduplication, 3% to 6% of an owner's work, is independent |
