@@ -42,7 +42,11 @@ launch_waveline() {
         options+=(-XX:InitialRAMPercentage=0.2)
         if [[ $1 == node && ${WAVELINE_JAVA_OPTIONS:-} != *-Xm* ]]; then options+=(-XX:InitialHeapSize=512m); fi
         ;;
-      *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
+      *)
+        options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5)
+        # Further collector threads would mostly spin: see journal/analyze-speed.md.
+        if [[ ${1:-} =~ ^(analyze|doctor|decode)$ ]]; then options+=(-XX:ParallelGCThreads=2); fi
+        ;;
     esac
   fi
   exec "$java" "${options[@]}" ${user_options[@]+"${user_options[@]}"} -jar "$jar" "$@"

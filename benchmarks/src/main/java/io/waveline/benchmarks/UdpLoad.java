@@ -5,22 +5,14 @@ import io.waveline.flow.DatagramSource;
 import io.waveline.simulator.Partition;
 import io.waveline.simulator.Simulation;
 import io.waveline.simulator.scenario.ScenarioLoader;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends one partition of a scenario to UDP ports on loopback, when the wall clock reaches each
- * capture time. The switch x.a.b.c sends from 127.a.b.c. It prints the number of records sent. See
- * {@code benchmarks/scripts/compare-udp}.
+ * capture time. It prints the number of records sent. See {@code benchmarks/scripts/compare-udp}.
  */
 public final class UdpLoad {
   private UdpLoad() {}
@@ -31,14 +23,8 @@ public final class UdpLoad {
         new Simulation(ScenarioLoader.load(arguments[0], Long.parseLong(arguments[1]), Map.of()));
     Partition partition =
         new Partition(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
-    List<InetSocketAddress> targets =
-        Arrays.stream(arguments)
-            .skip(4)
-            .map(
-                port ->
-                    new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(port)))
-            .toList();
-    Long2ObjectMap<DatagramChannel> channels = new Long2ObjectOpenHashMap<>();
+    int[] ports = Arrays.stream(arguments).skip(4).mapToInt(Integer::parseInt).toArray();
+    LoopbackSender sender = new LoopbackSender();
     LongAdder recordCount = new LongAdder();
     DatagramSource simulated =
         simulation.openSource(
@@ -53,17 +39,8 @@ public final class UdpLoad {
       if (delayMs > 0) {
         Thread.sleep(delayMs);
       }
-      DatagramChannel channel = channels.get(datagram.sourceLow);
-      if (channel == null) {
-        byte[] address =
-            ByteBuffer.allocate(4).putInt((int) datagram.sourceLow).put(0, (byte) 127).array();
-        channel =
-            DatagramChannel.open()
-                .bind(new InetSocketAddress(InetAddress.getByAddress(address), 0));
-        channels.put(datagram.sourceLow, channel);
-      }
-      for (InetSocketAddress target : targets) {
-        channel.send(ByteBuffer.wrap(datagram.data, datagram.offset, datagram.length), target);
+      for (int port : ports) {
+        sender.sendDatagram(datagram, port);
       }
     }
     System.out.println(recordCount);

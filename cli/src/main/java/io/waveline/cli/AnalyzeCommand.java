@@ -43,7 +43,7 @@ final class AnalyzeCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Default: the number of cores, up to 16.")
+      description = "Default: the number of cores, up to 4.")
   private int threadCount = DatasetAnalysis.DEFAULT_THREAD_COUNT;
 
   @Option(

@@ -15,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Analyzes a directory with an inventory, a route feed and captures, window by window. */
 public final class DatasetAnalysis implements Closeable {
+  /** One thread decodes while three analyze, and more would mostly wait for it. */
   public static final int DEFAULT_THREAD_COUNT =
-      Math.min(16, Runtime.getRuntime().availableProcessors());
+      Math.min(4, Runtime.getRuntime().availableProcessors());
+
+  private static final long RECORDS_PER_COLLECTION = 10_000_000;
 
   private final RouteFeedReader routes;
   private final FeedAnalysis feed;
+  private long uncollectedRecordCount;
 
   /** {@code warnings} receives the problems of capture files, possibly on another thread. */
   public DatasetAnalysis(
@@ -45,10 +49,26 @@ public final class DatasetAnalysis implements Closeable {
   /** Returns the next window's result, or null after the last window. */
   public @Nullable AnalyzedWindow analyzeNextWindow() throws IOException {
     AnalyzedWindow window = feed.analyzeNextWindow();
+    if (window != null) {
+      collectGarbage(window.verdict().window().recordCount());
+    }
     while (window == null && routes.readBatch() != null) {
       // An invalid line after the last window also refuses the dataset.
     }
     return window;
+  }
+
+  /**
+   * Little is live between windows, so a full collection is short. Left alone, the parallel
+   * collector grows the heap to its limit first, and touching new pages costs far more
+   * (journal/analyze-speed.md).
+   */
+  private void collectGarbage(long recordCount) {
+    uncollectedRecordCount += recordCount;
+    if (uncollectedRecordCount >= RECORDS_PER_COLLECTION) {
+      uncollectedRecordCount = 0;
+      System.gc();
+    }
   }
 
   /** Describes the skipped datagrams. Call it after the last window. */

@@ -12,12 +12,12 @@ final class WindowMessages {
   private static final int BATCH_BYTES = 64 << 10;
 
   /**
-   * A worker's fixed cost is that of about 20,000 records, plus one for every two links. These keep
-   * it near a tenth of its work.
+   * A worker's fixed cost is that of about 20,000 records, plus one for each link. These keep it
+   * near a tenth of its work.
    */
   private static final int MIN_WORKER_RECORDS = 200_000;
 
-  private static final int MIN_WORKER_RECORDS_PER_LINK = 4;
+  private static final int MIN_WORKER_RECORDS_PER_LINK = 8;
 
   private static final class Shard {
     final List<byte[]> batches = new ArrayList<>();

@@ -26,6 +26,13 @@ final class WindowReader implements Closeable {
   private final ProblemSummary problems = new ProblemSummary(this::addMessage);
   private final CaptureFeed feed;
   private boolean hasInput = true;
+
+  /**
+   * Doubles with each window. Code that is not optimized yet updates profiling counters, and
+   * workers that share those spend several times as long in it (journal/analyze-speed.md).
+   */
+  private int maxWorkerCount = 1;
+
   private long nextStartMs = NOT_STARTED;
 
   WindowReader(
@@ -47,8 +54,10 @@ final class WindowReader implements Closeable {
     long startMs = nextStartMs;
     nextStartMs += Windows.LENGTH_MS;
     WindowMessages messages = openWindows.remove(startMs);
+    int workerCount = maxWorkerCount;
+    maxWorkerCount = Math.min(threadCount, 2 * maxWorkerCount);
     return new ClosedWindow(
-        startMs, messages == null ? List.of(List.of()) : messages.divideAmongWorkers(threadCount));
+        startMs, messages == null ? List.of(List.of()) : messages.divideAmongWorkers(workerCount));
   }
 
   List<String> formatWarnings() {

@@ -16,7 +16,7 @@ import java.util.Arrays;
 
 /**
  * Counters by hop: a directed link, or a bundle of possible links behind an opaque hash. What most
- * records need of a hop is in four adjacent words, so that it costs one cache miss.
+ * records need of a hop is in adjacent words, so that it costs one cache miss.
  */
 final class HopCounters {
   /** Added to a count word, which holds records in its low half and mild outliers above. */
@@ -29,16 +29,16 @@ final class HopCounters {
   /** A host link has no ACK counts; this word holds its profile. */
   private static final int ACK_WORD = 3;
 
-  private static final int WORD_COUNT = 4;
+  /** Unscored records: of data in the low half, and of ACKs in the high half. */
+  private static final int UNSCORED_WORD = 4;
 
-  // The rare counters. The outliers are those above the mild band, of data and then of ACKs.
-  private static final int UNSCORED = 0;
-  private static final int ACK_UNSCORED = 1;
-  private static final int NON_ARRIVALS = 2;
-  private static final int LONG_LOAD = 3;
-  private static final int OUTLIERS = 4;
+  /** Records that are not arrivals in the low half, and the MiB of long ones in the high half. */
+  private static final int LONG_WORD = 5;
+
+  private static final int WORD_COUNT = 6;
+  private static final long LOW_HALF = 0xffffffffL;
   private static final int RARE_BAND_COUNT = BAND_COUNT - 1;
-  private static final int RARE_COUNT = OUTLIERS + 2 * RARE_BAND_COUNT;
+  private static final int RARE_COUNT = 2 * RARE_BAND_COUNT;
 
   /** What each record or flow of a chunk adds to a count word, in KiB and in square MiB. */
   static final class Increments {
@@ -50,6 +50,8 @@ final class HopCounters {
   private final int directedLinkCount;
   private final int firstCoreLink;
   private long[] words;
+
+  /** For each hop: the outliers above the mild band, of data and then of ACKs. */
   private int[] rareCounts;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
@@ -119,18 +121,17 @@ final class HopCounters {
     if (band == Severity.MILD) {
       words[hop * WORD_COUNT + DATA_WORD + role] += MILD_INCREMENT;
     } else {
-      rareCounts[hop * RARE_COUNT + OUTLIERS + role * RARE_BAND_COUNT + band - 1]++;
+      rareCounts[hop * RARE_COUNT + role * RARE_BAND_COUNT + band - 1]++;
     }
   }
 
   void addRareCounts(int hop, int unscoredCount, int nonArrivalCount, int longLoadMib) {
-    rareCounts[hop * RARE_COUNT + UNSCORED] += unscoredCount;
-    rareCounts[hop * RARE_COUNT + NON_ARRIVALS] += nonArrivalCount;
-    rareCounts[hop * RARE_COUNT + LONG_LOAD] += longLoadMib;
+    words[hop * WORD_COUNT + UNSCORED_WORD] += unscoredCount;
+    words[hop * WORD_COUNT + LONG_WORD] += (long) longLoadMib << Integer.SIZE | nonArrivalCount;
   }
 
   void addUnscoredAcks(int hop, int count) {
-    rareCounts[hop * RARE_COUNT + ACK_UNSCORED] += count;
+    words[hop * WORD_COUNT + UNSCORED_WORD] += (long) count << Integer.SIZE;
   }
 
   CountSummary createSummary(CounterMap statistics, Tracer tracer) {
@@ -209,21 +210,23 @@ final class HopCounters {
   private void unpackRow(int hop, long[] row) {
     long dataWord = words[hop * WORD_COUNT + DATA_WORD];
     long ackWord = getAckWord(hop);
-    int offset = hop * RARE_COUNT;
-    row[LinkRows.SCORED] = (dataWord & (MILD_INCREMENT - 1)) - rareCounts[offset + UNSCORED];
-    row[LinkRows.UNSCORED] = rareCounts[offset + UNSCORED];
-    row[LinkRows.ACK_SCORED] = (ackWord & (MILD_INCREMENT - 1)) - rareCounts[offset + ACK_UNSCORED];
-    row[LinkRows.ACK_UNSCORED] = rareCounts[offset + ACK_UNSCORED];
+    long unscored = words[hop * WORD_COUNT + UNSCORED_WORD] & LOW_HALF;
+    long ackUnscored = words[hop * WORD_COUNT + UNSCORED_WORD] >>> Integer.SIZE;
+    long longWord = words[hop * WORD_COUNT + LONG_WORD];
+    row[LinkRows.SCORED] = (dataWord & LOW_HALF) - unscored;
+    row[LinkRows.UNSCORED] = unscored;
+    row[LinkRows.ACK_SCORED] = (ackWord & LOW_HALF) - ackUnscored;
+    row[LinkRows.ACK_UNSCORED] = ackUnscored;
     row[LinkRows.LOAD] = words[hop * WORD_COUNT + LOAD_WORD];
-    row[LinkRows.NON_ARRIVALS] = rareCounts[offset + NON_ARRIVALS];
-    row[LinkRows.LONG_LOAD] = Integer.toUnsignedLong(rareCounts[offset + LONG_LOAD]);
+    row[LinkRows.NON_ARRIVALS] = longWord & LOW_HALF;
+    row[LinkRows.LONG_LOAD] = longWord >>> Integer.SIZE;
     row[LinkRows.LOAD_VARIANCE] = words[hop * WORD_COUNT + VARIANCE_WORD];
     row[LinkRows.OUTLIERS] = dataWord >>> Integer.SIZE;
     row[LinkRows.ACK_OUTLIERS] = ackWord >>> Integer.SIZE;
-    for (int index = 0; index < RARE_BAND_COUNT; index++) {
-      row[LinkRows.OUTLIERS + 1 + index] = rareCounts[offset + OUTLIERS + index];
-      row[LinkRows.ACK_OUTLIERS + 1 + index] =
-          rareCounts[offset + OUTLIERS + RARE_BAND_COUNT + index];
+    for (int band = 1; band < BAND_COUNT; band++) {
+      int index = hop * RARE_COUNT + band - 1;
+      row[LinkRows.OUTLIERS + band] = rareCounts[index];
+      row[LinkRows.ACK_OUTLIERS + band] = rareCounts[index + RARE_BAND_COUNT];
     }
   }
 }
