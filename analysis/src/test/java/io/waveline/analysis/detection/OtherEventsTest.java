@@ -87,6 +87,17 @@ class OtherEventsTest {
   }
 
   @Test
+  void namesAFaultOnTheLinkOfAnIncastSender() {
+    for (int window = 0; window < 6; window++) {
+      for (int block = 0; block < 300; block++) {
+        fabric.extraFlows.add(fabric.new Flow(block % 3 == 0 ? HOST : block % 12, 30));
+      }
+      fabric.runWindows(1, slowFlows(flow -> flow.source == HOST || flow.destination == 30));
+    }
+    assertThat(fabric.listAlarmChanges()).containsExactly(HOST_LINK + " raised");
+  }
+
+  @Test
   void ignoresFlowsThatAWrongRouteCouldHaveSentIntoCongestion() {
     String sibling = TestFabric.getUplinkId(RACK, 2);
     runCongestedUplink(

@@ -16,12 +16,31 @@ final class AlarmGate {
           Cause.PARALLEL_LINKS,
           Cause.SERVICE,
           Cause.OTHER_CONGESTION,
-          Cause.LOAD_RISE);
+          Cause.LOAD_RISE,
+          Cause.SURGE);
+
+  /** In an episode's first windows, a cause holds only for want of evidence against it. */
+  private static final int MIN_LASTING_WINDOWS = 4;
 
   /** One more than the windows of the wait for long flows. */
   private static final int MAX_OBJECTION_COUNT = 4;
 
-  private AlarmGate() {}
+  private final Observation observation;
+  private final OtherCongestion otherCongestion;
+  private final FabricSurge surge;
+  private final Set<Integer> widelySlowPorts;
+
+  /** Creates the gate of one window, after the window has been added to all candidates. */
+  AlarmGate(Watchlist watchlist, Observation observation) {
+    this.observation = observation;
+    otherCongestion = new OtherCongestion(watchlist.candidates.values(), observation);
+    surge = new FabricSurge(watchlist.surgeStartMs, observation);
+    watchlist.surgeStartMs = surge.getStartMs();
+    int hostCount = observation.getTopology().getHostCount();
+    widelySlowPorts =
+        ServiceTests.findWidelySlowPorts(
+            watchlist.candidates.headMap(hostCount).values(), hostCount);
+  }
 
   /**
    * Returns the score that an alarm requires. The mean time to a false alarm of a cumulative sum
@@ -32,8 +51,7 @@ final class AlarmGate {
     return 16 + FastLog.log(Math.max(1000, topology.getLinkCount()));
   }
 
-  static List<Decision> testCauses(
-      WindowEvidence evidence, OtherCongestion otherCongestion, Observation observation) {
+  List<Decision> testCauses(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
     Topology topology = observation.getTopology();
     Episode episode = candidate.episode;
@@ -45,20 +63,22 @@ final class AlarmGate {
     List<Decision> decisions = new ArrayList<>();
     decisions.addAll(location.testSiblings());
     if (topology.isHostLink(candidate.link)) {
-      decisions.add(new ServiceTests(candidate, location::computeRackExcess).testServices());
+      decisions.add(
+          new ServiceTests(candidate, location::computeRackExcess).testServices(widelySlowPorts));
     }
     decisions.addAll(
         List.of(
             otherCongestion.testCandidate(evidence),
             location.testOtherLinks(),
             load.testLoadRise(),
+            surge.testCandidate(candidate, load),
             traffic.testPeers(),
             variation.testChronic(),
             variation.testVariation(),
             load.testCoverage(),
             load.testBurst(),
             load.testUnseenLoad()));
-    decisions.add(testEarlierCauses(candidate, decisions, load, topology));
+    decisions.add(testEarlierCauses(candidate, decisions, load));
     return decisions;
   }
 
@@ -66,8 +86,8 @@ final class AlarmGate {
    * The gate is tried in every window, so a cause that has held for a while must be beaten for a
    * while too. This also waits for the load of an event that begins during another.
    */
-  private static Decision testEarlierCauses(
-      Candidate candidate, List<Decision> decisions, LoadTests load, Topology topology) {
+  private Decision testEarlierCauses(
+      Candidate candidate, List<Decision> decisions, LoadTests load) {
     Episode episode = candidate.episode;
     List<Cause> objections =
         decisions.stream().filter(decision -> !decision.isRejected()).map(Decision::cause).toList();
@@ -75,7 +95,8 @@ final class AlarmGate {
     if (!isExplained) {
       episode.objectionCount =
           Math.max(0, episode.objectionCount - (candidate.quietWindowCount == 0 ? 1 : 0));
-    } else if (candidate.getScore() >= computeThreshold(topology)
+    } else if (candidate.getScore() >= computeThreshold(observation.getTopology())
+        && episode.windowCount >= MIN_LASTING_WINDOWS
         && !objections.contains(Cause.UNSEEN_LOAD)) {
       episode.objectionCount = Math.min(MAX_OBJECTION_COUNT, episode.objectionCount + 1);
     }

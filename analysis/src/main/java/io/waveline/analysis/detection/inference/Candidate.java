@@ -50,6 +50,9 @@ final class Candidate {
   /** The windows by which a hold may still be extended while the slowdown continues unchanged. */
   int holdExtension;
 
+  /** A bit for each direction that had a sign of congestion in the latest window. */
+  int signDirections;
+
   /** The signs of the present congestion, up to 2. */
   int congestionSignCount;
 
@@ -146,6 +149,7 @@ final class Candidate {
         .writeVarLong(congestionHolds[0])
         .writeVarLong(congestionHolds[1])
         .writeVarLong(holdExtension)
+        .writeVarLong(signDirections)
         .writeVarLong(congestionSignCount);
     Codecs.writeFloats(writer, utilizations);
     Codecs.writeFloats(writer, peakUtilizations);
@@ -178,6 +182,7 @@ final class Candidate {
     candidate.congestionHolds[0] = reader.readVarInt();
     candidate.congestionHolds[1] = reader.readVarInt();
     candidate.holdExtension = reader.readVarInt();
+    candidate.signDirections = reader.readVarInt();
     candidate.congestionSignCount = reader.readVarInt();
     Codecs.readFloats(reader, candidate.utilizations);
     Codecs.readFloats(reader, candidate.peakUtilizations);

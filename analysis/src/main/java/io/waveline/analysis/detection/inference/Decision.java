@@ -18,6 +18,7 @@ record Decision(Cause cause, boolean isRejected, List<Integer> subjects, String 
     OTHER_CONGESTION("congestion on another link"),
     OTHER_LINK("another link"),
     LOAD_RISE("bursts of load"),
+    SURGE("a surge in the whole fabric"),
     PEER("one or two pairs of hosts"),
     CHRONIC("slow from the start"),
     VARIATION("normal variation"),

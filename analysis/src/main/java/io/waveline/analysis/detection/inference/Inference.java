@@ -52,7 +52,7 @@ public final class Inference {
   private final Watchlist watchlist;
   private final Observation observation;
   private final Siblings siblings;
-  private final OtherCongestion otherCongestion;
+  private final AlarmGate gate;
   private final List<AlarmChange> alarmChanges = new ArrayList<>();
   private final List<Assessment> assessments = new ArrayList<>();
   private final BitSet frozenLinks = new BitSet();
@@ -70,7 +70,7 @@ public final class Inference {
     siblings = new Siblings(watchlist, evidences, observation);
     evidences.forEach(this::accumulateEvidence);
     addServices(evidences, summary.getServiceCounts());
-    otherCongestion = new OtherCongestion(watchlist.candidates.values(), observation);
+    gate = new AlarmGate(watchlist, observation);
     evidences.forEach(this::assessCandidate);
     evidences.forEach(this::freezeCrossedLinks);
     evidences.forEach(this::markTiedLinks);
@@ -143,11 +143,7 @@ public final class Inference {
     Candidate candidate = evidence.candidate;
     double score = candidate.getScore();
     Assessment assessment =
-        new Assessment(
-            evidence,
-            score >= ASSESSMENT_SCORE
-                ? AlarmGate.testCauses(evidence, otherCongestion, observation)
-                : List.of());
+        new Assessment(evidence, score >= ASSESSMENT_SCORE ? gate.testCauses(evidence) : List.of());
     assessments.add(assessment);
     if (candidate.alarm == null
         && !observation.isWarmingUp()

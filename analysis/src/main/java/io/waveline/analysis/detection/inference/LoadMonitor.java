@@ -5,9 +5,6 @@ import io.waveline.analysis.detection.inference.WindowEvidence.Member;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.Windows;
-import io.waveline.fabric.Topology;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Recognizes congestion. The sampled load of a window has a wide error when a few large flows carry
@@ -15,10 +12,6 @@ import java.util.TreeMap;
  * long flows that fill the link, and slow flows that together fill the link while they last.
  */
 final class LoadMonitor {
-  private static final double SURGE_FACTOR = 2;
-
-  private static final double USUAL_ARRIVAL_FACTOR = 1.2;
-  private static final double SURGE_EVIDENCE = 8;
   private static final double HIGH_UTILIZATION = 0.6;
   private static final double NEARLY_FULL_UTILIZATION = 0.75;
   private static final double FULL_UTILIZATION = 0.85;
@@ -34,15 +27,10 @@ final class LoadMonitor {
   private static final double CONCURRENT_UTILIZATION = 0.45;
   private static final double MIN_CONCURRENT_SHARE = 0.25;
 
-  /**
-   * Windows that congestion is assumed to continue: after one sign, and more for each further one.
-   */
-  private static final int HOLD_WINDOWS = 2;
+  /** A sign after a window without one adds this to the hold, because it may be missed again. */
+  private static final int HOLD_WINDOWS = 4;
 
   private static final int MAX_HOLD_WINDOWS = 8;
-
-  /** A surge of this factor is seen in every window, so its hold does not grow. */
-  private static final double OBVIOUS_SURGE_FACTOR = 4;
 
   /** Slices can be lost or traced elsewhere while the long flows still fill the link. */
   private static final int MAX_HOLD_EXTENSION = 12;
@@ -132,9 +120,12 @@ final class LoadMonitor {
     Candidate candidate = evidence.candidate;
     int direction = directedLink & 1;
     int hold = Math.max(0, candidate.congestionHolds[direction] - 1);
+    boolean hadSign = (candidate.signDirections >> direction & 1) != 0;
+    candidate.signDirections &= ~(1 << direction);
     boolean hasLongFlowLoad = hasLongFlowLoad();
     if (hasLongFlowLoad
-        || hasArrivalSurge(directedLink, observation)
+        || (Incasts.hasSurge(directedLink, observation)
+            && Incasts.mayBeBottleneck(directedLink, observation))
         || hasHighLoad()
         || hasConcurrentLoad()) {
       if (hasLongFlowLoad && candidate.congestionSignCount > 0) {
@@ -143,9 +134,10 @@ final class LoadMonitor {
       candidate.congestionSignCount = Math.min(2, candidate.congestionSignCount + 1);
       // Long flows show their load only once per active timeout.
       int minHold = (int) (observation.sliceLatencyMs() / Windows.LENGTH_MS) + 1;
-      return getArrivalCount() >= OBVIOUS_SURGE_FACTOR * getExpectedArrivalCount()
-          ? minHold
-          : Math.clamp(hold + HOLD_WINDOWS, minHold, minHold + MAX_HOLD_WINDOWS - 1);
+      boolean isIntermittent = hold > 0 && !hadSign && !hasLongFlowLoad;
+      candidate.signDirections |= 1 << direction;
+      return Math.clamp(
+          hold + (isIntermittent ? HOLD_WINDOWS : 1), minHold, minHold + MAX_HOLD_WINDOWS - 1);
     }
     if (!candidate.isCause) {
       candidate.holdExtension = 0;
@@ -252,16 +244,14 @@ final class LoadMonitor {
 
   /** Returns whether {@code directedLink} has a high load or a surge of arrivals in this window. */
   static boolean isLoaded(int directedLink, Observation observation) {
-    return observation.counts().getLoadBytes(directedLink)
-            >= NEARLY_FULL_UTILIZATION
-                * LinkBaselines.getWindowCapacityBytes(observation.getTopology(), directedLink >> 1)
-        || hasArrivalSurge(directedLink, observation);
+    return observation.getUtilization(directedLink) >= NEARLY_FULL_UTILIZATION
+        || Incasts.hasSurge(directedLink, observation);
   }
 
   /** Returns whether the episode has a surge of arrivals too sparse for one window to show. */
   static boolean hasArrivalRise(Episode episode, int direction) {
     return episode.loadSums[BASELINE + direction] > 0
-        && isSurge(
+        && Incasts.isSurge(
             episode.loadSums[ARRIVALS + direction],
             episode.loadSums[EXPECTED_ARRIVALS + direction]);
   }
@@ -270,44 +260,12 @@ final class LoadMonitor {
   static boolean hasMoreFlows(Episode episode, int direction) {
     return FastLog.computeExcessEvidence(
             episode.loadSums[ARRIVALS + direction],
-            USUAL_ARRIVAL_FACTOR * episode.loadSums[EXPECTED_ARRIVALS + direction] + 0.5)
-        >= SURGE_EVIDENCE / 2;
-  }
-
-  /**
-   * Returns the links that a surge of arrivals fills. Its flows can be a peer group of their own,
-   * in which none is an outlier, so these links need not be candidates.
-   */
-  static Map<Integer, Double> findFloodedLinks(Observation observation) {
-    Topology topology = observation.getTopology();
-    Map<Integer, Double> utilizations = new TreeMap<>();
-    for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
-      float loadBytes = observation.counts().getLoadBytes(directedLink);
-      double capacityBytes = LinkBaselines.getWindowCapacityBytes(topology, directedLink >> 1);
-      if (loadBytes >= HIGH_UTILIZATION * capacityBytes
-          && hasArrivalSurge(directedLink, observation)) {
-        utilizations.merge(directedLink >> 1, loadBytes / capacityBytes, Math::max);
-      }
-    }
-    return utilizations;
-  }
-
-  /** Returns whether {@code directedLink} has far more new flows than usual in this window. */
-  private static boolean hasArrivalSurge(int directedLink, Observation observation) {
-    return observation.baselines().getAge(directedLink >> 1) > 0
-        && isSurge(
-            observation.counts().getArrivalCount(directedLink),
-            observation.getExpectedArrivalCount(directedLink));
-  }
-
-  private static boolean isSurge(double arrivalCount, double expectedCount) {
-    return arrivalCount >= SURGE_FACTOR * expectedCount
-        && FastLog.computeExcessEvidence(arrivalCount, USUAL_ARRIVAL_FACTOR * expectedCount + 0.5)
-            >= SURGE_EVIDENCE;
+            Incasts.USUAL_ARRIVAL_FACTOR * episode.loadSums[EXPECTED_ARRIVALS + direction] + 0.5)
+        >= Incasts.SURGE_EVIDENCE / 2;
   }
 
   private double getUtilization() {
-    return observation.counts().getLoadBytes(directedLink) / capacityBytes;
+    return observation.getUtilization(directedLink);
   }
 
   private double getError() {
@@ -345,7 +303,7 @@ final class LoadMonitor {
             || observation
                     .counts()
                     .getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED)
-                >= SURGE_FACTOR * usualCount);
+                >= Incasts.SURGE_FACTOR * usualCount);
   }
 
   private boolean hasHighLoad() {

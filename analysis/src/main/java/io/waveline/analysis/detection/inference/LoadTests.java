@@ -53,7 +53,9 @@ final class LoadTests {
     boolean hasBursts = false;
     for (int direction = 0; direction < 2; direction++) {
       if (Hypotheses.hasDirection(pattern, direction)) {
-        hasMoreArrivals |= LoadMonitor.hasArrivalRise(episode, direction);
+        hasMoreArrivals |=
+            LoadMonitor.hasArrivalRise(episode, direction)
+                && Incasts.mayBeBottleneck(2 * candidate.link + direction, observation);
         hasBursts |=
             LoadMonitor.hasBursts(episode, direction)
                 || LoadMonitor.mayBeFull(candidate, direction, observation);
@@ -146,7 +148,7 @@ final class LoadTests {
   }
 
   /** Returns whether no queue can explain the slow flows, even if both directions were full. */
-  private boolean isOutage() {
+  boolean isOutage() {
     if (strongestBand == Severity.STALLED) {
       return true;
     }
@@ -172,7 +174,8 @@ final class LoadTests {
     for (int band = Severity.MEDIUM; band < Severity.STALLED; band++) {
       ackCount -= observation.counts().getOutlierCount(link, ackChannel, band);
     }
-    return Math.min(expectedCount, expectedAckCount)
+    return (isHostLink || Hypotheses.hasDirection(pattern, direction))
+        && Math.min(expectedCount, expectedAckCount)
             >= MIN_COLLAPSE_FLOW_COUNT * (isHostLink ? 1 : observation.counts().getTraceStride())
         && observation.counts().getArrivalCount(2 * link + direction)
             <= COLLAPSE_SHARE * expectedCount

@@ -31,6 +31,11 @@ public record Observation(
     return baselines.getMeanArrivalCount(directedLink) * model.getArrivalFactor();
   }
 
+  double getUtilization(int directedLink) {
+    return counts.getLoadBytes(directedLink)
+        / LinkBaselines.getWindowCapacityBytes(getTopology(), directedLink >> 1);
+  }
+
   boolean isRouted(int link) {
     return context.routing().isRouted(2 * link) || context.routing().isRouted(2 * link + 1);
   }

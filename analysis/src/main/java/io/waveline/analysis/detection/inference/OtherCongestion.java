@@ -49,7 +49,9 @@ final class OtherCongestion {
     topology = observation.getTopology();
     for (Candidate candidate : candidates) {
       for (int direction = 0; direction < 2; direction++) {
-        if (LoadMonitor.isFull(candidate, direction) && !topology.isHostLink(candidate.link)) {
+        if (topology.isHostLink(candidate.link)) {
+          fullLinks.set(2 * candidate.link + direction, candidate.congestionHolds[direction] > 0);
+        } else if (LoadMonitor.isFull(candidate, direction)) {
           fullLinks.set(2 * candidate.link + direction);
           queues.merge(
               getStage(2 * candidate.link + direction),
@@ -67,7 +69,7 @@ final class OtherCongestion {
     double totalWeight = 0;
     double congestedWeight = 0;
     int congestedLink = Topology.NONE;
-    if (!queues.isEmpty() && new LoadTests(candidate, observation).couldBeCongestion()) {
+    if (!fullLinks.isEmpty() && new LoadTests(candidate, observation).couldBeCongestion()) {
       for (Member member : evidence.members) {
         double weight = member.responsibility * member.responsibility * evidence.getScale(member);
         int link = findCongestedLink(member, candidate.link, slowShare);

@@ -61,7 +61,7 @@ public final class Reports {
     List<Findings.Congestion> congestion = new ArrayList<>();
     List<Findings.SlowService> services = new ArrayList<>();
     Map<Integer, Double> floodedLinks =
-        observation.isWarmingUp() ? new TreeMap<>() : LoadMonitor.findFloodedLinks(observation);
+        observation.isWarmingUp() ? new TreeMap<>() : Incasts.findFloodedLinks(observation);
     Map<Integer, Integer> linkCountsBySwitch = new LinkedHashMap<>();
     for (Assessment assessment : observation.isWarmingUp() ? List.<Assessment>of() : assessments) {
       Candidate candidate = assessment.getCandidate();

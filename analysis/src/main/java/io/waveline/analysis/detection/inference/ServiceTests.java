@@ -6,8 +6,12 @@ import io.waveline.analysis.detection.inference.Decision.Cause;
 import io.waveline.analysis.detection.inference.ServiceEvidence.Service;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -29,6 +33,12 @@ final class ServiceTests {
   private static final double SOLE_SERVICE_SHARE = 0.97;
 
   private static final int SOLE_SERVICE_FLOW_COUNT = 10;
+
+  /** A port is slow on many hosts if it has this share of the slow flows of each. */
+  private static final double MIN_CONFINED_SHARE = 0.9;
+
+  private static final int MIN_SLOW_HOST_COUNT = 3;
+  private static final double MIN_SLOW_HOST_SHARE = 0.005;
 
   private static final double MIN_SPARED_FLOW_COUNT = 15;
   private static final double MIN_SMALL_FLOW_SHARE = 0.3;
@@ -54,17 +64,39 @@ final class ServiceTests {
     margin = MARGIN + FastLog.log(episode.windowCount);
   }
 
-  Decision testServices() {
+  /**
+   * Returns the ports that are slow on many hosts whose other services are not. A host that has
+   * only such a service shows nothing about its link.
+   */
+  static Set<Integer> findWidelySlowPorts(Collection<Candidate> hostCandidates, int hostCount) {
+    Map<Integer, Integer> hostCounts = new HashMap<>();
+    for (Candidate candidate : hostCandidates) {
+      ServiceEvidence evidence = candidate.episode.services;
+      if (candidate.isCause
+          && candidate.alarm == null
+          && evidence.getTopShare() >= MIN_CONFINED_SHARE) {
+        List<Service> ranked = evidence.rankServices();
+        if (getTopRecordShare(ranked) < SOLE_SERVICE_SHARE) {
+          hostCounts.merge(ranked.getFirst().port, 1, Integer::sum);
+        }
+      }
+    }
+    hostCounts
+        .values()
+        .removeIf(count -> count < Math.max(MIN_SLOW_HOST_COUNT, MIN_SLOW_HOST_SHARE * hostCount));
+    return hostCounts.keySet();
+  }
+
+  Decision testServices(Set<Integer> widelySlowPorts) {
     if (services.isEmpty() || services.getFirst().port == 0) {
       return new Decision(
           Cause.SERVICE, true, List.of(), "most slow flows belong to no frequent service");
     }
     Service top = services.getFirst();
-    double recordShare =
-        top.getTotalRecordCount()
-            / Math.max(1, sumServices(services, Service::getTotalRecordCount));
+    double recordShare = getTopRecordShare(services);
     boolean isSoleService =
         recordShare >= SOLE_SERVICE_SHARE
+            && !widelySlowPorts.contains(top.port)
             && episode.rivals.totals[strongestBand] >= SOLE_SERVICE_FLOW_COUNT;
     boolean areSeveralSlow =
         services.stream()
@@ -130,6 +162,11 @@ final class ServiceTests {
       excess += episode.rivals.totals[band] - episode.rivals.expected[band];
     }
     return otherExcess / Math.max(1e-6, getRecordShare(others) * excess);
+  }
+
+  private static double getTopRecordShare(List<Service> ranked) {
+    return ranked.getFirst().getTotalRecordCount()
+        / Math.max(1, sumServices(ranked, Service::getTotalRecordCount));
   }
 
   private double getRecordShare(List<Service> subset) {

@@ -28,6 +28,8 @@ final class Signature {
   /** A delayed flow has at most a quarter of its peers' throughput. */
   private static final int MIN_DELAYED_DEPTH_BINS = 8;
 
+  private static final int MIN_PAUSED_DEPTH_BINS = 20;
+
   /** These bound a flow's round trips: handshake and request, slow start, then a small window. */
   private static final double FIXED_ROUND_TRIPS = 3;
 
@@ -126,10 +128,14 @@ final class Signature {
    * those do not count.
    */
   boolean hasOutage(int direction) {
-    int channel = getAckChannel(direction);
     return getRate(STALLED, direction) >= MIN_CONNECTION_STALL_RATE
-        || (getCount(PAUSED, channel) >= MIN_ACK_STALL_COUNT
-            && getRate(PAUSED, channel) >= MIN_ACK_STALL_RATE);
+        || hasPauses(getAckChannel(direction))
+        || hasPauses(1 - direction);
+  }
+
+  private boolean hasPauses(int channel) {
+    return getCount(PAUSED, channel) >= MIN_ACK_STALL_COUNT
+        && getRate(PAUSED, channel) >= MIN_ACK_STALL_RATE;
   }
 
   /** Returns the share of the data flows of {@code direction} that the link slows. */
@@ -162,7 +168,11 @@ final class Signature {
       double delayMs = estimateRoundTripDelayMs(record, observation.getTopology());
       chanceCount *= CHANCE_DELAYED_SHARE;
       addCount(DELAYED, channel, (delayMs >= queueLimitMs ? count : 0) - chanceCount);
-      addCount(PAUSED, channel, (delayMs >= STALL_MS ? count : 0) - chanceCount);
+      addCount(
+          PAUSED,
+          channel,
+          (delayMs >= STALL_MS && record.depthBins() >= MIN_PAUSED_DEPTH_BINS ? count : 0)
+              - chanceCount);
     }
   }
 

@@ -54,6 +54,9 @@ public final class Watchlist {
    */
   final List<String> removedAlarmLinks = new ArrayList<>();
 
+  /** See {@link FabricSurge#getStartMs}. */
+  long surgeStartMs = Episode.NO_TIME;
+
   /** Returns the links whose alarm or congestion accounts for the slow flows that cross them. */
   public BitSet findEstablishedCauses() {
     BitSet links = new BitSet();
@@ -232,7 +235,8 @@ public final class Watchlist {
   public void writeTo(BinaryWriter writer) {
     writer
         .writeList(candidates.values(), Candidate::writeTo)
-        .writeList(removedAlarmLinks, (id, _) -> writer.writeString(id));
+        .writeList(removedAlarmLinks, (id, _) -> writer.writeString(id))
+        .writeLong(surgeStartMs);
   }
 
   public static Watchlist readFrom(BinaryReader reader) {
@@ -241,6 +245,7 @@ public final class Watchlist {
         .readList(Candidate::readFrom)
         .forEach(candidate -> watchlist.candidates.put(candidate.link, candidate));
     watchlist.removedAlarmLinks.addAll(reader.readList(BinaryReader::readString));
+    watchlist.surgeStartMs = reader.readLong();
     return watchlist;
   }
 }
