@@ -73,3 +73,16 @@ never reused and every promotion touches new pages. `replay` of 119M records int
 The time ratio is what matters, and the launcher sets it with a 512 MiB initial heap. Huge pages stay: their cost is paid
 once, and the tracer's tables are large. A tighter heap marks more often, so the topology's two million host and link
 objects became a few arrays; marking then took 0.2 to 0.3 s of such a run instead of 0.5 to 0.9.
+
+## Workers of a new node
+
+As in [analyze-speed.md](analyze-speed.md), threads that run profiled code at the same time contend for its counters. A
+node now starts with two workers, and from its third window adds two with each. `replay` of 119M records into three new
+nodes of 14 threads on a busy machine, one run each: the analysis threads took 63 CPU-seconds instead of 86 in user time,
+and 9 instead of 17 in system time, since fewer workers also touch less memory.
+
+## Options without effect
+
+Three new nodes and `replay` of 18.6M records of `medium`; five clusters at the same time on four cores. The nodes' user
+time was 51.3 s with the launcher's options, 51.8 with `MaxInlineLevel=6` and `InlineSmallCode=1000`, 51.5 without loop
+unrolling, 51.5 with four times higher thresholds again, and 48.5 with C1 only. What the compiler saves, the code loses.

@@ -34,13 +34,13 @@ final class LocalAnalysis {
   private final long windowStartMs;
   private final List<WindowWorker> workers;
 
-  LocalAnalysis(EventLoop loop, WindowContext context, List<HeldBatch> batches) {
-    this.loop = loop;
+  LocalAnalysis(NodeServices services, WindowContext context, List<HeldBatch> batches) {
+    this.loop = services.loop();
     this.windowStartMs = context.startMs();
     long minWorkerBytes =
         Math.max(MIN_WORKER_BYTES, MIN_WORKER_BYTES_PER_LINK * context.topology().getLinkCount());
     this.workers =
-        groupBatches(batches, loop.getComputeThreadCount(), minWorkerBytes).stream()
+        groupBatches(batches, services.workerLimit().advanceWindow(), minWorkerBytes).stream()
             .map(group -> new WindowWorker(context, group.batches))
             .toList();
   }

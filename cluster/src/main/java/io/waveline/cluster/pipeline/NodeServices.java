@@ -17,7 +17,8 @@ record NodeServices(
     BlobStore blobs,
     StateLog stateLog,
     RoutingReplica routing,
-    SegmentStore segments) {
+    SegmentStore segments,
+    WorkerLimit workerLimit) {
   /**
    * The period of all failure detection. Timeouts count ticks instead of reading the clock, so a
    * node that was paused does not blame others for the pause.

@@ -82,7 +82,14 @@ public final class Pipeline {
     Pipeline pipeline =
         new Pipeline(
             new NodeServices(
-                environment.loop(), membership, messenger, blobs, stateLog, routing, segments),
+                environment.loop(),
+                membership,
+                messenger,
+                blobs,
+                stateLog,
+                routing,
+                segments,
+                new WorkerLimit(environment.loop().getComputeThreadCount())),
             config);
     environment
         .network()

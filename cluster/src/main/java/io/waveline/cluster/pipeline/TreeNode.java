@@ -240,7 +240,7 @@ final class TreeNode {
       Consumer<WindowContext> onContext =
           context -> {
             if (!closed) {
-              analysis = new LocalAnalysis(services.loop(), context, batches);
+              analysis = new LocalAnalysis(services, context, batches);
               analysis.answerQuery(request.query(), onResult);
               prefetchContext(context.getEndMs());
             }
