@@ -71,7 +71,8 @@ shedding never ran together with a fault. A sixth of the seeds now have little m
 lose messages. 128 and 64 KiB never shed anything. 40 KiB shed in 1% of all seeds, but one in 2,500 failed: a single
 remaining owner shed part of a *normal* window. An owner promises a window half of its buffer, and a whole normal window
 takes more than 20 KiB, so the test was wrong. It now has 96 KiB and sends the surge six times over, with the same
-exemption.
+exemption. A second reader agreed, and asked whether shed copies still lose anything: without the exemption, 8 of 100
+seeds fail. Larger fabrics keep the large buffer, since `verify` could not hold even their normal windows.
 
 ## Speed
 

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class SimulatedCluster {
   private static final long LARGE_BUFFER_BYTES = 64 << 20;
 
-  /** Half of it holds a normal window even on a single owner, but not one of the surge. */
+  /** Half of it holds a normal window of the smallest fabric, but not one of the surge. */
   private static final long SMALL_BUFFER_BYTES = 96 << 10;
 
   final Simulation simulation;
@@ -54,7 +54,9 @@ final class SimulatedCluster {
     topologies =
         Stream.of(0, 1).map(workload.fabric::createTopology).map(EncodedTopology::of).toList();
     maxBufferedBytes =
-        simulation.getRandom().nextInt(6) == 0 ? SMALL_BUFFER_BYTES : LARGE_BUFFER_BYTES;
+        simulation.getRandom().nextInt(6) == 0 && analyzerCount <= 25
+            ? SMALL_BUFFER_BYTES
+            : LARGE_BUFFER_BYTES;
     ledger = new Ledger(this);
     availability = new Availability(this);
     for (int id = 0; id < analyzerCount; id++) {
