@@ -15,6 +15,7 @@ final class AlarmGate {
           Cause.SWITCH,
           Cause.PARALLEL_LINKS,
           Cause.SERVICE,
+          Cause.OTHER_LINK,
           Cause.OTHER_CONGESTION,
           Cause.LOAD_RISE,
           Cause.SURGE);

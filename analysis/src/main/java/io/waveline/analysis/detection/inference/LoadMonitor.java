@@ -239,7 +239,9 @@ final class LoadMonitor {
             && observation.baselines().getMeanUtilization(directedLink) < FULL_UTILIZATION)
         || (episode.loadSums[BASELINE + direction] > 0
             && rise >= SUDDEN_RISE_UTILIZATION
-            && rise >= 2 * observation.counts().getLoadErrorBytes(directedLink) / capacityBytes);
+            && (candidate.utilizations[direction] >= FULL_UTILIZATION
+                || rise
+                    >= 2 * observation.counts().getLoadErrorBytes(directedLink) / capacityBytes));
   }
 
   /** Returns whether {@code directedLink} has a high load or a surge of arrivals in this window. */

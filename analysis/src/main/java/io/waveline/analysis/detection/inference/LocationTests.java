@@ -15,9 +15,6 @@ final class LocationTests {
   /** With fewer parallel links between two regions, independent faults can be the majority. */
   private static final int MIN_REGION_SIBLING_COUNT = 4;
 
-  /** The share of the slow flows from which one service is a cause that parallel links share. */
-  private static final double DOMINANT_SERVICE_SHARE = 0.75;
-
   /** The evidence, in nats, for a mostly healthy switch that a link needs if a sibling is slow. */
   private static final double SWITCH_MARGIN = 4;
 
@@ -52,7 +49,7 @@ final class LocationTests {
         Siblings.isInterRegion(topology, candidate.link)
             && vote.siblingCount() < MIN_REGION_SIBLING_COUNT
             && !episode.hasShiftedTraffic
-            && episode.services.getTopShare() < DOMINANT_SERVICE_SHARE;
+            && !episode.services.hasDominantService();
     return new Decision(
         Cause.PARALLEL_LINKS,
         vote.evidence() >= 0 || mayFailTogether,

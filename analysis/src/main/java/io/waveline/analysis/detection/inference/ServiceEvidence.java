@@ -19,8 +19,19 @@ import java.util.TreeMap;
 final class ServiceEvidence {
   private static final int MAX_SERVICE_COUNT = 24;
 
-  /** One service of a healthy host can have this multiple of the host's outlier rates. */
-  private static final double RATE_TOLERANCE = 2.5;
+  /**
+   * One service of a healthy host can have this multiple of the host's outlier rates. Many windows
+   * make a persistent error significant, so its frequent bands get more as the episode goes on.
+   */
+  private static final double MAX_TOLERANCE = 2.5;
+
+  private static final double MIN_TOLERANCE = 1.5;
+  private static final double TOLERANCE_PER_WINDOW = 0.05;
+
+  /** A service dominates a window with this many slow flows if it has this share of them. */
+  private static final double MIN_DOMINATED_COUNT = 10;
+
+  private static final double DOMINANT_SHARE = 0.75;
 
   private static final double MIN_EXPECTED_COUNT = 0.02;
 
@@ -34,6 +45,8 @@ final class ServiceEvidence {
   private static final double MIN_CLUSTERS_PER_OUTLIER = 8;
 
   private final Map<Integer, Service> services = new TreeMap<>();
+
+  private boolean hasDominatedWindow;
 
   /** The counts of one port. Only a host link has records and expected counts. */
   static final class Service {
@@ -103,13 +116,17 @@ final class ServiceEvidence {
     /**
      * Returns the evidence that it is slower than tolerated, beyond {@code otherCounts} by band.
      */
-    double computeEvidence(double[] otherCounts) {
+    double computeEvidence(double[] otherCounts, int windowCount) {
+      double tolerance =
+          Math.min(MAX_TOLERANCE, MIN_TOLERANCE + TOLERANCE_PER_WINDOW * windowCount);
       double evidence = 0;
       for (int band = 0; band < BAND_COUNT; band++) {
         evidence +=
             FastLog.computeExcessEvidence(
                 getCount(band),
-                RATE_TOLERANCE * getExpectedCount(band) + otherCounts[band] + MIN_EXPECTED_COUNT);
+                (band <= Severity.MEDIUM ? tolerance : MAX_TOLERANCE) * getExpectedCount(band)
+                    + otherCounts[band]
+                    + MIN_EXPECTED_COUNT);
       }
       return evidence;
     }
@@ -120,7 +137,7 @@ final class ServiceEvidence {
         earlierCounts[band] =
             getCount(band) * window.getRecordCount() / Math.max(1, getRecordCount());
       }
-      if (window.computeEvidence(earlierCounts) >= ONSET_EVIDENCE) {
+      if (window.computeEvidence(earlierCounts, Integer.MAX_VALUE) >= ONSET_EVIDENCE) {
         onsets |= 1;
       }
       for (int index = 0; index < sums.length; index++) {
@@ -139,6 +156,7 @@ final class ServiceEvidence {
     Map<Integer, Service> window = new TreeMap<>();
     countRecords(evidence, recordCounts, observation, window);
     countSlowFlows(evidence, window);
+    hasDominatedWindow |= getTopShare(window, MIN_DOMINATED_COUNT) >= DOMINANT_SHARE;
     // The highest bit stays set, so that an old onset is not mistaken for none.
     services
         .values()
@@ -165,13 +183,22 @@ final class ServiceEvidence {
 
   /** Returns the share of the slow flows that the first service has. */
   double getTopShare() {
+    return getTopShare(services, 0);
+  }
+
+  /** Returns whether one service has had most of the slow flows, in all windows or in one. */
+  boolean hasDominantService() {
+    return hasDominatedWindow || getTopShare() >= DOMINANT_SHARE;
+  }
+
+  private static double getTopShare(Map<Integer, Service> services, double minCount) {
     double maxCount = 0;
     double totalCount = 0;
     for (Service service : services.values()) {
       maxCount = Math.max(maxCount, service.getSlowCount());
       totalCount += service.getSlowCount();
     }
-    return maxCount / Math.max(1e-6, totalCount);
+    return totalCount <= minCount ? 0 : maxCount / totalCount;
   }
 
   void halveCounts() {
@@ -246,15 +273,18 @@ final class ServiceEvidence {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeList(
-        services.values(),
-        (service, _) ->
-            Codecs.writeFloats(
-                writer.writeVarLong(service.port).writeSignedVarLong(service.onsets),
-                service.sums));
+    writer
+        .writeBoolean(hasDominatedWindow)
+        .writeList(
+            services.values(),
+            (service, _) ->
+                Codecs.writeFloats(
+                    writer.writeVarLong(service.port).writeSignedVarLong(service.onsets),
+                    service.sums));
   }
 
   void addFrom(BinaryReader reader) {
+    hasDominatedWindow = reader.readBoolean();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       Service service = services.computeIfAbsent(reader.readVarInt(), Service::new);
       service.onsets = reader.readSignedVarLong();

@@ -113,13 +113,16 @@ final class ServiceTests {
             100 * episode.services.getTopShare()));
   }
 
-  /** Tests the services that became slow with {@code first}, each by itself and all together. */
+  /**
+   * Tests the services that became slow with {@code first}, by the sum of their evidence, for which
+   * each further one pays a nat, and as one pool.
+   */
   private boolean areOthersSlow(Service first) {
     List<Service> others =
         services.stream()
             .filter(service -> service != first && service.coincidesWith(first))
             .toList();
-    if (first != services.getFirst() && first.computeEvidence(rackCounts) < margin) {
+    if (first != services.getFirst() && computeEvidence(first) < margin) {
       return false;
     }
     double evidence = 0;
@@ -131,7 +134,7 @@ final class ServiceTests {
       evidence +=
           episode.computeEvidence(pattern, band, sumCounts(others, band) - expected, expected);
     }
-    return others.stream().anyMatch(service -> service.computeEvidence(rackCounts) >= margin)
+    return 1 + sumServices(others, service -> Math.max(0, computeEvidence(service) - 1)) >= margin
         || (evidence >= margin
             && Math.max(compareRates(others, 0), compareRates(others, strongestBand))
                 >= MIN_RATE_SHARE);
@@ -149,8 +152,12 @@ final class ServiceTests {
         && getRecordShare(others) * slowCount >= MIN_SPARED_FLOW_COUNT
         && sumServices(slow, Service::getSmallSlowCount) >= MIN_SMALL_FLOW_SHARE * slowCount
         && sumServices(slow, Service::getClientSlowCount) <= MAX_CLIENT_SHARE * slowCount
-        && others.stream().noneMatch(service -> service.computeEvidence(rackCounts) >= margin)
+        && others.stream().noneMatch(service -> computeEvidence(service) >= margin)
         && compareRates(others, strongestBand) < MIN_RATE_SHARE / 2;
+  }
+
+  private double computeEvidence(Service service) {
+    return service.computeEvidence(rackCounts, episode.windowCount);
   }
 
   /** Returns the excess rate of {@code others} over that of all flows, from a band on. */
