@@ -18,6 +18,7 @@ public final class FabricRates {
   static final double MIN_RATE = 1e-5;
 
   private static final float MAX_DISPERSION = 8;
+  private static final float MAX_DISPERSION_STEP = 2;
 
   /** A disturbed window has this multiple of the usual medium and severe outliers. */
   private static final double DISTURBANCE_FACTOR = 1.6;
@@ -107,8 +108,9 @@ public final class FabricRates {
 
   void learnDispersion(boolean isHostLink, int band, double observed) {
     int index = (isHostLink ? 0 : Severity.BAND_COUNT) + band;
-    float updated =
-        dispersions[index] + getLearningRate(age + 4) * ((float) observed - dispersions[index]);
+    // A rare band expects so few outliers that one window with a fault would dominate the mean.
+    float limited = (float) Math.min(observed, MAX_DISPERSION_STEP * dispersions[index]);
+    float updated = dispersions[index] + getLearningRate(age + 4) * (limited - dispersions[index]);
     dispersions[index] = Math.clamp(updated, 1, MAX_DISPERSION);
   }
 

@@ -31,6 +31,11 @@ public final class HostOffsets {
    */
   private static final double SHRINKAGE = 0.1;
 
+  /** A window with up to this multiple of a host's mean number of flows is no surge. */
+  private static final double USUAL_FACTOR = 1.15;
+
+  private static final int MAX_SAMPLE_SIZE = 40_000;
+
   /** By directed host link. */
   private final short[] offsets;
 
@@ -55,21 +60,26 @@ public final class HostOffsets {
    */
   public void learnWindow(
       LinkCounts counts, NullModel model, LinkBaselines baselines, BitSet frozenLinks) {
-    double rate = model.getTailRate();
+    double rate = Math.min(model.getTailRate(), measureTailRate(counts, frozenLinks));
+    double arrivalFactor = Math.max(1, model.getArrivalFactor());
     for (int directedLink = 0; directedLink < offsets.length; directedLink++) {
       int link = directedLink >> 1;
       double expected = rate * counts.getExposure(link, directedLink & 1, Severity.MILD);
       if (expected > 0 && !frozenLinks.get(link)) {
-        double count = 0;
-        for (int band = 0; band < Severity.STALLED; band++) {
-          count += counts.getOutlierCount(link, directedLink & 1, band);
-        }
+        double count = countOutliers(counts, directedLink);
         double usual = rate * baselines.getMeanExposure(directedLink, Severity.MILD);
         double weight = baselines.getAge(link) == 0 ? 1 : Math.min(1, (2 * usual + 1) / expected);
         double information = PRIOR_COUNT + weight * expected + usual * baselines.getAge(link) / 2;
+        // The flows of a surge can be a peer group of their own without outliers, so only the
+        // usual number of flows can show that the host is fast.
+        double maxUsual =
+            baselines.getAge(link) == 0 ? expected : USUAL_FACTOR * arrivalFactor * usual + 1;
+        double residual =
+            count >= expected
+                ? Math.min(count, 3 * expected + 1) - expected
+                : Math.min(0, count - Math.min(expected, maxUsual));
         double error =
-            (Math.min(count, 3 * expected + 1) - expected) / RATE_SLOPE
-                + SHRINKAGE * expected * offsets[directedLink] / UNITS_PER_OCTAVE;
+            residual / RATE_SLOPE + SHRINKAGE * expected * offsets[directedLink] / UNITS_PER_OCTAVE;
         offsets[directedLink] =
             (short)
                 Math.clamp(
@@ -79,6 +89,31 @@ public final class HostOffsets {
                     MAX_OFFSET);
       }
     }
+  }
+
+  /**
+   * Returns the share of outliers among the flows of the hosts that learn. A fall of all hosts'
+   * outliers must not raise all offsets, which would lower the thresholds further.
+   */
+  private double measureTailRate(LinkCounts counts, BitSet frozenLinks) {
+    double outlierCount = 0;
+    double exposure = 0;
+    int step = 2 * (offsets.length / MAX_SAMPLE_SIZE) + 1;
+    for (int directedLink = 0; directedLink < offsets.length; directedLink += step) {
+      if (!frozenLinks.get(directedLink >> 1)) {
+        outlierCount += countOutliers(counts, directedLink);
+        exposure += counts.getExposure(directedLink >> 1, directedLink & 1, Severity.MILD);
+      }
+    }
+    return (outlierCount + 1) / (exposure + 1);
+  }
+
+  private static double countOutliers(LinkCounts counts, int directedLink) {
+    double count = 0;
+    for (int band = 0; band < Severity.STALLED; band++) {
+      count += counts.getOutlierCount(directedLink >> 1, directedLink & 1, band);
+    }
+    return count;
   }
 
   /**

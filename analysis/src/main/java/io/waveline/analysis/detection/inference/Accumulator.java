@@ -206,7 +206,7 @@ final class Accumulator {
         rivals.totals[band] += count;
         rivals.hostPairs.getOrCreateCounts(hashHostPair(record))[band] += count;
         if (observation.getTopology().isHostLink(candidate.link)) {
-          Pauses.addFlow(rivals, record, member.channel, observation.context().startMs(), count);
+          Pauses.addFlow(rivals, record, observation.context().startMs(), count);
         }
       }
     }

@@ -3,6 +3,10 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The faults that each candidate is tested for. A fault has an effect (the share of flows that it
@@ -10,17 +14,24 @@ import io.waveline.analysis.detection.scoring.Severity;
  * does so).
  */
 final class Hypotheses {
-  private static final double[] HURT_SHARES = {
-    1.0 / 1024, 1.0 / 256, 1.0 / 64, 1.0 / 16, 0.2, 0.45, 0.85
-  };
-  private static final double[][] SHAPES = {
-    {0, 0.62, 0.28, 0.07, 0.02, 0.007, 0.003, 0},
-    {0, 0.38, 0.28, 0.18, 0.10, 0.04, 0.02, 0},
-    {0, 0.12, 0.17, 0.23, 0.24, 0.16, 0.08, 0},
-    {0, 0.02, 0.05, 0.35, 0.50, 0.06, 0.02, 0},
-    {0, 0.03, 0.04, 0.07, 0.14, 0.27, 0.42, 0.03},
-    {0, 0.01, 0.01, 0.02, 0.03, 0.05, 0.08, 0.80}
-  };
+  private static final double MAX_HURT_SHARE = 0.85;
+
+  /**
+   * One fault moves its flows to about one place in their groups, so most shapes are narrow. A
+   * small share of flows shows only at a rare level, so the lowest share falls with the shape's
+   * level.
+   */
+  private static final Effect[] EFFECTS =
+      Stream.of(
+              createEffects(1.0 / 48, 5, 0.68, 0.24, 0.06, 0.012, 0.005, 0.003, 0),
+              createEffects(1.0 / 100, 5, 0.15, 0.7, 0.1, 0.04, 0.005, 0.005, 0),
+              createEffects(1.0 / 300, 6, 0.04, 0.35, 0.48, 0.11, 0.01, 0.01, 0),
+              createEffects(1.0 / 1024, 6, 0.005, 0.02, 0.1, 0.68, 0.17, 0.025, 0),
+              createEffects(1.0 / 2048, 7, 0.005, 0.015, 0.055, 0.2, 0.34, 0.36, 0.025),
+              createEffects(1.0 / 100, 6, 0.3, 0.28, 0.19, 0.14, 0.06, 0.03, 0),
+              createEffects(1.0 / 2048, 7, 0.01, 0.01, 0.02, 0.03, 0.07, 0.14, 0.72))
+          .flatMap(List::stream)
+          .toArray(Effect[]::new);
 
   /**
    * The weight of each channel in each pattern. A flow whose data crosses a link can send its ACKs
@@ -30,11 +41,35 @@ final class Hypotheses {
     {1, 0, 0, 0}, {0, 1, 0, 0}, {1, 1, 0, 0}, {1, 0, 1, 0}, {0, 1, 0, 1}, {1, 1, 0.5, 0.5}
   };
 
-  static final int EFFECT_COUNT = HURT_SHARES.length * SHAPES.length;
+  static final int EFFECT_COUNT = EFFECTS.length;
   static final int PATTERN_COUNT = PATTERNS.length;
   static final int COUNT = EFFECT_COUNT * PATTERN_COUNT;
 
   private Hypotheses() {}
+
+  /** {@code shape} is the distribution of the hurt flows over the levels from 1 on. */
+  private static final class Effect {
+    final double hurtShare;
+    final double[] levelRates = new double[Severity.LEVEL_COUNT];
+    final double normalFlowCost;
+
+    Effect(double hurtShare, double[] shape) {
+      this.hurtShare = hurtShare;
+      Arrays.setAll(levelRates, level -> level == 0 ? 0 : hurtShare * shape[level - 1]);
+      normalFlowCost = -FastLog.log(1 - hurtShare);
+    }
+  }
+
+  /** Returns {@code count} effects of one shape, with hurt shares in geometric progression. */
+  private static List<Effect> createEffects(double minShare, int count, double... shape) {
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                new Effect(
+                    minShare * StrictMath.pow(MAX_HURT_SHARE / minShare, index / (count - 1.0)),
+                    shape))
+        .toList();
+  }
 
   /** Returns the number of hypotheses that apply; a host link has no patterns with ACK channels. */
   static int getCount(boolean isHostLink) {
@@ -59,11 +94,11 @@ final class Hypotheses {
 
   /** Returns the rate that {@code effect} adds to {@code level}. */
   static double getLevelRate(int effect, int level) {
-    return HURT_SHARES[effect / SHAPES.length] * SHAPES[effect % SHAPES.length][level];
+    return EFFECTS[effect].levelRates[level];
   }
 
   static double getHurtShare(int effect) {
-    return HURT_SHARES[effect / SHAPES.length];
+    return EFFECTS[effect].hurtShare;
   }
 
   /**
@@ -71,9 +106,7 @@ final class Hypotheses {
    * band}.
    */
   static double getNormalFlowCost(int effect, int band) {
-    return -FastLog.log(1 - getHurtShare(effect))
-        * getBandRate(effect, band)
-        / getHurtShare(effect);
+    return EFFECTS[effect].normalFlowCost * getBandRate(effect, band) / getHurtShare(effect);
   }
 
   /** Returns the evidence against {@code effect} that a healthy flow gives on average, in nats. */

@@ -37,19 +37,15 @@ record Pauses(Episode episode, int pattern) {
   private static final double MAX_PAUSES_PER_WINDOW = 0.4;
 
   /** The nats that must remain without the densest slots, or else with each burst counted once. */
-  private static final double REMAINING_MARGIN = 8;
+  private static final double REMAINING_MARGIN = 6;
 
-  private static final double BURST_MARGIN = 20;
+  private static final double BURST_MARGIN = 15;
 
-  /** Counts an outlier of a host link in the time slot and the channel in which it ended. */
-  static void addFlow(
-      Rivals rivals, OutlierFlow record, int channel, long windowStartMs, float count) {
+  /** Counts an outlier of a host link in the time slot in which it ended. */
+  static void addFlow(Rivals rivals, OutlierFlow record, long windowStartMs, float count) {
     if (record.durationMs() < MAX_DELAYED_FLOW_MS && record.getBand() != Severity.STALLED) {
-      int slot = (int) ((windowStartMs + record.endOffsetMs()) / SLOT_MS);
-      rivals
-              .timeSlots
-              .getOrCreateCounts((slot << 1 | channel) & Integer.MAX_VALUE)[record.getBand()] +=
-          count;
+      int slot = (int) ((windowStartMs + record.endOffsetMs()) / SLOT_MS) & Integer.MAX_VALUE;
+      rivals.timeSlots.getOrCreateCounts(slot)[record.getBand()] += count;
     }
   }
 
@@ -79,7 +75,7 @@ record Pauses(Episode episode, int pattern) {
     double scale = Math.min(1, arrivalCount / Math.max(1e-6, delayedCount));
     double evidence = 0;
     for (int band = 0; band < BAND_COUNT; band++) {
-      double expected = (1 - pausedShare / 2) * episode.rivals.expected[band];
+      double expected = (1 - pausedShare) * episode.rivals.expected[band];
       double excess = episode.rivals.totals[band] - scale * counts[band] - expected;
       evidence += episode.computeEvidence(pattern, band, excess, expected);
     }
@@ -91,7 +87,7 @@ record Pauses(Episode episode, int pattern) {
     Set<Integer> times =
         slots.stream()
             .filter(slot -> sumFromBand(slot.counts(), band) >= 0.5)
-            .map(slot -> slot.id() >> 1)
+            .map(Entry::id)
             .collect(Collectors.toSet());
     return FastLog.computeExcessEvidence(
         (double) times.stream().filter(time -> !times.contains(time - 1)).count(),

@@ -50,6 +50,9 @@ public final class PeerModel {
     }
   }
 
+  /** The shifts of the latest thresholds, which the workers remove from the window's histograms. */
+  private final Map<Long, Integer> shifts = new HashMap<>();
+
   /**
    * Ranks the pooled windows, which needs no sample and is most of the work. The returned function
    * gives the thresholds, lowered where its sample shows a general slowdown. It is valid until the
@@ -98,6 +101,7 @@ public final class PeerModel {
         .removeIf(entry -> sumCounts(entry.getValue()) > getUsualLimit(entry.getKey(), scale));
     Map<Long, Integer> serviceShifts = computeServiceShifts(current);
     ThresholdTable table = new ThresholdTable();
+    shifts.clear();
     groups.forEach(
         (key, histogram) -> {
           Ranking ranking = rankings.get(key);
@@ -105,8 +109,9 @@ public final class PeerModel {
             int shift = serviceShifts.getOrDefault(GroupKey.getService(key), 0);
             float[] observed = current.get(key);
             if (observed != null && sumCounts(histogram) >= PREFERRED_RECORD_COUNT) {
-              shift = Math.min(shift, measureShift(observed, findMedian(histogram)));
+              shift += measureShift(observed, findMedian(histogram) + shift);
             }
+            shifts.put(key, shift);
             table.putEntry(key, ranking.shiftSteps(shift));
           }
         });
@@ -133,8 +138,11 @@ public final class PeerModel {
       }
     }
     current.forEach(
-        (key, counts) ->
-            addShifted(counts, 0, groups.computeIfAbsent(key, _ -> new float[BIN_COUNT])));
+        (key, counts) -> {
+          float[] pooled = groups.computeIfAbsent(key, _ -> new float[BIN_COUNT]);
+          addShifted(counts, -countExcessShiftBins(key, counts, pooled), pooled);
+        });
+
     groups.values().removeIf(histogram -> sumCounts(histogram) == 0);
     if (groups.size() > MAX_GROUP_COUNT) {
       groups.entrySet().stream()
@@ -144,6 +152,19 @@ public final class PeerModel {
           .toList()
           .forEach(entry -> groups.remove(entry.getKey()));
     }
+  }
+
+  /**
+   * Returns by how much the removal of a shift has made a window faster than its group. The sample
+   * that sets the shift has records that are never learned, so this would raise the next shift.
+   */
+  private int countExcessShiftBins(long key, float[] window, float[] pooled) {
+    int shift = shifts.getOrDefault(key, 0);
+    return shift == 0
+        ? 0
+        : (int)
+            Math.round(
+                Math.clamp(findMedian(window) - findMedian(pooled), 0, -shift) / UNITS_PER_BIN);
   }
 
   /** Returns the records of {@code current} per pooled record. */
@@ -181,11 +202,11 @@ public final class PeerModel {
                 residuals.computeIfAbsent(GroupKey.getService(key), _ -> new float[BIN_COUNT]));
           }
         });
-    Map<Long, Integer> shifts = new HashMap<>();
+    Map<Long, Integer> serviceShifts = new HashMap<>();
     residuals.forEach(
         (service, histogram) ->
-            shifts.put(service, measureShift(histogram, CENTER_BIN * UNITS_PER_BIN)));
-    return shifts;
+            serviceShifts.put(service, measureShift(histogram, CENTER_BIN * UNITS_PER_BIN)));
+    return serviceShifts;
   }
 
   /** Returns the fall of the median as a negative value, or 0 unless a sign test confirms it. */

@@ -31,6 +31,28 @@ final class MaskedFlows {
     hasMaskedCoreLink = maskedLinks.length() > topology.getHostCount();
   }
 
+  /**
+   * Returns the masked host links, and the host links of the switches of masked links. A host whose
+   * slow flows were masked but whose other flows on the same paths were not would learn to be fast.
+   */
+  static BitSet findNearbyHostLinks(Topology topology, BitSet maskedLinks) {
+    BitSet links = maskedLinks.get(0, topology.getHostCount());
+    for (int link = maskedLinks.nextSetBit(topology.getHostCount());
+        link >= 0;
+        link = maskedLinks.nextSetBit(link + 1)) {
+      for (int direction = 0; direction < 2; direction++) {
+        int device = topology.getSourceDevice(2 * link + direction);
+        for (int port = 0; port < topology.getPortCount(device); port++) {
+          int neighborLink = topology.getEgressLink(device, port) >> 1;
+          if (topology.isHostLink(neighborLink)) {
+            links.set(neighborLink);
+          }
+        }
+      }
+    }
+    return links;
+  }
+
   /** Finds the masked flows, and takes them out of the histograms and the scored counts. */
   void maskFlows(HopCounters counters) {
     int flowCount = traced.batch.size();

@@ -14,6 +14,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.Tracer;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
 
 /**
  * Selects the records of a scored chunk that need their paths, and traces them: the outliers, the
@@ -45,6 +46,10 @@ final class TracedRecords {
   private final Topology topology;
   private final FabricLayout layout;
   private final TraceSample sample;
+
+  /** The links of the hosts whose records are all traced, so that they are masked exactly. */
+  private final BitSet hostsNearMasks;
+
   private final RecordColumns columns;
   private final int[] exporters;
   private final RecordTraits traits;
@@ -65,6 +70,7 @@ final class TracedRecords {
     topology = context.topology();
     layout = FabricLayout.of(topology);
     sample = query.traceSample();
+    hostsNearMasks = MaskedFlows.findNearbyHostLinks(topology, query.maskedLinks());
     columns = chunks.columns;
     exporters = chunks.exporters;
     tracer = new Tracer(context.routing(), query.distrustedSwitches());
@@ -130,10 +136,16 @@ final class TracedRecords {
     return exporters[row] != sourceSwitch && !layout.isExporting(sourceSwitch);
   }
 
+  private boolean mayBeMasked(int row) {
+    return hostsNearMasks.get(traits.senderLinks[row] >> 1)
+        || hostsNearMasks.get(traits.receiverLinks[row] >> 1);
+  }
+
   private int selectRecords(int rowCount) {
     int flowCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int optionalMask = needsPathForExporter(row) ? 0 : (scorer.levels[row] - 1) >> 31;
+      int optionalMask =
+          needsPathForExporter(row) || mayBeMasked(row) ? 0 : (scorer.levels[row] - 1) >> 31;
       int weight = 1 + ((sample.computeWeight(traits.loadBytes[row]) - 1) & optionalMask);
       long draw = (traits.hashes[row] * hashMultiplier) >>> Integer.SIZE;
       rows[flowCount] = row;

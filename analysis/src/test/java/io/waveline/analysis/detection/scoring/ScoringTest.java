@@ -63,6 +63,22 @@ class ScoringTest {
   }
 
   @Example
+  void aSampleThatIsSlowerThanTheLearnedRecordsDoesNotRaiseTheMedian() {
+    PeerModel model = learnModel();
+    for (int window = 0; window < 20; window++) {
+      int shift =
+          model
+              .prepareThresholds()
+              .apply(drawHistograms(2000, MEDIAN - 64))
+              .findEntry(GROUP)
+              .shift();
+      model.learnWindow(drawHistograms(2000, MEDIAN - shift), 0.5f);
+    }
+    assertThat(model.prepareThresholds().apply(new GroupHistograms()).findEntry(GROUP).median())
+        .isCloseTo(MEDIAN, within(16));
+  }
+
+  @Example
   void servicePortsAreTheFrequentOnesInAnyRange() {
     int[] countsByPort = new int[1 << 16];
     new Random(1).ints(20_000, 1, 1 << 16).forEach(port -> countsByPort[port]++);
