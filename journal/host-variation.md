@@ -35,3 +35,29 @@ into the tail. The absolute depth was the missing fact.
 
 The cost: 177 of that generator's 192 clear faults are named, against 175 at the start, and 64 of its 102 marginal faults against 67. Small added
 latency on busy hosts came close to the new limits, so they are 28% lower when both directions are slow, which a host's drift rarely causes.
+
+## Replacing the margins
+
+The fixed margins blocked 9 of 60 misses, some with over 200 nats. Among the links that only this test held back, the healthy ones
+were of three kinds, and each got its own remedy.
+
+| Healthy host | Remedy | Result |
+| --- | --- | --- |
+| Drifts: many outliers, few of them halved (9 of 113) | The required share of halved flows is 20% to 50%, by the measured persistent error of hosts | The factor fell from 2.8 and 4 to 1.5 and 2.5 |
+| Pauses: up to 205 nats from a few bursts | The evidence must survive without the densest half-seconds, or with each burst counted once | With a pause every 100 s, 164 hosts passed 15 nats and kept at most 5; 6 or 15 are required |
+| Has 1.2 to 1.5 times the fabric's rate, too little to be significant in its baseline | A candidate's rate is the posterior mean of its own, plus 0.7 standard errors | Healthy hosts over 30 nats in two quiet runs of 12,288 hosts: 7 before, 1 after |
+
+The third kind appeared only when the margins went. The baseline froze at the first evidence of a change, so a small error accumulated for
+minutes. A score that stays under the threshold now freezes a baseline for 30 windows at most.
+
+A first run at full size then raised four false alarms on host links, all just after incasts. The cause was in the offsets, and the margins had
+hidden it:
+
+| Guess | False alarms of this kind in three runs of 9,216 hosts with trace sampling |
+| --- | --- |
+| Start | 16 |
+| Hosts behind a masked link lose their outliers but keep their untraced flows. Trace all flows of those hosts | 12. Right for rack incasts, but the smaller part |
+| A sender's incast flows, 40 times its usual number, are a peer group of their own and have no outliers. The host learned to be 0.35 octaves faster. Only the usual number of flows now counts toward a higher offset | 0 |
+
+Not tried: a sign test on the flows above the median, which would estimate offsets more precisely than the tail does, but needs another
+counter for each host link.
