@@ -121,16 +121,25 @@ final class RowReader {
       columns.sourcePort[row] = ports & 0xffff;
       columns.destinationPort[row] = ports >>> 16;
       fields >>>= octetsShift;
-      int exponent = (int) keepLowBits(fields, octetsWidth);
-      columns.octets[row] = readNumber(Math.min(mantissaPosition, limit), exponent);
-      mantissaPosition += exponent;
+      int octetsExponent = (int) keepLowBits(fields, octetsWidth);
       fields >>>= octetsWidth;
-      exponent = (int) keepLowBits(fields, packetsWidth);
-      columns.packets[row] = readNumber(Math.min(mantissaPosition, limit), exponent);
-      mantissaPosition += exponent;
-      exponent = (int) (fields >>> packetsWidth);
-      columns.startUs[row] = readNumber(Math.min(mantissaPosition, limit), exponent);
-      mantissaPosition += exponent;
+      int packetsExponent = (int) keepLowBits(fields, packetsWidth);
+      int durationExponent = (int) (fields >>> packetsWidth);
+      int mantissaBits = octetsExponent + packetsExponent + durationExponent;
+      if (mantissaBits <= MAX_SINGLE_ACCESS_BITS && mantissaPosition + mantissaBits <= limit) {
+        long mantissas = readWord(mantissaPosition);
+        columns.octets[row] = expandNumber(mantissas, octetsExponent);
+        mantissas >>>= octetsExponent;
+        columns.packets[row] = expandNumber(mantissas, packetsExponent);
+        columns.startUs[row] = expandNumber(mantissas >>> packetsExponent, durationExponent);
+      } else {
+        int packetsPosition = mantissaPosition + octetsExponent;
+        columns.octets[row] = readNumber(Math.min(mantissaPosition, limit), octetsExponent);
+        columns.packets[row] = readNumber(Math.min(packetsPosition, limit), packetsExponent);
+        columns.startUs[row] =
+            readNumber(Math.min(packetsPosition + packetsExponent, limit), durationExponent);
+      }
+      mantissaPosition += mantissaBits;
     }
   }
 
@@ -167,13 +176,25 @@ final class RowReader {
   }
 
   private long readNumber(int position, int exponent) {
-    return ((readBits(position, exponent) | 1L << exponent) - 1) & Long.MAX_VALUE;
+    return expandNumber(readBits(position, exponent), exponent) & Long.MAX_VALUE;
+  }
+
+  private static long expandNumber(long bits, int exponent) {
+    long mask = (1L << exponent) - 1;
+    return (bits & mask) + mask;
+  }
+
+  /**
+   * Returns at least {@link MessageLayout#MAX_SINGLE_ACCESS_BITS} bits from {@code position} on.
+   */
+  private long readWord(int position) {
+    return LittleEndian.getLong(data, rowsOffset + (position >>> 3)) >>> (position & 7);
   }
 
   /** Returns {@code width} bits, 0 to 64, from bit {@code position} of the rows on. */
   private long readBits(int position, int width) {
     int offset = rowsOffset + (position >>> 3);
-    long bits = LittleEndian.getLong(data, offset) >>> (position & 7);
+    long bits = readWord(position);
     if (width > MAX_SINGLE_ACCESS_BITS) {
       bits |= (long) data[offset + Long.BYTES] << 1 << (63 - (position & 7));
       return bits & (-1L >>> -width);

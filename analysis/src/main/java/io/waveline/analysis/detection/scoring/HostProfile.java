@@ -17,7 +17,7 @@ public final class HostProfile {
   private static final int POD_SHIFT = 32;
   private static final int REGION_SHIFT = 52;
   private static final int SWITCH_MASK = (1 << 20) - 1;
-  private static final int REGION_PAIR_CLASS_COUNT = 4093;
+  private static final int REGION_PAIR_MASK = (1 << 11) - 1;
 
   private HostProfile() {}
 
@@ -34,32 +34,32 @@ public final class HostProfile {
 
   /** Returns the host's log throughput above its peers, in the steps of the sample query. */
   public static int getOffset(long profile) {
-    return (byte) profile;
+    return (int) profile << 24 >> 24;
   }
 
   public static int getSwitch(long profile) {
     return (int) profile >>> SWITCH_SHIFT;
   }
 
-  /** Returns 16 bits: the distance between the hosts, and the speed class of the slower link. */
-  public static int computePathClass(long sender, long receiver) {
-    int speedClass =
-        Math.min(
-            (int) sender >> SPEED_CLASS_SHIFT & MAX_SPEED_CLASS,
-            (int) receiver >> SPEED_CLASS_SHIFT & MAX_SPEED_CLASS);
+  /**
+   * Returns 0 within a rack, 1 within a pod, 2 within a region, and above that a class for each
+   * pair of regions. It has no branch, so that a loop over it is vectorized.
+   */
+  public static int computeDistanceClass(long sender, long receiver) {
     long difference = sender ^ receiver;
-    // 0 within a rack, 1 within a pod, otherwise 2, without a branch that would be mispredicted.
-    int distance =
-        (int) ((-(difference >>> SWITCH_SHIFT) >>> 63) + (-(difference >>> POD_SHIFT) >>> 63));
-    if (difference >>> REGION_SHIFT != 0) {
-      distance =
-          getRegionPairClass((int) (sender >>> REGION_SHIFT), (int) (receiver >>> REGION_SHIFT));
-    }
-    return distance << SPEED_CLASS_BITS | speedClass;
+    int first = (int) (sender >>> REGION_SHIFT);
+    int second = (int) (receiver >>> REGION_SHIFT);
+    int high = Math.max(first, second);
+    int pairClass = 1 + ((high * high + Math.min(first, second)) & REGION_PAIR_MASK);
+    return (int) ((-(difference >>> SWITCH_SHIFT) >>> 63) + (-(difference >>> POD_SHIFT) >>> 63))
+        + (pairClass & -(first ^ second) >> 31);
   }
 
-  private static int getRegionPairClass(int first, int second) {
-    int high = Math.max(first, second);
-    return 3 + (high * high + Math.min(first, second)) % REGION_PAIR_CLASS_COUNT;
+  /** Returns 16 bits: the distance class, and the speed class of the slower link. */
+  public static int computePathClass(int distanceClass, long sender, long receiver) {
+    return distanceClass << SPEED_CLASS_BITS
+        | Math.min(
+            (int) sender >> SPEED_CLASS_SHIFT & MAX_SPEED_CLASS,
+            (int) receiver >> SPEED_CLASS_SHIFT & MAX_SPEED_CLASS);
   }
 }

@@ -6,6 +6,7 @@ public final class LogThroughput {
   public static final int UNITS_PER_BIN = 16;
   public static final int BIN_COUNT = 160;
 
+  private static final int BIN_SHIFT = Integer.numberOfTrailingZeros(UNITS_PER_BIN);
   private static final int MAX_VALUE = BIN_COUNT * UNITS_PER_BIN - 1;
 
   /** The biased float exponent of 4 bytes/s, the origin of the scale. */
@@ -19,7 +20,8 @@ public final class LogThroughput {
   }
 
   public static int getBin(int value) {
-    return Math.clamp(value, 0, MAX_VALUE) / UNITS_PER_BIN;
+    // Unlike Math.clamp and a division, this is vectorized.
+    return Math.min(Math.max(value, 0), MAX_VALUE) >> BIN_SHIFT;
   }
 
   static float sumCounts(float[] histogram) {

@@ -20,6 +20,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.TraceStatus;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
+import java.util.Arrays;
 
 /**
  * Scores every record of a worker and counts it on its host links, counts the traced ones on their
@@ -128,14 +129,23 @@ public final class CountScan {
   private void computeIncrements(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       float bytes = traits.loadBytes[row];
-      float variance = traits.samplingIntervals[row] == 1 ? 0 : bytes * bytes * 0x1p-40f;
-      if (traits.hasTrait(row, PACKET_SAMPLED)) {
-        variance /= (float) Math.max(1, columns.packets[row]);
-      }
-      recordIncrements.counts[row] = 1;
+      float isSampled = Math.min(1, traits.samplingIntervals[row] - 1);
       recordIncrements.loads[row] = (long) (bytes * 0x1p-10f + 0.5f);
-      recordIncrements.variances[row] = (long) variance;
-      loadCounts[row] = 1;
+      recordIncrements.variances[row] = (long) (bytes * bytes * 0x1p-40f * isSampled);
+    }
+    Arrays.fill(recordIncrements.counts, 1);
+    Arrays.fill(loadCounts, 1);
+    if (traits.hasAnyTrait(PACKET_SAMPLED)) {
+      divideVariances(rowCount);
+    }
+  }
+
+  /** Each sampled packet is an independent sample. */
+  private void divideVariances(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (traits.hasTrait(row, PACKET_SAMPLED)) {
+        recordIncrements.variances[row] /= Math.max(1, columns.packets[row]);
+      }
     }
   }
 

@@ -23,7 +23,12 @@ final class GroupTable {
 
   private static final int SIZE_CLASS_COUNT = GroupKey.LONG_RECORD_CLASS + 1;
 
+  private static final int CACHE_BITS = 12;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private final ThresholdTable source;
+  private final long[] cachedKeys = new long[1 << CACHE_BITS];
+  private final int[] cachedRowOffsets = new int[1 << CACHE_BITS];
 
   /** Keys without a size class, which are few, so that their sparse table stays in the cache. */
   private final Long2IntOpenHashMap rowOffsetsByKey = new Long2IntOpenHashMap(64, 0.125f);
@@ -41,6 +46,7 @@ final class GroupTable {
     this.source = source;
     rowOffsetsByKey.defaultReturnValue(-1);
     createGroup(NO_KEY, 0);
+    Arrays.fill(cachedKeys, NO_KEY);
   }
 
   /** {@code key} has size class 0. */
@@ -50,14 +56,39 @@ final class GroupTable {
     return group >= 0 ? group : createGroup(key, sizeClass);
   }
 
-  /** Returns the value below which a record may be an outlier. */
-  int getFirstThreshold(int group) {
-    return firstThresholds[group];
+  /** Does {@link #getOrCreateGroup} for columns, with a direct-mapped cache of the keys. */
+  void findGroups(long[] keys, int[] sizeClasses, int count, int[] groups) {
+    for (int row = 0; row < count; row++) {
+      long key = keys[row];
+      int slot = (int) ((key * HASH_MULTIPLIER) >>> -CACHE_BITS);
+      int group = groupsBySizeClass[cachedRowOffsets[slot] + sizeClasses[row]];
+      if (cachedKeys[slot] != key || group < 0) {
+        group = getOrCreateGroup(key, sizeClasses[row]);
+        cachedKeys[slot] = key;
+        cachedRowOffsets[slot] = rowOffsetsByKey.get(key);
+      }
+      groups[row] = group;
+    }
+  }
+
+  /** Reads the value below which a record may be an outlier, and the shift, of each group. */
+  void readThresholds(int[] groups, int count, int[] groupThresholds, int[] groupShifts) {
+    for (int row = 0; row < count; row++) {
+      int group = groups[row];
+      int shift = shifts[group];
+      groupThresholds[row] = firstThresholds[group];
+      groupShifts[row] = shift;
+    }
   }
 
   /** Returns 1 if the group has thresholds, and otherwise 0. */
   int testThresholds(int group) {
-    return Predicates.testLess(Integer.MIN_VALUE, firstThresholds[group]);
+    return testThreshold(firstThresholds[group]);
+  }
+
+  static int testThreshold(int firstThreshold) {
+    int difference = firstThreshold ^ Integer.MIN_VALUE;
+    return (difference | -difference) >>> 31;
   }
 
   /** {@code correction} is what was added to the measured log throughput to give {@code value}. */
@@ -67,7 +98,11 @@ final class GroupTable {
 
   /** Returns the index of the counter for {@code value} without the group's shift. */
   int findCounter(int group, int value) {
-    return group * BIN_COUNT + LogThroughput.getBin(value - shifts[group]);
+    return getCounter(group, value - shifts[group]);
+  }
+
+  static int getCounter(int group, int unshiftedValue) {
+    return group * BIN_COUNT + LogThroughput.getBin(unshiftedValue);
   }
 
   /** Adds {@code increment} to a counter that {@link #findCounter} returned. */

@@ -9,6 +9,11 @@ final class Predicates {
     return (int) ((left - right) >>> 63);
   }
 
+  /** {@code value} must not be negative. */
+  static int testZero(int value) {
+    return (value - 1) >>> 31;
+  }
+
   /** The arguments must not be negative. */
   static int testEqual(long left, long right) {
     return (int) (((left ^ right) - 1) >>> 63);

@@ -1,7 +1,7 @@
 package io.waveline.analysis.detection.shard;
 
-import static io.waveline.analysis.detection.shard.Predicates.testEqual;
 import static io.waveline.analysis.detection.shard.Predicates.testLess;
+import static io.waveline.analysis.detection.shard.Predicates.testZero;
 import static io.waveline.analysis.detection.shard.RecordTraits.LONG;
 import static io.waveline.analysis.detection.shard.RecordTraits.PACKET_SAMPLED;
 import static io.waveline.analysis.detection.shard.RecordTraits.RANKED;
@@ -52,6 +52,12 @@ final class RecordScorer {
   private final byte[] portRanks = new byte[1 << 16];
 
   private final long[] keys = new long[CAPACITY];
+  private final int[] serviceSides = new int[CAPACITY];
+  private final int[] pathClasses = new int[CAPACITY];
+  private final int[] thresholds = new int[CAPACITY];
+  private final int[] shifts = new int[CAPACITY];
+  private final float[] octets = new float[CAPACITY];
+  private final float[] throughputs = new float[CAPACITY];
   private final float[] seconds = new float[CAPACITY];
   private final int[] corrections = new int[CAPACITY];
   private final int[] sizeClasses = new int[CAPACITY];
@@ -76,11 +82,17 @@ final class RecordScorer {
   void scoreChunk() {
     int rowCount = columns.size;
     findServices(rowCount);
+    encodeServices(rowCount);
     readProfiles(rowCount);
-    int longCount = computeThroughputs(rowCount);
+    encodePaths(rowCount);
+    ditherDurations(rowCount);
+    computeThroughputs(rowCount);
+    int longCount = selectLongRecords(rowCount);
     replaceLongValues(longCount);
-    findGroups(rowCount);
-    int slowCount = rankThroughputs(rowCount);
+    groups.findGroups(keys, sizeClasses, rowCount, sizeGroups);
+    groups.readThresholds(sizeGroups, rowCount, thresholds, shifts);
+    rankThroughputs(rowCount);
+    int slowCount = selectSlowRecords(rowCount);
     groups.incrementCounters(sizeCounters, rowCount);
     findLevels(slowCount);
     rankLongRecords(longCount);
@@ -102,57 +114,99 @@ final class RecordScorer {
 
   private void findServices(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      int sourcePort = columns.sourcePort[row];
-      int destinationPort = columns.destinationPort[row];
-      int destinationRank = portRanks[destinationPort];
-      int isSourceService = testLess(destinationRank, portRanks[sourcePort]);
-      int servicePort =
-          (sourcePort & -isSourceService)
-              | (destinationPort & -(testLess(0, destinationRank) & ~isSourceService));
+      int destinationRank = portRanks[columns.destinationPort[row] & 0xffff];
+      serviceSides[row] = destinationRank - portRanks[columns.sourcePort[row] & 0xffff];
+      servicePorts[row] = destinationRank;
+    }
+    // So far the columns hold the difference of the ranks and the destination's rank.
+    for (int row = 0; row < rowCount; row++) {
+      int sourceMask = serviceSides[row] >> 31;
+      int destinationMask = -servicePorts[row] >> 31 & ~sourceMask;
+      servicePorts[row] =
+          (columns.sourcePort[row] & sourceMask) | (columns.destinationPort[row] & destinationMask);
+      serviceSides[row] = -sourceMask;
+    }
+  }
+
+  private void encodeServices(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       int protocol = columns.protocol[row];
-      int protocolClass = 2 - 2 * testEqual(protocol, RecordTraits.TCP) - testEqual(protocol, UDP);
-      servicePorts[row] = servicePort;
+      int protocolClass = 2 - 2 * testZero(protocol ^ RecordTraits.TCP) - testZero(protocol ^ UDP);
       keys[row] =
           GroupKey.encodeService(
-              servicePort, isSourceService, protocolClass, columns.classOfService[row] >> 2 & 63);
+              servicePorts[row],
+              serviceSides[row],
+              protocolClass,
+              columns.classOfService[row] >> 2 & 63);
     }
   }
 
   private void readProfiles(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
+      pathClasses[row] =
+          HostProfile.computeDistanceClass(senderProfiles[row], receiverProfiles[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
       long sender = senderProfiles[row];
       long receiver = receiverProfiles[row];
-      keys[row] |=
-          (long) HostProfile.computePathClass(sender, receiver) << GroupKey.PATH_CLASS_SHIFT
-              | GroupKey.PACKET_SAMPLED * traits.testTrait(row, PACKET_SAMPLED)
-              | GroupKey.SMALL_PACKETS * traits.testTrait(row, SMALL_PACKETS)
-              | ((traits.testTrait(row, RANKED) - 1) & GroupTable.NO_KEY);
+      pathClasses[row] = HostProfile.computePathClass(pathClasses[row], sender, receiver);
       corrections[row] =
           -(HostProfile.getOffset(sender) + HostProfile.getOffset(receiver))
               * SampleQuery.OFFSET_STEP;
     }
   }
 
-  /** Returns the number of long records. */
-  private int computeThroughputs(int rowCount) {
-    int longCount = 0;
+  private void encodePaths(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      // Dithering by one timestamp tick and one histogram bin makes the distribution continuous, so
-      // that quantiles exist even if most records have the same size and a duration of zero.
+      int bits =
+          pathClasses[row] << GroupKey.PATH_CLASS_SHIFT
+              | ((int) GroupKey.PACKET_SAMPLED & -traits.testTrait(row, PACKET_SAMPLED))
+              | ((int) GroupKey.SMALL_PACKETS & -traits.testTrait(row, SMALL_PACKETS));
+      // All bits set are GroupTable.NO_KEY.
+      keys[row] |= bits | (traits.testTrait(row, RANKED) - 1);
+    }
+  }
+
+  /**
+   * Dithering by one timestamp tick and one histogram bin makes the distribution continuous, so
+   * that quantiles exist even if most records have the same size and a duration of zero.
+   */
+  private void ditherDurations(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       int dither = (int) (traits.hashes[row] >>> 48);
       float ditherUs = columns.timeResolutionUs[row] * (0.5f + (dither >>> 8) * 0x1p-8f);
       seconds[row] = (columns.endUs[row] - columns.startUs[row] + ditherUs) * 1e-6f;
       corrections[row] +=
           (dither & (LogThroughput.UNITS_PER_BIN - 1)) - LogThroughput.UNITS_PER_BIN / 2;
-      float octets =
-          (float) columns.octets[row]
-              * (traits.hasTrait(row, PACKET_SAMPLED) ? traits.samplingIntervals[row] : 1);
+    }
+  }
+
+  private void computeThroughputs(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int scale =
+          1 + ((traits.samplingIntervals[row] - 1) & -traits.testTrait(row, PACKET_SAMPLED));
+      octets[row] = traits.octets[row] * scale;
+      throughputs[row] = octets[row] / seconds[row];
+    }
+    // The compiler does not vectorize access to the bits of a float.
+    for (int row = 0; row < rowCount; row++) {
+      sizeClasses[row] = Math.getExponent(octets[row]);
+      values[row] = LogThroughput.encode(throughputs[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
       sizeClasses[row] =
-          Math.min(Math.getExponent(octets), GroupKey.LONG_RECORD_CLASS - 1)
+          Math.min(sizeClasses[row], GroupKey.LONG_RECORD_CLASS - 1)
               & -traits.testTrait(row, RANKED);
-      values[row] = LogThroughput.encode(octets / seconds[row]) + corrections[row];
+      values[row] += corrections[row];
+    }
+  }
+
+  private int selectLongRecords(int rowCount) {
+    int longCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int isSelected = traits.testTrait(row, LONG) & traits.testTrait(row, RANKED);
       longRows[longCount] = row;
-      longCount += traits.testTrait(row, LONG) & traits.testTrait(row, RANKED);
+      longCount += isSelected;
     }
     return longCount;
   }
@@ -172,22 +226,20 @@ final class RecordScorer {
     }
   }
 
-  private void findGroups(int rowCount) {
+  private void rankThroughputs(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      sizeGroups[row] = groups.getOrCreateGroup(keys[row], sizeClasses[row]);
+      scoredCounts[row] = GroupTable.testThreshold(thresholds[row]);
+      sizeCounters[row] = GroupTable.getCounter(sizeGroups[row], values[row] - shifts[row]);
+      levels[row] = Severity.STALLED_LEVEL & -traits.testTrait(row, STALLED);
     }
   }
 
-  /** Returns the number of records below their group's first threshold. */
-  private int rankThroughputs(int rowCount) {
+  private int selectSlowRecords(int rowCount) {
     int slowCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int group = sizeGroups[row];
-      scoredCounts[row] = groups.testThresholds(group);
-      sizeCounters[row] = groups.findCounter(group, values[row]);
-      levels[row] = Severity.STALLED_LEVEL * traits.testTrait(row, STALLED);
+      int isSlow = testLess(values[row], thresholds[row]);
       slowRows[slowCount] = row;
-      slowCount += testLess(values[row], groups.getFirstThreshold(group));
+      slowCount += isSlow;
     }
     return slowCount;
   }

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.shard;
 
 import static io.waveline.analysis.detection.shard.Predicates.testEqual;
 import static io.waveline.analysis.detection.shard.Predicates.testLess;
+import static io.waveline.analysis.detection.shard.Predicates.testZero;
 import static io.waveline.fabric.FlowBatch.CAPACITY;
 
 import io.waveline.analysis.detection.rounds.OutlierFlow;
@@ -12,7 +13,10 @@ import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 
-/** What each record of a chunk is, before it is compared with its peers. Indexed by row. */
+/**
+ * What each record of a chunk is, before it is compared with its peers. Indexed by row. Most loops
+ * are small, without branches or table lookups, so that the compiler vectorizes them.
+ */
 final class RecordTraits {
   // Bit positions in the traits of a record.
   /** The record may be one slice of a longer flow. */
@@ -65,6 +69,8 @@ final class RecordTraits {
 
   final int[] samplingIntervals = new int[CAPACITY];
 
+  final float[] octets = new float[CAPACITY];
+
   /** The octets that the record stands for in its window. */
   final float[] loadBytes = new float[CAPACITY];
 
@@ -94,8 +100,17 @@ final class RecordTraits {
     routing.findHosts(columns.sourceHigh, columns.sourceLow, rowCount, sourceHosts);
     routing.findHosts(columns.destinationHigh, columns.destinationLow, rowCount, destinationHosts);
     hashFlows(rowCount);
+    readSamplings(rowCount);
     estimateLoads(rowCount);
+    if ((combineBits(columns.flags, rowCount) & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
+      scaleCumulativeLoads(rowCount);
+    }
+    testPacketSizes(rowCount);
+    testDurations(rowCount);
     classifyPackets(rowCount);
+    if (testFlaglessPackets(rowCount) != 0) {
+      classifyFlaglessPackets(rowCount);
+    }
     orientFlows(rowCount);
   }
 
@@ -113,73 +128,130 @@ final class RecordTraits {
     return (int) hashes[row] & (OutlierFlow.HASH_RANGE - 1);
   }
 
+  boolean hasAnyTrait(int trait) {
+    return (combineBits(traits, columns.size) >> trait & 1) != 0;
+  }
+
   private void hashFlows(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       hashes[row] =
-          HashCommon.murmurHash3(
-              hashEndpoint(columns.sourceLow[row], columns.sourcePort[row])
-                  + hashEndpoint(columns.destinationLow[row], columns.destinationPort[row]));
+          hashEndpoint(columns.sourceLow[row], columns.sourcePort[row])
+              + hashEndpoint(columns.destinationLow[row], columns.destinationPort[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = HashCommon.murmurHash3(hashes[row]);
     }
   }
 
+  private void readSamplings(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int exporter = exporters[row];
+      int isSampled = layout.testPacketSampling(exporter);
+      samplingIntervals[row] = layout.getSamplingInterval(exporter);
+      traits[row] = isSampled << PACKET_SAMPLED;
+    }
+  }
+
+  /** The record's own interval takes precedence over the inventory's. */
   private void estimateLoads(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      int interval = columns.samplingInterval[row];
-      if (interval == 0) {
-        interval = layout.getSamplingInterval(exporters[row]);
-      }
-      float bytes = (float) columns.octets[row] * interval;
-      if (bytes > MAX_LOAD_BYTES) {
-        bytes = MAX_LOAD_BYTES;
-      }
+      int stated = columns.samplingInterval[row];
+      int interval = stated | (samplingIntervals[row] & -testZero(stated));
+      float recordOctets = (float) columns.octets[row];
+      samplingIntervals[row] = interval;
+      octets[row] = recordOctets;
+      loadBytes[row] = Math.min(MAX_LOAD_BYTES, recordOctets * interval);
+    }
+  }
+
+  private void scaleCumulativeLoads(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       if ((columns.flags[row] & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
         float durationUs = (float) (columns.endUs[row] - columns.startUs[row]);
-        bytes *= CUMULATIVE_SLICE_US / Math.max(CUMULATIVE_SLICE_US, durationUs);
+        loadBytes[row] *= CUMULATIVE_SLICE_US / Math.max(CUMULATIVE_SLICE_US, durationUs);
       }
-      samplingIntervals[row] = interval;
-      loadBytes[row] = bytes;
+    }
+  }
+
+  /** Sets SMALL_PACKETS for any protocol. */
+  private void testPacketSizes(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long recordOctets = columns.octets[row];
+      long headerOctets = columns.packets[row] * (MAX_HEADER_OCTETS + getExtraOctets(row));
+      traits[row] |=
+          (int) ((-recordOctets & ~(headerOctets - recordOctets)) >>> 63) << SMALL_PACKETS;
+    }
+  }
+
+  /** Sets LONG, and RANKED unless the record is empty or one packet without a duration. */
+  private void testDurations(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long durationUs = columns.endUs[row] - columns.startUs[row];
+      long hasSize = (-columns.octets[row] & -((columns.packets[row] ^ 1) | durationUs)) >>> 63;
+      traits[row] |= (int) ((LONG_RECORD_US - 1 - durationUs) >>> 63 << LONG | hasSize << RANKED);
     }
   }
 
   private void classifyPackets(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      long octets = columns.octets[row];
+      int isOtherProtocol = -(columns.protocol[row] ^ TCP) >>> 31;
+      int isUntimed = testZero(columns.timeResolutionUs[row]);
+      int lacksCounters = -(columns.flags[row] & FlowRecord.MISSING_COUNTERS) >>> 31;
+      traits[row] &= ~(isOtherProtocol << SMALL_PACKETS | (isUntimed | lacksCounters) << RANKED);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int isSyn = testZero((columns.tcpFlags[row] & (SYN | ACK)) ^ SYN);
+      int hasSmallPackets = testTrait(row, SMALL_PACKETS);
+      traits[row] = setStalled(traits[row] | hasSmallPackets << ACK_ONLY, hasSmallPackets & isSyn);
+    }
+  }
+
+  /** Returns 1 if {@link #testFlagless} does for any row. */
+  private int testFlaglessPackets(int rowCount) {
+    int result = 0;
+    for (int row = 0; row < rowCount; row++) {
+      result |= testFlagless(row);
+    }
+    return result;
+  }
+
+  /** Returns 1 for header-only packets of a sampled flow without TCP flags, and otherwise 0. */
+  private int testFlagless(int row) {
+    return testTrait(row, SMALL_PACKETS)
+        & testZero(columns.tcpFlags[row] | testTrait(row, PACKET_SAMPLED));
+  }
+
+  private void classifyFlaglessPackets(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       long packets = columns.packets[row];
       long durationUs = columns.endUs[row] - columns.startUs[row];
-      int isSampled = layout.testPacketSampling(exporters[row]);
-      int extraOctets =
-          IpAddress.isIpv4(columns.sourceHigh[row], columns.sourceLow[row]) ? 0 : IPV6_EXTRA_OCTETS;
-      int hasSmallPackets =
-          columns.protocol[row] == TCP && octets != 0
-              ? 1 - testLess(packets * (MAX_HEADER_OCTETS + extraOctets), octets)
-              : 0;
-      int tcpFlags = columns.tcpFlags[row];
-      int isLonePacket = 0;
-      int isStalled = hasSmallPackets & testEqual(tcpFlags & (SYN | ACK), SYN);
-      if ((tcpFlags | isSampled) == 0) {
-        isLonePacket = hasSmallPackets & testEqual(packets, 1);
-        int isRetried =
-            hasSmallPackets
-                & ~testLess(MAX_SYN_COUNT, packets)
-                & ~testLess(octets, packets * (extraOctets + MIN_SYN_OCTETS))
-                & ~testLess(durationUs, MIN_SYN_RETRY_US * (packets - 1));
-        isStalled = isLonePacketStalled ? isRetried : isRetried & ~isLonePacket;
-      }
-      int hasThroughput =
-          columns.timeResolutionUs[row] != 0
-                  && octets != 0
-                  && (columns.flags[row] & FlowRecord.MISSING_COUNTERS) == 0
-              ? 1 - (isStalled | testEqual((packets ^ 1) | durationUs, 0))
-              : 0;
-      traits[row] =
-          testLess(LONG_RECORD_US - 1, durationUs) << LONG
-              | isSampled << PACKET_SAMPLED
-              | (hasSmallPackets & ~isStalled) << ACK_ONLY
-              | isLonePacket << LONE_PACKET
-              | hasSmallPackets << SMALL_PACKETS
-              | isStalled << STALLED
-              | hasThroughput << RANKED;
+      int isLonePacket = testFlagless(row) & testEqual(packets, 1);
+      int isRetried =
+          testFlagless(row)
+              & ~testLess(MAX_SYN_COUNT, packets)
+              & ~testLess(columns.octets[row], packets * (getExtraOctets(row) + MIN_SYN_OCTETS))
+              & ~testLess(durationUs, MIN_SYN_RETRY_US * (packets - 1));
+      int isStalled = isLonePacketStalled ? isRetried : isRetried & ~isLonePacket;
+      traits[row] = setStalled(traits[row] | isLonePacket << LONE_PACKET, isStalled);
     }
+  }
+
+  private long getExtraOctets(int row) {
+    long ipv6Bits =
+        columns.sourceHigh[row] | (columns.sourceLow[row] ^ IpAddress.IPV4_PREFIX) >>> Integer.SIZE;
+    return (ipv6Bits | -ipv6Bits) >> 63 & IPV6_EXTRA_OCTETS;
+  }
+
+  private static int setStalled(int traits, int isStalled) {
+    return (traits & ~(-isStalled & (1 << ACK_ONLY | 1 << RANKED))) | isStalled << STALLED;
+  }
+
+  private static int combineBits(int[] values, int count) {
+    int bits = 0;
+    for (int index = 0; index < count; index++) {
+      bits |= values[index];
+    }
+    return bits;
   }
 
   /** A record with an unknown host keeps no trait. */
