@@ -54,7 +54,9 @@ final class Accumulator {
             || (candidate.alarm == null
                 && bestIncrement >= SUPPORT_EVIDENCE
                 && candidate.getScore() >= ONSET_SCORE);
-    if (candidate.quietWindowCount >= RESTART_QUIET_WINDOWS && maxIncrement >= ONSET_SCORE) {
+    if (maxIncrement >= ONSET_SCORE
+        && (candidate.quietWindowCount >= RESTART_QUIET_WINDOWS
+            || Timing.hasStepAfterWait(evidence, observation))) {
       // This may be a new event, whose own load has not been exported yet.
       candidate.episode.onsetMs = Episode.NO_TIME;
       candidate.episode.isRecurring =

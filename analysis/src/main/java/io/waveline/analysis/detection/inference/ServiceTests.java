@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.inference.Decision.Cause;
 import io.waveline.analysis.detection.inference.ServiceEvidence.Service;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -114,8 +115,8 @@ final class ServiceTests {
   }
 
   /**
-   * Tests the services that became slow with {@code first}, by the sum of their evidence, for which
-   * each further one pays a nat, and as one pool.
+   * Tests the services that became slow with {@code first}, by the sum of their evidence and as one
+   * pool.
    */
   private boolean areOthersSlow(Service first) {
     List<Service> others =
@@ -134,7 +135,7 @@ final class ServiceTests {
       evidence +=
           episode.computeEvidence(pattern, band, sumCounts(others, band) - expected, expected);
     }
-    return 1 + sumServices(others, service -> Math.max(0, computeEvidence(service) - 1)) >= margin
+    return sumEvidence(others) >= margin
         || (evidence >= margin
             && Math.max(compareRates(others, 0), compareRates(others, strongestBand))
                 >= MIN_RATE_SHARE);
@@ -154,6 +155,23 @@ final class ServiceTests {
         && sumServices(slow, Service::getClientSlowCount) <= MAX_CLIENT_SHARE * slowCount
         && others.stream().noneMatch(service -> computeEvidence(service) >= margin)
         && compareRates(others, strongestBand) < MIN_RATE_SHARE / 2;
+  }
+
+  /**
+   * Each service pays a nat. The rack's excess is spread over the services, except for the one that
+   * it would explain best, which may be slow in the whole rack.
+   */
+  private double sumEvidence(List<Service> subset) {
+    double sum = 0;
+    double maxExplained = 0;
+    for (Service service : subset) {
+      double share = getRecordShare(List.of(service));
+      double[] spreadCounts = Arrays.stream(rackCounts).map(count -> share * count).toArray();
+      double evidence = Math.max(1, service.computeEvidence(spreadCounts, episode.windowCount));
+      sum += evidence - 1;
+      maxExplained = Math.max(maxExplained, evidence - Math.max(1, computeEvidence(service)));
+    }
+    return sum - maxExplained;
   }
 
   private double computeEvidence(Service service) {

@@ -28,6 +28,8 @@ final class Timing {
   /** The onset is the latest time whose likelihood is within this many nats of the highest. */
   private static final double ONSET_CONFIDENCE = 3;
 
+  private static final double MIN_STEP_SHARE = 0.65;
+
   private static final int ONSET_STEP_MS = 200;
 
   private final List<Member> members;
@@ -62,6 +64,16 @@ final class Timing {
       }
     }
     episode.missedSlicePhases &= ((1L << phaseCount) - 1) & ~(1L << (windowIndex % phaseCount));
+  }
+
+  /**
+   * Returns whether an episode whose wait was over has most of its recent evidence in this window.
+   */
+  static boolean hasStepAfterWait(WindowEvidence evidence, Observation observation) {
+    long onsetMs = evidence.candidate.episode.onsetMs;
+    return onsetMs != Episode.NO_TIME
+        && observation.context().startMs() - onsetMs >= observation.sliceLatencyMs()
+        && evidence.conditionalEvidence >= MIN_STEP_SHARE * evidence.candidate.priority;
   }
 
   /**
