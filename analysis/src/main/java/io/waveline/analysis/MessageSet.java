@@ -1,6 +1,10 @@
 package io.waveline.analysis;
 
+import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
  * The distinct messages of one worker. An exporter's messages are adjacent and in sequence order,
@@ -75,5 +79,48 @@ public final class MessageSet {
   /** Returns the switch that exported message {@code index}, or {@code Topology.NONE}. */
   public int getExporterSwitch(int index) {
     return exporterSwitches[index];
+  }
+
+  /** Returns an empty builder of a set in which some of these messages are replaced. */
+  public Builder createBuilder() {
+    return new Builder();
+  }
+
+  /** Collects messages, in the order that a set requires. */
+  public final class Builder {
+    private final BinaryWriter addedBatch = new BinaryWriter();
+    private final LongArrayList newLocations = new LongArrayList();
+    private final IntArrayList newSwitches = new IntArrayList();
+    private final IntArrayList newHashes = new IntArrayList();
+    private final FlowMessage flyweight = new FlowMessage();
+    private long newRecordCount;
+
+    public void keepMessage(int index) {
+      newLocations.add(locations[index]);
+      newSwitches.add(exporterSwitches[index]);
+      newHashes.add(sampleHashes[index]);
+      newRecordCount += getMessage(index, flyweight).getRecordCount();
+    }
+
+    /** Copies {@code message}. */
+    public void addMessage(FlowMessage message, int exporterSwitch) {
+      newLocations.add((long) batches.length << Integer.SIZE | addedBatch.size());
+      newSwitches.add(exporterSwitch);
+      newHashes.add((int) message.hashId());
+      newRecordCount += message.getRecordCount();
+      message.writeTo(addedBatch);
+    }
+
+    public MessageSet build() {
+      byte[][] newBatches = Arrays.copyOf(batches, batches.length + 1);
+      newBatches[batches.length] = addedBatch.toByteArray();
+      return new MessageSet(
+          newBatches,
+          newLocations.elements(),
+          newSwitches.elements(),
+          newHashes.elements(),
+          newLocations.size(),
+          newRecordCount);
+    }
   }
 }

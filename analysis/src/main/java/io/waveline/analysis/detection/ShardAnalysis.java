@@ -10,6 +10,7 @@ import io.waveline.analysis.detection.rounds.Round;
 import io.waveline.analysis.detection.rounds.SampleQuery;
 import io.waveline.analysis.detection.shard.CountScan;
 import io.waveline.analysis.detection.shard.RetainedRecords;
+import io.waveline.analysis.detection.shard.SampleJoiner;
 import io.waveline.analysis.detection.shard.SampleScan;
 import io.waveline.common.BinaryReader;
 import java.util.Objects;
@@ -33,7 +34,7 @@ public final class ShardAnalysis {
 
   public ShardAnalysis(WindowContext context, MessageSet messages) {
     this.context = context;
-    this.messages = messages;
+    this.messages = SampleJoiner.joinSamples(messages);
   }
 
   public byte[] answer(byte[] query) {

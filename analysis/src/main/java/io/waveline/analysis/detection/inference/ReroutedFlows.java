@@ -1,7 +1,8 @@
 package io.waveline.analysis.detection.inference;
 
-import io.waveline.analysis.detection.inference.WindowEvidence.Member;
+import io.waveline.analysis.detection.inference.WindowEvidence.SlowFlow;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
+import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.FlowKey;
@@ -10,9 +11,14 @@ import io.waveline.fabric.RoutingView;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TraceStatus;
 import io.waveline.fabric.Tracer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Finds the slow flows that a route change has moved off a faulty link. They back off for up to a
@@ -29,6 +35,13 @@ final class ReroutedFlows {
    */
   private static final double MIN_FAULT_PRIORITY = 50;
 
+  /** What a link that is not known to be faulty needs among a cause's severe outliers. */
+  private static final int MIN_COMMON_COUNT = 3;
+
+  private static final double MIN_COMMON_SHARE = 0.6;
+  private static final double MIN_COMMON_EVIDENCE = 4;
+  private static final int MAX_CONTROL_FLOW_COUNT = 32;
+
   private static final int MAX_TRACED_FLOW_COUNT = 2048;
   private static final int TCP_PROTOCOL = 6;
 
@@ -36,6 +49,7 @@ final class ReroutedFlows {
   private final RoutingView routing;
   private final Tracer tracer;
   private final BitSet faultyLinks;
+  private int tracedCount;
 
   private ReroutedFlows(Observation observation, BitSet faultyLinks) {
     this.observation = observation;
@@ -56,63 +70,122 @@ final class ReroutedFlows {
         faultyLinks.set(candidate.link);
       }
     }
-    if (faultyLinks.isEmpty()) {
-      return;
-    }
     ReroutedFlows flows = new ReroutedFlows(observation, faultyLinks);
-    int tracedCount = 0;
     for (WindowEvidence cause : causes) {
       Candidate candidate = cause.candidate;
-      if (candidate.alarm != null || candidate.isCongested() || cause.isOpaque()) {
-        continue;
-      }
-      for (Member member : cause.members) {
-        OutlierFlow record = member.flow.record;
-        if (record.getBand() != Severity.MILD
-            && tracedCount++ < MAX_TRACED_FLOW_COUNT
-            && flows.hasLeftFaultyLink(record)) {
-          member.flow.baselineRate = 1;
-        }
+      if (candidate.alarm == null
+          && !candidate.isCongested()
+          && !observation.getTopology().isHostLink(candidate.link)
+          && !cause.isOpaque()) {
+        flows.explainCause(cause);
       }
     }
   }
 
-  private boolean hasLeftFaultyLink(OutlierFlow record) {
+  private void explainCause(WindowEvidence cause) {
+    List<SlowFlow> flows = cause.members.stream().map(member -> member.flow).distinct().toList();
+    Map<SlowFlow, IntSet> leftLinks = new LinkedHashMap<>();
+    for (SlowFlow flow : flows) {
+      if (flow.record.getBand() != Severity.MILD && tracedCount < MAX_TRACED_FLOW_COUNT) {
+        leftLinks.put(flow, findLeftLinks(flow.record));
+      }
+    }
+    int commonLink = findCommonLink(flows, leftLinks);
+    leftLinks.forEach(
+        (flow, links) -> {
+          if (links.contains(commonLink) || links.intStream().anyMatch(faultyLinks::get)) {
+            flow.baselineRate = 1;
+          }
+        });
+  }
+
+  /**
+   * Under route churn, a blackhole can stay unknown because all its flows have ambiguous paths. It
+   * is the link that the severe outliers have left significantly more often than the mild ones,
+   * which are mostly healthy flows. Returns that link or {@link Topology#NONE}.
+   */
+  private int findCommonLink(List<SlowFlow> flows, Map<SlowFlow, IntSet> leftLinks) {
+    List<IntSet> severe =
+        leftLinks.entrySet().stream()
+            .filter(entry -> entry.getKey().record.getBand() >= Severity.SEVERE)
+            .map(Map.Entry::getValue)
+            .toList();
+    Map<Integer, Integer> counts = new TreeMap<>();
+    severe.forEach(links -> links.forEach((int link) -> counts.merge(link, 1, Integer::sum)));
+    counts
+        .values()
+        .removeIf(count -> count < Math.max(MIN_COMMON_COUNT, MIN_COMMON_SHARE * severe.size()));
+    if (counts.isEmpty()) {
+      return Topology.NONE;
+    }
+    List<IntSet> mild =
+        flows.stream()
+            .filter(flow -> flow.record.getBand() == Severity.MILD)
+            .limit(MAX_CONTROL_FLOW_COUNT)
+            .map(flow -> findLeftLinks(flow.record))
+            .toList();
+    int commonLink = Topology.NONE;
+    double maxEvidence = MIN_COMMON_EVIDENCE;
+    for (Map.Entry<Integer, Integer> entry : counts.entrySet()) {
+      int link = entry.getKey();
+      double usualShare =
+          (mild.stream().filter(links -> links.contains(link)).count() + 1.0) / (mild.size() + 2);
+      double evidence = computeBinomialEvidence(entry.getValue(), severe.size(), usualShare);
+      if (evidence > maxEvidence) {
+        maxEvidence = evidence;
+        commonLink = link;
+      }
+    }
+    return commonLink;
+  }
+
+  /**
+   * Returns the evidence in nats that {@code count} of {@code total} exceeds {@code usualShare}.
+   */
+  private static double computeBinomialEvidence(int count, int total, double usualShare) {
+    double share = (double) count / total;
+    return share <= usualShare
+        ? 0
+        : count * FastLog.log(share / usualShare)
+            + (count == total ? 0 : (total - count) * FastLog.log((1 - share) / (1 - usualShare)));
+  }
+
+  /** Returns the links that the flow's data or ACKs would have crossed earlier, and now avoid. */
+  private IntSet findLeftLinks(OutlierFlow record) {
+    tracedCount++;
+    IntSet links = new IntOpenHashSet(0);
     Topology topology = observation.getTopology();
     IpAddress source = topology.getDevice(record.sourceHost()).address();
     IpAddress destination = topology.getDevice(record.destinationHost()).address();
-    if (source == null || destination == null) {
-      return false;
+    if (source != null && destination != null) {
+      FlowKey key =
+          new FlowKey(
+              source,
+              destination,
+              record.ports() >>> Short.SIZE,
+              record.ports() & 0xffff,
+              TCP_PROTOCOL);
+      long startMs =
+          observation.context().startMs() + record.endOffsetMs() - (long) record.durationMs();
+      addEarlierLinks(key, startMs, links);
+      addEarlierLinks(key.reverse(), startMs, links);
+      Arrays.stream(record.hops()).forEach(hop -> links.remove(hop >> 2));
     }
-    FlowKey key =
-        new FlowKey(
-            source,
-            destination,
-            record.ports() >>> Short.SIZE,
-            record.ports() & 0xffff,
-            TCP_PROTOCOL);
-    long startMs =
-        observation.context().startMs() + record.endOffsetMs() - (long) record.durationMs();
-    return hasLeftFaultyLink(key, startMs, record)
-        || hasLeftFaultyLink(key.reverse(), startMs, record);
+    return links;
   }
 
-  private boolean hasLeftFaultyLink(FlowKey key, long startMs, OutlierFlow record) {
+  private void addEarlierLinks(FlowKey key, long startMs, IntSet links) {
     long fromMs = Math.max(routing.getFromMs(), startMs - LOOKBACKS_MS[LOOKBACKS_MS.length - 1]);
     if (tracer.traceFlow(key, fromMs, startMs).status() != TraceStatus.AMBIGUOUS) {
-      return false;
+      return;
     }
     for (long lookbackMs : LOOKBACKS_MS) {
       long timeMs = Math.max(fromMs, startMs - lookbackMs);
       for (LinkBundle hop : tracer.traceFlow(key, timeMs, timeMs).hops()) {
-        int link = hop.directedLinks()[0] >> 1;
-        if (hop.directedLinks().length == 1
-            && faultyLinks.get(link)
-            && Arrays.stream(record.hops()).noneMatch(current -> current >> 2 == link)) {
-          return true;
+        if (hop.directedLinks().length == 1) {
+          links.add(hop.directedLinks()[0] >> 1);
         }
       }
     }
-    return false;
   }
 }

@@ -3,10 +3,14 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.inference.RivalLinks.Comparison;
 import io.waveline.analysis.detection.inference.WindowEvidence.Member;
 import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.RoutingView;
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +25,15 @@ final class RivalFits {
   /** A link that could carry this share of a cause's slow flows is tried in its place. */
   private static final double RIVAL_SHARE = 0.5;
 
+  /** A rival with this share of the slow flows can be cleared only by its normal flows. */
+  private static final double COVERING_SHARE = 0.9;
+
+  /** A rival's gain as the only cause, from which other causes are taken to have absorbed it. */
+  private static final double MIN_ABSORBED_GAIN = 200;
+
+  private static final double ABSORBED_RATIO = 4;
+
+  private static final double MIN_INTER_REGION_SHARE = 0.1;
   private static final double MIN_TESTED_GAIN = 1;
   private static final int MAX_COMPARISON_COUNT = 8192;
 
@@ -65,26 +78,37 @@ final class RivalFits {
       int link = evidence.candidate.link;
       boolean isWithdrawn =
           evidence.isOpaque() && !(routing.isRouted(2 * link) && routing.isRouted(2 * link + 1));
-      for (WindowEvidence rival : findRivals(evidence)) {
+      Int2DoubleMap shares = computeShares(evidence);
+      for (WindowEvidence rival : findRivals(evidence, shares)) {
         evidence.comparisons.add(
             isWithdrawn
                 ? new Comparison(rival.candidate.link, (float) gain, 0)
-                : compareRival(evidence, gain, hurtCount, rival));
+                : compareRival(evidence, gain, hurtCount, rival, shares.get(rival.candidate.link)));
       }
     }
     evidence.restoreRates();
   }
 
   /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
-  private static Comparison compareRival(
-      WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival) {
+  private Comparison compareRival(
+      WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival, double share) {
     rival.removeRates();
     double ownGain = rival.isSelected() ? evidence.fitRates() : gain;
-    double advantage = rival.fitRates() - ownGain;
-    rival.applyRates(rival.rates, 1);
+    double rivalGain = rival.fitRates();
+    double concentration = estimateConcentration(evidence, rival);
+    double advantage = rivalGain - ownGain + share * hurtCount * FastLog.log(concentration);
+    double[] rivalRates = Arrays.stream(rival.rates).map(rate -> concentration * rate).toArray();
+    rival.applyRates(rivalRates, 1);
     double remainingGain = evidence.fitRates();
-    rival.applyRates(rival.rates, -1);
+    rival.applyRates(rivalRates, -1);
     rival.restoreRates();
+    if (share >= COVERING_SHARE
+        && !evidence.isOpaque()
+        && rival.marginalEvidence
+            >= Math.max(MIN_ABSORBED_GAIN, ABSORBED_RATIO * Math.max(gain, rivalGain))) {
+      // Only the rival's other flows could clear it, and another cause has absorbed their outliers.
+      return new Comparison(rival.candidate.link, (float) gain, 0);
+    }
     // The rival's fitted rate ignores its normal flows, which the difference of the gains counts.
     double tolerantDifference =
         -advantage - hurtCount * FastLog.log(WindowEvidence.CAUSE_RATE_FACTOR);
@@ -92,6 +116,35 @@ final class RivalFits {
         Math.min(gain, Math.max(remainingGain, tolerantDifference))
             - Math.min(MAX_CHANCE_MARGIN, CHANCE_MARGIN_SHARE * gain);
     return new Comparison(rival.candidate.link, (float) (gain - margin), (float) advantage);
+  }
+
+  /**
+   * Light loss slows only the flows between regions, so a link that carries no others fits better
+   * than a faulty link below it. Returns the factor by which the rival's rate is higher among such
+   * flows.
+   */
+  private double estimateConcentration(WindowEvidence evidence, WindowEvidence rival) {
+    if (computeInterRegionShare(evidence) < COVERING_SHARE) {
+      return 1;
+    }
+    return 1 / Math.max(MIN_INTER_REGION_SHARE, computeInterRegionShare(rival));
+  }
+
+  /** Mild outliers are mostly healthy flows, and so a sample of the link's traffic. */
+  private double computeInterRegionShare(WindowEvidence evidence) {
+    Topology topology = observation.getTopology();
+    return evidence.members.stream()
+        .map(member -> member.flow.record)
+        .filter(record -> record.getBand() == Severity.MILD)
+        .mapToInt(
+            record ->
+                topology.getRegionIndex(topology.getAttachedSwitch(record.sourceHost()))
+                        == topology.getRegionIndex(
+                            topology.getAttachedSwitch(record.destinationHost()))
+                    ? 0
+                    : 1)
+        .average()
+        .orElse(1);
   }
 
   /**
@@ -125,7 +178,8 @@ final class RivalFits {
     }
   }
 
-  private List<WindowEvidence> findRivals(WindowEvidence evidence) {
+  /** Returns, by link, the share of the slow flows of {@code evidence} that may cross it. */
+  private static Int2DoubleMap computeShares(WindowEvidence evidence) {
     Int2DoubleOpenHashMap shares = new Int2DoubleOpenHashMap();
     Int2IntOpenHashMap lastMembers = new Int2IntOpenHashMap();
     double total = 0;
@@ -139,12 +193,18 @@ final class RivalFits {
         }
       }
     }
-    double minShare = RIVAL_SHARE * total;
+    for (Int2DoubleMap.Entry entry : shares.int2DoubleEntrySet()) {
+      entry.setValue(entry.getDoubleValue() / total);
+    }
+    return shares;
+  }
+
+  private List<WindowEvidence> findRivals(WindowEvidence evidence, Int2DoubleMap shares) {
     return IntStream.concat(
             shares
                 .keySet()
                 .intStream()
-                .filter(link -> link != evidence.candidate.link && shares.get(link) >= minShare),
+                .filter(link -> link != evidence.candidate.link && shares.get(link) >= RIVAL_SHARE),
             evidence.candidate.findTiedLinks().stream().mapToInt(Integer::intValue))
         .distinct()
         .filter(evidenceByLink::containsKey)

@@ -72,10 +72,11 @@ final class Siblings {
    * A sibling's outliers by cell.
    *
    * @param unexplained the excess that counts against its health
-   * @param covered those that it would have at the candidate's rate on flows that say nothing about
-   *     it
+   * @param shared those that the candidate explains
+   * @param coveredByOthers those that it would have, at the candidate's rate, among the flows that
+   *     cross another cause of the group
    */
-  private record SiblingExcess(float[] unexplained, float[] covered) {}
+  private record SiblingExcess(float[] unexplained, float[] shared, float[] coveredByOthers) {}
 
   Siblings(Watchlist watchlist, List<WindowEvidence> evidences, Observation observation) {
     this.watchlist = watchlist;
@@ -123,15 +124,22 @@ final class Siblings {
 
   /**
    * Returns the direction of each link of the group that corresponds to the candidate's direction
-   * 0.
+   * 0: the parallel one on the same side of the switch, and the one that continues it on the other
+   * side.
    */
   private int[] listSiblings(int link, int group) {
     if (group == PARALLEL_GROUP) {
       return ParallelLinks.of(topology).getSet(2 * link);
     }
     int device = getEndDevice(topology, link, group);
+    int neighborTier = topology.getTier(getEndDevice(topology, link, 1 - group));
     return IntStream.range(0, topology.getPortCount(device))
-        .map(port -> topology.getEgressLink(device, port) ^ group)
+        .map(port -> topology.getEgressLink(device, port))
+        .map(
+            egress ->
+                egress
+                    ^ group
+                    ^ (topology.getTier(topology.getTargetDevice(egress)) == neighborTier ? 0 : 1))
         .toArray();
   }
 
@@ -158,7 +166,12 @@ final class Siblings {
       WindowEvidence evidence, int group, Int2ObjectOpenHashMap<float[]> shared) {
     Candidate candidate = evidence.candidate;
     int[] directedLinks = listSiblings(candidate.link, group);
-    IntSet links = IntOpenHashSet.toSet(IntStream.of(directedLinks).map(link -> link >> 1));
+    // A cause between other tiers explains the candidate's flows as it does those of its peers.
+    IntSet links =
+        IntOpenHashSet.toSet(
+            IntStream.of(directedLinks)
+                .map(link -> link >> 1)
+                .filter(link -> sumTiers(link) == sumTiers(candidate.link)));
     links.remove(candidate.link);
     int pattern = candidate.getPattern();
     int firstBand = findFirstBand(candidate.episode, pattern);
@@ -188,6 +201,7 @@ final class Siblings {
     double count = 0;
     double background = 0;
     double fullExcess = 0;
+    double otherCount = 0;
     for (int ownChannel = 0; ownChannel < CHANNEL_COUNT; ownChannel++) {
       double weight = Hypotheses.getChannelWeight(pattern, ownChannel);
       int channel = ownChannel ^ (directedLink & 1);
@@ -199,16 +213,16 @@ final class Siblings {
         double explained = Math.max(0, outlierCount - expected - excess.unexplained[cell]);
         count += weight * (outlierCount - (1 - EXPLAINED_NOISE_SHARE) * explained);
         background += weight * (expected + EXPLAINED_NOISE_SHARE * explained);
-        double otherExposure =
-            Math.max(0, exposure - Math.max(0, explained - excess.covered[cell]));
+        otherCount += weight * excess.coveredByOthers[cell];
+        double covered = excess.shared[cell] + excess.coveredByOthers[cell];
+        double otherExposure = Math.max(0, exposure - Math.max(0, explained - covered));
         fullExcess +=
-            weight
-                * (evidence.rates[Episode.getCell(ownChannel, band)] * otherExposure
-                    - excess.covered[cell]);
+            weight * (evidence.rates[Episode.getCell(ownChannel, band)] * otherExposure - covered);
       }
     }
     if (fullExcess <= 0) {
-      return 0;
+      // Without this, noise would make a sibling look healthy whose flows all cross other causes.
+      return (float) ((SLOW_RATE_SHARE - HEALTHY_RATE_SHARE) * Math.max(fullExcess, -otherCount));
     }
     // The candidate was selected for its high count, so its rate is taken at a lower bound.
     fullExcess *= Math.max(MIN_RATE_BOUND, 1 - 1 / Math.sqrt(evidence.hurtCount));
@@ -230,7 +244,7 @@ final class Siblings {
       WindowEvidence evidence, int link, IntSet groupLinks, float[] shared, int firstBand) {
     float[] own = countOwnExcess(link, shared);
     float[] others = new float[Episode.CELL_COUNT];
-    float[] covered = shared.clone();
+    float[] covered = new float[Episode.CELL_COUNT];
     double rate = getHighestRate(evidence, firstBand);
     for (Overlap overlap : overlaps.getOrDefault(link, List.of())) {
       int cause = overlap.cause.candidate.link;
@@ -248,12 +262,17 @@ final class Siblings {
       balance += cell % BAND_COUNT < firstBand ? 0 : own[cell] - MIN_OWN_SHARE * others[cell];
     }
     if (balance < 0) {
-      return new SiblingExcess(own, covered);
+      return new SiblingExcess(own, shared, covered);
     }
     for (int cell = 0; cell < own.length; cell++) {
       own[cell] += others[cell];
     }
-    return new SiblingExcess(own, shared);
+    return new SiblingExcess(own, shared, new float[Episode.CELL_COUNT]);
+  }
+
+  private int sumTiers(int link) {
+    return topology.getTier(getEndDevice(topology, link, 0))
+        + topology.getTier(getEndDevice(topology, link, 1));
   }
 
   /** Returns the strongest band, or a lower deep one with much of the excess. */
