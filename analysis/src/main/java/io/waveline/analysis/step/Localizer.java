@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * merged answers to {@link #accept}, until {@link #isDone}. One thread at a time.
  */
 public final class Localizer {
+  /** The round, counted from 1, in which the workers read all of their records. */
+  public static final int LONGEST_ROUND = 2;
+
   private final WindowContext context;
   private final CoverageEstimator coverageEstimator;
   private final Detector detector;

@@ -39,7 +39,9 @@ final class ShardOwner {
   private final PipelineCounters counters;
   private final long maxBytes;
   private final NavigableMap<Long, OpenWindow> windows = new TreeMap<>();
+  private Runnable onRoom = () -> {};
   private long heapBytes;
+  private long lastCountedWindowMs = Long.MIN_VALUE;
   private long lastShedWindowMs = ClusterState.NO_WINDOW;
 
   ShardOwner(NodeServices services, CommitLookup lookup, PipelineCounters counters, long maxBytes) {
@@ -69,9 +71,23 @@ final class ShardOwner {
     if (heapBytes < Math.min(MAX_FAR_BYTES, maxBytes / 4)) {
       windowCount = FAR_WINDOW_COUNT;
     } else if (heapBytes < maxBytes && heapBytes - getWindowBytes(oldestMs) < maxBytes / 2) {
-      windowCount = NEAR_WINDOW_COUNT;
+      windowCount = NEAR_WINDOW_COUNT + (lastCountedWindowMs >= oldestMs ? 1 : 0);
     }
     return oldestMs + windowCount * Windows.LENGTH_MS;
+  }
+
+  /** Sets who is told when {@link #getAcceptBeforeMs} may have risen without a commit. */
+  void setRoomListener(Runnable listener) {
+    onRoom = listener;
+  }
+
+  /**
+   * Makes room for the next window of a backlog already when the step has passed over this node's
+   * records. It then arrives while the localizer concludes, instead of slowing the next step down.
+   */
+  void markWindowCounted(long startMs) {
+    lastCountedWindowMs = startMs;
+    onRoom.run();
   }
 
   /** Takes a valid batch of an owned shard and an uncommitted window, if there is room. */

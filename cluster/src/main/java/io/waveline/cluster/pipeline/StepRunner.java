@@ -177,8 +177,8 @@ final class StepRunner {
     root.gatherResults(
         new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery()),
         answer -> answer.ifPresent(summaries -> acceptSummaries(window, step, summaries)));
-    // The second round is the longest wait, in which the copies delay nothing.
-    if (++roundCount == 2) {
+    // The copies delay nothing while this node waits for the longest round.
+    if (++roundCount == Localizer.LONGEST_ROUND) {
       handOverCheckpoint(window);
     }
   }
@@ -201,7 +201,7 @@ final class StepRunner {
 
   private void finishStep(WindowCommit window, WindowResult result) {
     stepRunning = false;
-    if (roundCount < 2) {
+    if (roundCount < Localizer.LONGEST_ROUND) {
       handOverCheckpoint(window);
     }
 

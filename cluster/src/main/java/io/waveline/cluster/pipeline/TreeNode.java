@@ -1,6 +1,7 @@
 package io.waveline.cluster.pipeline;
 
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.step.Localizer;
 import io.waveline.analysis.step.Summaries;
 import io.waveline.cluster.pipeline.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.AttemptReport.Suspicion;
@@ -50,6 +51,7 @@ final class TreeNode {
   private final Map<Integer, Long> stepLagsMs = new HashMap<>();
 
   private long stepWindowMs;
+  private int stepRoundCount;
   private boolean closed;
 
   /** One request, and the results that have arrived for it. */
@@ -79,6 +81,9 @@ final class TreeNode {
       }
       gathers.remove(this);
       responder.accept(Optional.of(results));
+      if (request.type() == TreeRequest.Type.QUERY && ++stepRoundCount == Localizer.LONGEST_ROUND) {
+        owner.markWindowCounted(request.windowStartMs());
+      }
     }
   }
 
@@ -147,6 +152,7 @@ final class TreeNode {
     if (request.type() == TreeRequest.Type.QUERY && request.windowStartMs() != stepWindowMs) {
       stepWindowMs = request.windowStartMs();
       stepLagsMs.clear();
+      stepRoundCount = 0;
     }
     Gather gather = new Gather(request, responder);
     gathers.add(gather);

@@ -75,14 +75,14 @@ final class Candidate {
 
   int findBestHypothesis() {
     int best = 0;
-float bestScore = scores[0];
-for (int hypothesis = 1; hypothesis < scores.length; hypothesis++) {
-if (scores[hypothesis] > bestScore) {
-best = hypothesis;
-bestScore = scores[hypothesis];
-}
-}
-return best;
+    float bestScore = scores[0];
+    for (int hypothesis = 1; hypothesis < scores.length; hypothesis++) {
+      if (scores[hypothesis] > bestScore) {
+        best = hypothesis;
+        bestScore = scores[hypothesis];
+      }
+    }
+    return best;
   }
 
   double getScore() {

@@ -45,9 +45,12 @@ final class Hypotheses {
   static final int PATTERN_COUNT = PATTERNS.length;
   static final int COUNT = EFFECT_COUNT * PATTERN_COUNT;
 
-  private static final double[] NORMAL_FLOW_COSTS = IntStream.range(0, Severity.BAND_COUNT * EFFECT_COUNT).mapToDouble(index -> computeNormalFlowCost(index % EFFECT_COUNT, index / EFFECT_COUNT)).toArray();
+  private static final double[] NORMAL_FLOW_COSTS =
+      IntStream.range(0, Severity.BAND_COUNT * EFFECT_COUNT)
+          .mapToDouble(index -> computeNormalFlowCost(index % EFFECT_COUNT, index / EFFECT_COUNT))
+          .toArray();
 
-private Hypotheses() {}
+  private Hypotheses() {}
 
   /** {@code shape} is the distribution of the hurt flows over the levels from 1 on. */
   private static final class Effect {
@@ -108,10 +111,10 @@ private Hypotheses() {}
    * band}.
    */
   static double getNormalFlowCost(int effect, int band) {
-return NORMAL_FLOW_COSTS[band * EFFECT_COUNT + effect];
-}
+    return NORMAL_FLOW_COSTS[band * EFFECT_COUNT + effect];
+  }
 
-private static double computeNormalFlowCost(int effect, int band) {
+  private static double computeNormalFlowCost(int effect, int band) {
     return EFFECTS[effect].normalFlowCost * getBandRate(effect, band) / getHurtShare(effect);
   }
 
