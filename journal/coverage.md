@@ -79,6 +79,10 @@ seeds 1 to 90 of the independent generator (2,660 windows).
   of their volume or its root (49, 45), a recent mean with weight 0.15 or 0.5 (44, 52), a long-term weight of 0.03 or
   0.15 (46, 42), keeping surges out of the long-term mean (51).
 
+On 12 seeds from 201 on that were not used above (2,688 windows of the three cases with silent exporters), windows beyond
+2 points fell from 66 to 18, the worst error from 8.1 to 3.1, and those on the wrong side of 95% by more than a point
+from 12 to none.
+
 What remains cannot be read from sequence numbers and volumes. Which racks hold an incast's senders is a random
 draw, and nothing is delivered from a silent one. In the worst run, the incasts multiplied the volumes of single racks
 in one region by anything from 1 to 7, and six silent racks took more than the mean. Two fabrics that differ only in

@@ -98,6 +98,10 @@ On the 79 runs, one of 384 faults changes class (marginal to clear). Four runs o
 hundredth second of every host had no false alarm. Eleven runs of `events` had one: a rack-wide incast's own flows
 reached a chronically slow host over uplinks that were not full, and changed its mix of flows. They are now ignored.
 
+Two limits showed up in later scenarios. When two of a spine's three links fail alike in the same millisecond, the
+third link carries most of the same flows and the prior names it. And a link is named once in a run, so a second fault
+on it counts as beyond the oracle. No built-in case has two faults on one link.
+
 ### What it is still told
 
 Without the labels of congestion and slow services, and with no other change, it raised 14 false alarms in 5 runs of

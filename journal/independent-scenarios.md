@@ -94,3 +94,27 @@ marginal ones, and no false alarm.
 - **Coverage** errs by up to 8 points on held-out seeds, in runs where exporters are lost or silent while
   incasts or surges change what they would have sent.
 - **Not tried:** more than 18,432 hosts, IPv6, NetFlow and sFlow, and active timeouts other than 10 s.
+
+## A second set
+
+Written by a model that had read the simulator and the first generator, but not the detector: 29 scenarios for our
+simulator, 3 seeds each from 201 on, and 21 variants of the first generator with 4 to 6 seeds each. The variants add
+incasts that spill over to the rack or cause timeouts, single elephants, slow racks and regions, hosts that start late,
+long flows only, services spread over many ports, UDP, faults that ramp up, and a 60 s active timeout.
+
+| Kind of error | Scenario | First seen, ac41f64 or 1ae4fe0 |
+| --- | --- | --- |
+| Many equal faults on a few hundred hosts hide each other | `same-onset` | 48 of 63 clear faults named |
+| A link without traffic in the quiet start has no baseline | `fault-after-undrain` | 0 of 5 |
+| A fault behind a wrong seed is blamed on its sibling | `fault-behind-wrong-seed` | 4 false alarms |
+| A faulty link that an incast's flows cross is excused | `uniform-bulk` | 70 to 120 s, and 2 false alarms |
+| A few silent racks hold back faults far from them | `incast-with-silent-senders` | 82 to 114 s |
+| A fault that hurts one service most passes for a slow service | `mice`, `fault-with-failing-switch` | Never, and 108 s |
+| Packet sampling at every hop leaves suspects | `packet-every-hop` | 3 of 4, p50 36 s |
+| A surge that slows the busiest links most | Generator | 15 false alarms in 4 runs |
+| Long flows before their first export at 60 s | Generator | 3 false alarms in 4 runs |
+| One of two services slow on a tenth of the hosts | Generator | 2 false alarms in 4 runs |
+
+One scenario was withdrawn after it had raised 13 false alarms: in incasts of very long flows, our simulator applies the
+congestion at once while the load builds up over most of a minute, so the link really is slow without load. With the
+default block sizes, that takes at most a few seconds.
