@@ -38,3 +38,69 @@ removes pairs of hosts.
 A flow spread over 16 links counts 1/16 on each, and a screen that takes such counts as Poisson sees a sixteenth of the evidence. The true link entered
 the watchlist late, and the exactly known links behind it were alarmed. With squared weights in the summary and the reports of later switches, the case
 with export at every hop went from 2 of 4 clear faults and 3 false alarms to 7 of 7 and none (two seeds instead of one).
+
+## Second design: evidence that tells two explanations apart
+
+The first design missed its targets beside real faults: 14 false alarms in 360 runs of `faults`, 19 in `exporters` and 8 on the links of
+24 failing switches. We dumped every candidate's fit and gate figures for each window of about 60 failing runs and sorted them by kind.
+Figures are on tuning seeds, and mostly on runs chosen because they failed, so they show that a kind is fixed and not how common it is.
+
+The first step changed five things at once, so their own gains are known only from the runs of each kind. On 31 failing runs it took false
+alarms from 19 to 3 and alarms on failing switches from 4 to 0, and named 84 instead of 88 of 110 faults; the loss was all behind opaque hashes.
+
+| Kind | Diagnosis | Change | Result |
+| --- | --- | --- | --- |
+| A link between regions beside a flapping spine link | One fault puts local flows into the severe band and remote flows into the medium band. Rates by band left the remote flows unexplained | A cause also explains adjacent bands, in the shape of the tested link's excess | `short-flaps`, 5 runs: 3 false alarms to 0, 23 to 26 of 28 named |
+| A link whose flows another cause explains kept a score | The mixture let a fault hurt flows that were hurt already, at no cost for the normal ones. With half of the flows explained, every hypothesis gained | The missing factor (1 - hurt probability) | Not measured alone |
+| Two links with nearly the same flows | The margin was 3% of a gain that the shared flows dominate. 1,450 nats of exclusive evidence in 58,000 did not count | The margin is the gain that remains when the rival is the cause | The runs of this kind are named |
+| The better link never took over | Refitting one cause at a time cannot move flows between two causes, and priorities fix the order | An exchange at 6 nats of advantage | Not measured alone |
+| Opaque siblings of an alarmed link | Masking removed the flows that certainly cross the link, so its rate for the possible ones was fitted at half | No masking behind opaque hashes; tolerance 1.7 for possible hops | `opaque-every-hop`, 24 runs: 7 false alarms to 0, but 86 to 78 of 108 named |
+| The same change hid second faults | Interfaces narrow only data paths, so any link's ACK channel could explain all its siblings | The ACK rate is bounded by the data rate | 50 to 51 of 73 on 16 hard runs |
+| A tie that vanished by chance | A tied link has no score, left the watchlist and was not compared, which counted as margin | Tied links stay; a new opaque rival is assumed to have been as good before | Not measured alone |
+| A slow host blamed for a core blackhole | Flows that a slow host masked could not be explained by any other cause | Causes explain masked flows | One false alarm of the independent generator |
+
+### Switches, again
+
+The pooled rate of the siblings in one tier failed both ways: one sibling with a stronger fault blocked a link, and trimming such siblings
+let a failing switch through. Each sibling now has its own sum, and all tiers vote. What went wrong on the way:
+
+- Subtracting the outliers that other causes explain from a sibling's count left noise of the size of the signal, because a large cause
+  is fetched as 128 flows of thousands. The sibling's own conditional fit has no such subtraction.
+- A link that is not on the watchlist has no fit, and a fault on 6% of all flows raises the screen's rates, so such links had a large
+  "unexplained" excess. They are now compared with the window's rate over all hosts. This restored 3 faults in 10 runs.
+- With faults on 2 of a rack's 4 uplinks, every other link of the rack is slow through them. Found by a unit test, not by a suite.
+  A sibling that is no cause itself is now judged by the flows that avoid the causes in the candidate's tier.
+- In the window in which a failing switch recovered, the bands were mixed, one sum flipped from -24 to +24, and 3 links were alarmed.
+  A sum now rises by 12 nats a window at most.
+- The candidate's rate is biased upward by its selection, so the siblings of a sparse failing switch looked healthy. It is now taken
+  one standard error lower. That removed the independent generator's alarm on a failing switch (seed 79).
+- Two one-way faults into a border switch were blamed on its two links out of it. The siblings had been compared in the same direction
+  relative to the switch; those on the other side are now compared in the direction that continues the candidate's.
+- Replacing "the uplinks of this switch" by "all parallel links" lost the protection against a misstated hash, under which one fault slows
+  all uplinks of one switch. Both votes are now taken.
+
+### Flows that left a faulty link
+
+After a route change moves flows off a blackhole, they back off for up to a minute, and their next slices begin after the change and have an
+exact path. This raised 2 of the 4 false alarms in 176 runs of `faults`, and probably the 3 in 6 runs of `closed-loop`. The localizer now traces
+the deep outliers of new causes at eight earlier times.
+
+Under 100 changes a minute the blackhole itself can stay unknown, since all its flows are ambiguous. A wrong guess was that resumed flows lack
+the SYN flag: a flow that stalled in its handshake has it, and the false alarm only moved by 30 s. Comparing the links that the severe outliers
+have left with those that the mild outliers have left removed it.
+
+### Light loss below a funnel
+
+Loss of 0.2% slows only the flows between regions. The link above the faulty one carried only such flows, so it fitted better, and was
+alarmed in 1 of 24 runs with sFlow. A rival's rate is now scaled by its share of such flows, estimated from its mild outliers.
+
+### Closing alarms
+
+Routes can avoid a link while its own switch still has a route over it. Its alarm was then closed as recovered after 90 s without any flow
+(4 times in 6 runs of `closed-loop`; now 0). A fault that grew weaker than the hypothesis that named it could also be closed, so an alarm
+now keeps its own sums over all hypotheses.
+
+### Faults at start-up
+
+A core link without a baseline had to be 8 points above the fabric's rate. Its parallel links carry the same traffic and can replace the
+baseline: 10 to 12 of 16 faults named in 6 runs. Links between regions are left out, since their lengths differ.

@@ -88,7 +88,7 @@ final class Explainer {
       evidence.removeRates();
       evidence.conditionalEvidence = evidence.fitRates();
       evidence.assignResponsibilities();
-      evidence.testEffects();
+      new EffectTests(evidence, observation).testEffects();
       evidence.restoreRates();
       evidence.candidate.priority += (float) evidence.conditionalEvidence;
     }

@@ -209,6 +209,14 @@ public final class Inference {
     }
   }
 
+  /** A fault on one of several links that cannot be told apart stays a suspect while it lasts. */
+  private boolean isUnresolvedFault(Candidate candidate) {
+    return candidate.isCause
+        && !observation.getTopology().isHostLink(candidate.link)
+        && candidate.getScore() >= AlarmGate.computeThreshold(observation.getTopology())
+        && !candidate.findTiedLinks().isEmpty();
+  }
+
   private void retainOrDismiss(Candidate candidate) {
     VariationTests variation = new VariationTests(candidate, observation);
     int age = observation.baselines().getAge(candidate.link);
@@ -226,7 +234,7 @@ public final class Inference {
     boolean isFrozen =
         (hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
             && candidate.alarm == null
-            && ++candidate.frozenWindowCount <= maxFrozenCount;
+            && (isUnresolvedFault(candidate) || ++candidate.frozenWindowCount <= maxFrozenCount);
     candidate.isChanging = isFrozen && candidate.getScore() >= CHANGING_SCORE;
     if (candidate.alarm != null || isFrozen) {
       frozenLinks.set(candidate.link);

@@ -52,7 +52,7 @@ final class LocationTests {
             && !episode.services.hasDominantService();
     return new Decision(
         Cause.PARALLEL_LINKS,
-        vote.evidence() >= 0 || mayFailTogether,
+        !vote.isMostlySlow() || mayFailTogether,
         List.of(),
         describeVote(vote, "parallel links"));
   }
@@ -73,11 +73,11 @@ final class LocationTests {
                 topology.getTier(topology.getTargetDevice(topology.getEgressLink(device, port)))
                     == neighborTier);
     boolean isSwitchHealthy =
-        vote.evidence() >= (vote.slowCount() > 0 ? SWITCH_MARGIN : 0)
+        (vote.slowCount() > 0 ? vote.evidence() >= SWITCH_MARGIN : !vote.isMostlySlow())
             || (peers.hasHealthyMinority() && !topology.isHostLink(candidate.link));
     boolean areUplinksSlow =
         neighborTier > topology.getTier(device)
-            && peers.evidence() < 0
+            && peers.isMostlySlow()
             && !peers.hasHealthyMinority();
     String name = topology.getDeviceName(device);
     return new Decision(

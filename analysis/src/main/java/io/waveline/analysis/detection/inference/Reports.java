@@ -13,10 +13,12 @@ import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +64,7 @@ public final class Reports {
     List<Findings.SlowService> services = new ArrayList<>();
     Map<Integer, Double> floodedLinks =
         observation.isWarmingUp() ? new TreeMap<>() : Incasts.findFloodedLinks(observation);
+    Set<Set<Integer>> publishedSets = new HashSet<>();
     Map<Integer, Integer> linkCountsBySwitch = new LinkedHashMap<>();
     for (Assessment assessment : observation.isWarmingUp() ? List.<Assessment>of() : assessments) {
       Candidate candidate = assessment.getCandidate();
@@ -81,14 +84,16 @@ public final class Reports {
                 topology.getDeviceName(Siblings.getEndDevice(topology, candidate.link, 0)),
                 subjects.getFirst()));
       } else if (status == Status.SUSPECT) {
-        Stream<Integer> links =
-            Stream.concat(
-                Stream.of(candidate.link),
-                cause == Cause.OTHER_LINK ? subjects.stream() : Stream.empty());
-        suspects.add(
-            new Findings.Suspect(
-                links.limit(MAX_SET_SIZE).map(topology::getLinkId).toList(),
-                describeStatus(assessment)));
+        List<Integer> links =
+            Stream.concat(Stream.of(candidate.link), candidate.findTiedLinks().stream())
+                .filter(link -> !watchlist.hasOpenAlarm(link))
+                .limit(MAX_SET_SIZE)
+                .toList();
+        if (publishedSets.add(Set.copyOf(links))) {
+          suspects.add(
+              new Findings.Suspect(
+                  links.stream().map(topology::getLinkId).toList(), describeStatus(assessment)));
+        }
       }
     }
     if (!observation.isWarmingUp()) {
@@ -109,7 +114,6 @@ public final class Reports {
     }
     List<Findings.SlowSwitch> switches =
         linkCountsBySwitch.entrySet().stream()
-            .filter(entry -> entry.getValue() > 1)
             .map(
                 entry ->
                     new Findings.SlowSwitch(
@@ -166,7 +170,8 @@ public final class Reports {
             .findObjection()
             .filter(
                 objection ->
-                    objection.cause() == Cause.SWITCH || objection.cause() == Cause.SERVICE)
+                    (objection.cause() == Cause.SWITCH && objection.subjects().getLast() > 1)
+                        || objection.cause() == Cause.SERVICE)
             .isPresent()
         ? Status.EXPLAINED
         : Status.SUSPECT;

@@ -40,7 +40,12 @@ final class SiblingEvidence {
    * @param evidence that most of them are healthy, in nats
    * @param hasHealthyMinority whether those that are certainly healthy outweigh the slow ones
    */
-  record Vote(int siblingCount, int slowCount, double evidence, boolean hasHealthyMinority) {}
+  record Vote(int siblingCount, int slowCount, double evidence, boolean hasHealthyMinority) {
+    /** Siblings without flows of their own leave the evidence near zero, which is no objection. */
+    boolean isMostlySlow() {
+      return evidence < (slowCount > 0 ? 0 : -SLOW_SIBLING_EVIDENCE);
+    }
+  }
 
   void addEvidence(int group, float[] increments) {
     sums[group] = Arrays.copyOf(sums[group], increments.length);

@@ -5,7 +5,6 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
-import io.waveline.analysis.detection.scoring.Severity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +25,7 @@ final class WindowEvidence {
   private static final double OPAQUE_MULTIPLICITY = 1.1;
 
   /** Below this, a rate is the rounding error of causes that were added and withdrawn. */
-  private static final double NEGLIGIBLE_RATE = 1e-12;
+  static final double NEGLIGIBLE_RATE = 1e-12;
 
   /**
    * Another cause's fitted rate is inflated by this factor, because it does not hurt all flows
@@ -36,13 +35,6 @@ final class WindowEvidence {
 
   /** The same for a flow that only may cross the cause, since that probability is an estimate. */
   private static final double UNCERTAIN_RATE_FACTOR = 1.7;
-
-  /**
-   * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
-   */
-  private static final double MAX_REPEAT_EVIDENCE = 1;
-
-  private static final double MAX_SAME_FLOW_EVIDENCE = 0.15;
 
   final Candidate candidate;
   final List<Member> members = new ArrayList<>();
@@ -324,15 +316,6 @@ final class WindowEvidence {
     }
   }
 
-  /** The further slices of a slow flow raise no alarm, but they keep one open. */
-  private double getEvidenceLimit(Member member) {
-    return !member.isRepeat
-        ? Double.MAX_VALUE
-        : member.isSameFlow && candidate.alarm == null
-            ? MAX_SAME_FLOW_EVIDENCE
-            : MAX_REPEAT_EVIDENCE;
-  }
-
   /** Returns whether a notable share of the link's counted flows may have taken another link. */
   boolean isOpaque() {
     return IntStream.range(0, CHANNEL_COUNT)
@@ -348,52 +331,6 @@ final class WindowEvidence {
 
   void deselectCause() {
     appliedRates = null;
-  }
-
-  /**
-   * Computes {@link #logRatios} for a mixture: the fault replaces the level of a share of the
-   * flows, except where another cause has hurt them already.
-   */
-  void testEffects() {
-    int link = candidate.link;
-    for (Member member : members) {
-      OutlierFlow record = member.flow.record;
-      double nullRate =
-          observation.model().getLevelRate(link, record.level()) + member.flow.baselineRate;
-      double scale = member.weight / (nullRate - member.flow.baselineRate + getAddedRate(member));
-      double unhurtShare = 1 - member.flow.getHurtProbability();
-      double precision = 1.0 / observation.model().getDispersion(link, record.getBand());
-      for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
-        double evidence =
-            FastLog.log(
-                1
-                    + (unhurtShare * Hypotheses.getLevelRate(effect, record.level())
-                            - Hypotheses.getHurtShare(effect) * Math.min(1, nullRate))
-                        * scale);
-        logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
-            precision * Math.min(evidence, getEvidenceLimit(member));
-      }
-    }
-    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-      double tailCount = 0;
-      for (int band = 0; band < Severity.STALLED; band++) {
-        tailCount += observation.counts().getOutlierCount(link, channel, band);
-      }
-      for (int band = 0; band < BAND_COUNT; band++) {
-        double outlierCount =
-            tailCount
-                + (band == Severity.STALLED
-                    ? observation.counts().getOutlierCount(link, channel, band)
-                    : 0);
-        double normalCount =
-            Math.max(0, getExposure(Episode.getCell(channel, band)) - outlierCount)
-                * getEfficiency(band);
-        for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
-          logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=
-              normalCount * Hypotheses.getNormalFlowCost(effect, band);
-        }
-      }
-    }
   }
 
   /**

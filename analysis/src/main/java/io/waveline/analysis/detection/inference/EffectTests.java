@@ -1,0 +1,97 @@
+package io.waveline.analysis.detection.inference;
+
+import static io.waveline.analysis.detection.rounds.LinkCounts.CHANNEL_COUNT;
+import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
+import static io.waveline.analysis.detection.scoring.Severity.LEVEL_COUNT;
+
+import io.waveline.analysis.detection.inference.WindowEvidence.Member;
+import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
+
+/**
+ * Computes a candidate's {@link WindowEvidence#logRatios} for a mixture: the fault replaces the
+ * level of a share of the flows, except where another cause has hurt them already.
+ */
+record EffectTests(WindowEvidence evidence, Observation observation) {
+  /**
+   * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
+   */
+  private static final double MAX_REPEAT_EVIDENCE = 1;
+
+  private static final double MAX_SAME_FLOW_EVIDENCE = 0.15;
+
+  void testEffects() {
+    // Distinct, certain members that nothing else explains have equal terms at each level.
+    int[] plainCounts = new int[CHANNEL_COUNT * LEVEL_COUNT];
+    Member[] plainMembers = new Member[plainCounts.length];
+    for (Member member : evidence.members) {
+      if (member.weight == 1
+          && !member.isRepeat
+          && member.flow.baselineRate + member.flow.getHurtProbability()
+              < WindowEvidence.NEGLIGIBLE_RATE) {
+        int index = member.channel * LEVEL_COUNT + member.flow.record.level();
+        plainCounts[index]++;
+        plainMembers[index] = member;
+      } else if (member.weight > 0) {
+        addOutliers(member, 1);
+      }
+    }
+    for (int index = 0; index < plainCounts.length; index++) {
+      if (plainCounts[index] > 0) {
+        addOutliers(plainMembers[index], plainCounts[index]);
+      }
+    }
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      addNormalFlows(channel);
+    }
+  }
+
+  /** Adds {@code count} outliers like {@code member}. */
+  private void addOutliers(Member member, int count) {
+    int link = evidence.candidate.link;
+    int level = member.flow.record.level();
+    double levelRate = observation.model().getLevelRate(link, level);
+    double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
+    double scale = member.weight / (levelRate + evidence.getAddedRate(member));
+    double unhurtShare = 1 - member.flow.getHurtProbability();
+    double weight =
+        count / (double) observation.model().getDispersion(link, Severity.getBand(level));
+    double limit = getEvidenceLimit(member);
+    for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
+      double addedRate =
+          unhurtShare * Hypotheses.getLevelRate(effect, level)
+              - Hypotheses.getHurtShare(effect) * nullRate;
+      evidence.logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
+          weight * Math.min(FastLog.log(1 + addedRate * scale), limit);
+    }
+  }
+
+  /** The further slices of a slow flow raise no alarm, but they keep one open. */
+  private double getEvidenceLimit(Member member) {
+    return !member.isRepeat
+        ? Double.MAX_VALUE
+        : member.isSameFlow && evidence.candidate.alarm == null
+            ? MAX_SAME_FLOW_EVIDENCE
+            : MAX_REPEAT_EVIDENCE;
+  }
+
+  private void addNormalFlows(int channel) {
+    double outlierCount = 0;
+    for (int band = 0; band < Severity.STALLED; band++) {
+      outlierCount += observation.counts().getOutlierCount(evidence.candidate.link, channel, band);
+    }
+    for (int band = 0; band < BAND_COUNT; band++) {
+      if (band == Severity.STALLED) {
+        outlierCount +=
+            observation.counts().getOutlierCount(evidence.candidate.link, channel, band);
+      }
+      double normalCount =
+          Math.max(0, evidence.getExposure(Episode.getCell(channel, band)) - outlierCount)
+              * evidence.getEfficiency(band);
+      for (int effect = 0; effect < Hypotheses.EFFECT_COUNT && normalCount > 0; effect++) {
+        evidence.logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=
+            normalCount * Hypotheses.getNormalFlowCost(effect, band);
+      }
+    }
+  }
+}
