@@ -39,7 +39,7 @@ launch_waveline() {
       # Short pauses, and a heap that grows reluctantly: see journal/jvm-options.md.
       node | cluster | demo | bench | relay | replay)
         options+=(-XX:+UseG1GC -XX:MaxHeapFreeRatio=100 -XX:GCTimeRatio=4 -XX:MetaspaceSize=128m)
-        options+=(-XX:InitialRAMPercentage=0.2)
+        options+=(-XX:InitialRAMPercentage=0.2 -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=1)
         if [[ $1 == node && ${WAVELINE_JAVA_OPTIONS:-} != *-Xm* ]]; then options+=(-XX:InitialHeapSize=512m); fi
         ;;
       *)

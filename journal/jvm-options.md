@@ -74,6 +74,17 @@ The time ratio is what matters, and the launcher sets it with a 512 MiB initial 
 once, and the tracer's tables are large. A tighter heap marks more often, so the topology's two million host and link
 objects became a few arrays; marking then took 0.2 to 0.3 s of such a run instead of 0.5 to 0.9.
 
+That was not enough: a later run reached 4 GB again with 1.1 GB live, because each expansion may double the heap, and
+marking never began. `G1ExpandByPercentOfAvailable=1` makes the steps small. Two clusters at the same time on four cores,
+windows of 22M records for each node, 11 GiB limits:
+
+| Step | Peak resident, GB | Pauses, share of the time | Longest pause, s | Nodes, ns a record |
+| --- | --- | --- | --- | --- |
+| Default | 5.0 | 9.1% | 2.3 | 618 |
+| 1% of the remaining heap (chosen) | 3.5 | 4.2% | 0.8 | 528 |
+
+`GCTimeRatio=1` did as well on `replay` (1.7 GB for both), but would accept pauses for half of the time.
+
 ## Workers of a new node
 
 As in [analyze-speed.md](analyze-speed.md), threads that run profiled code at the same time contend for its counters. A
