@@ -1,5 +1,6 @@
 package io.waveline.fabric;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
 /**
@@ -26,7 +27,7 @@ public final class PathColumns {
   private long[] steps = new long[4 * FlowBatch.CAPACITY];
 
   private int stepCount;
-  private boolean hasAbandonedPath;
+  private final IntArrayList abandonedFlows = new IntArrayList();
 
   PathColumns() {}
 
@@ -45,29 +46,36 @@ public final class PathColumns {
 
   void clearSteps() {
     stepCount = 0;
-    hasAbandonedPath = false;
+    abandonedFlows.clear();
   }
 
-  /** Lists hop {@code hopIndex} of the first {@code count} of {@code flows} as steps. */
-  void addSteps(int[] flows, int count, int hopIndex) {
+  /** Sets hop {@code hopIndex} of the first {@code count} of {@code flows} from their members. */
+  void addHops(int[] flows, long[] members, int count, int hopIndex) {
     steps = LongArrays.grow(steps, stepCount + count);
+    long[] steps = this.steps;
+    int firstStep = stepCount;
     for (int position = 0; position < count; position++) {
       int flow = flows[position];
-      steps[stepCount + position] = (long) flow << Integer.SIZE | getHop(flow, hopIndex);
+      int hop = FlatTables.getHop(members[position]);
+      steps[firstStep + position] = (long) flow << Integer.SIZE | hop;
+      setHop(flow, hopIndex, hop);
+      setHopCount(flow, hopIndex + 1);
     }
     stepCount += count;
   }
 
-  /** Call it before the destinations' host links are appended. */
-  void removeAbandonedSteps() {
-    if (hasAbandonedPath) {
-      int keptCount = 0;
-      for (int step = 0; step < stepCount; step++) {
-        steps[keptCount] = steps[step];
-        keptCount += (1 - hopCounts[getStepFlow(step)]) >>> 31;
-      }
-      stepCount = keptCount;
+  /** Drops every hop after the source's host link from the abandoned paths. */
+  void truncateAbandonedPaths() {
+    if (abandonedFlows.isEmpty()) {
+      return;
     }
+    abandonedFlows.forEach((int flow) -> setHopCount(flow, 1));
+    int keptCount = 0;
+    for (int step = 0; step < stepCount; step++) {
+      steps[keptCount] = steps[step];
+      keptCount += (1 - hopCounts[getStepFlow(step)]) >>> 31;
+    }
+    stepCount = keptCount;
   }
 
   public TraceStatus getStatus(int flow) {
@@ -104,10 +112,9 @@ public final class PathColumns {
     statuses[flow] = (byte) status.ordinal();
   }
 
-  /** Drops every hop after the source's host link. */
+  /** Takes full effect in {@link #truncateAbandonedPaths}. */
   void abandonPath(int flow, TraceStatus status) {
     setStatus(flow, status);
-    setHopCount(flow, 1);
-    hasAbandonedPath = true;
+    abandonedFlows.add(flow);
   }
 }

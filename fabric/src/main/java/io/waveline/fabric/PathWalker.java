@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * cannot answer: around a route change, at a new frontier, off a pinned link or without a route.
  */
 final class PathWalker {
-  private static final int ABANDONED = -1;
+  /** In place of a pinned switch. Not negative, so that differences from it are not either. */
+  private static final int NO_SWITCH = Integer.MAX_VALUE;
 
   /** Leaves room for the destination's host link. */
   private static final int END_HOP_INDEX = PathColumns.MAX_HOP_COUNT - 1;
@@ -31,6 +32,10 @@ final class PathWalker {
   private final int[] destinationClasses = new int[CAPACITY];
   private final int[] destinationSwitches = new int[CAPACITY];
   private final int[] pinnedSwitches = new int[CAPACITY];
+
+  /** All ones for a flow that starts before some switch had routes. */
+  private final int[] earlyMasks = new int[CAPACITY];
+
   private final int[] seeds = new int[CAPACITY];
   private final int[] crc32Masks = new int[CAPACITY];
   private final int[] hashes = new int[CAPACITY];
@@ -39,6 +44,7 @@ final class PathWalker {
   private final int[] activeFlows = new int[CAPACITY];
   private final int[] nodes = new int[CAPACITY];
   private final int[] entries = new int[CAPACITY];
+  private final int[] exceptions = new int[CAPACITY];
   private final int[] memberIndexes = new int[CAPACITY];
   private final long[] selectedMembers = new long[CAPACITY];
 
@@ -67,14 +73,14 @@ final class PathWalker {
       readEntries(flatTables.rows(), flatTables.pages(), activeCount);
       keys.computeHashes(batch.size(), seeds, crc32Masks, hashes);
       readMembers(flatTables.members(), activeCount);
-      int followedCount = followMembers(batch, paths, hopIndex, activeCount);
-      paths.addSteps(activeFlows, followedCount, hopIndex);
-      activeCount = removeArrivedFlows(followedCount);
+      resolveExceptions(batch, paths, selectExceptions(batch, activeCount));
+      paths.addHops(activeFlows, selectedMembers, activeCount, hopIndex);
+      activeCount = removeArrivedFlows(activeCount);
     }
     for (int position = 0; position < activeCount; position++) {
       paths.abandonPath(activeFlows[position], TraceStatus.UNTRACEABLE);
     }
-    paths.removeAbandonedSteps();
+    paths.truncateAbandonedPaths();
     appendDownlinks(batch.size(), paths, destinations.hosts);
     if (bundles.size() > 0) {
       markOpaquePaths(batch.size(), paths);
@@ -90,6 +96,7 @@ final class PathWalker {
       boolean isAck,
       AddressColumns sources,
       AddressColumns destinations) {
+    long latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
     int activeCount = 0;
     for (int flow = 0; flow < batch.size(); flow++) {
       if ((sources.hosts[flow] | destinations.hosts[flow]) < 0 || (isAck && batch.skipsAck[flow])) {
@@ -111,8 +118,9 @@ final class PathWalker {
       int pinnedLink = isAck ? Topology.NONE : batch.pinnedLinks[flow];
       pinnedSwitches[flow] =
           pinnedLink < 2 * topology.getHostCount()
-              ? Topology.NONE
+              ? NO_SWITCH
               : topology.getSourceDevice(pinnedLink);
+      earlyMasks[flow] = batch.fromTimesMs[flow] < latestFirstRouteMs ? -1 : 0;
       nodes[activeCount] = sourceSwitch;
       activeFlows[activeCount] = flow;
       activeCount += countIfDifferent(sourceSwitch, (int) destination);
@@ -122,27 +130,26 @@ final class PathWalker {
 
   private void readHeaders(int[] headers, int activeCount) {
     for (int position = 0; position < activeCount; position++) {
-      entries[position] = headers[HEADER_LENGTH * nodes[position] + FlatTables.ROW_OFFSET];
+      int header = HEADER_LENGTH * nodes[position];
+      int rowOffset = headers[header + FlatTables.ROW_OFFSET];
+      memberIndexes[position] = headers[header + FlatTables.MEMBER_OFFSET];
+      entries[position] = rowOffset;
     }
     for (int position = 0; position < activeCount; position++) {
       int flow = activeFlows[position];
       int header = HEADER_LENGTH * nodes[position];
+      int crc32Mask = headers[header + FlatTables.HASH_FUNCTION];
       seeds[flow] = headers[header + FlatTables.SEED];
-      crc32Masks[flow] = headers[header + FlatTables.HASH_FUNCTION];
-      memberIndexes[position] = headers[header + FlatTables.MEMBER_OFFSET];
+      crc32Masks[flow] = crc32Mask;
     }
   }
 
-  /** Turns row offsets into indexes of the pages, and those into entries. */
+  /** Turns row offsets into entries. Switches share rows and pages, so those are in the cache. */
   private void readEntries(int[] rows, int[] pages, int activeCount) {
     for (int position = 0; position < activeCount; position++) {
       int destinationClass = destinationClasses[activeFlows[position]];
-      entries[position] =
-          rows[entries[position] + (destinationClass >> FlatTables.PAGE_SHIFT)]
-              + (destinationClass & (FlatTables.PAGE_LENGTH - 1));
-    }
-    for (int position = 0; position < activeCount; position++) {
-      entries[position] = pages[entries[position]];
+      int page = rows[entries[position] + (destinationClass >> FlatTables.PAGE_SHIFT)];
+      entries[position] = pages[page + (destinationClass & (FlatTables.PAGE_LENGTH - 1))];
     }
   }
 
@@ -156,44 +163,51 @@ final class PathWalker {
     }
   }
 
-  private int followMembers(FlowBatch batch, PathColumns paths, int hopIndex, int activeCount) {
-    long latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
-    int remainingCount = 0;
+  /** Lists the positions whose selected member may not be the flow's hop. */
+  private int selectExceptions(FlowBatch batch, int activeCount) {
+    int count = 0;
     for (int position = 0; position < activeCount; position++) {
       int flow = activeFlows[position];
-      int node = nodes[position];
       long member = selectedMembers[position];
-      boolean isUnconditional =
-          entries[position] > 0
-              && (member & FlatTables.PROVISIONAL_FLAG) == 0
-              && batch.fromTimesMs[flow] >= latestFirstRouteMs;
-      if ((isUnconditional || isMemberValid(position, batch.fromTimesMs[flow]))
-          && (pinnedSwitches[flow] != node
-              || batch.pinnedLinks[flow] == FlatTables.getHop(member))) {
-        paths.setHop(flow, hopIndex, FlatTables.getHop(member));
-        node = FlatTables.getNextNode(member);
-      } else {
-        node = resolveHop(batch, paths, flow, hopIndex, node);
-        if (node == ABANDONED) {
-          continue;
-        }
+      // Each term is negative in an exception; the low half of a member has PROVISIONAL_FLAG on
+      // top.
+      int entry = entries[position];
+      int bits =
+          entry
+              | (entry - 1)
+              | (int) member
+              | earlyMasks[flow]
+              | (((pinnedSwitches[flow] ^ nodes[position]) - 1)
+                  & -(batch.pinnedLinks[flow] ^ FlatTables.getHop(member)));
+      if (bits < 0) {
+        exceptions[count++] = position;
       }
-      paths.setHopCount(flow, hopIndex + 1);
-      nodes[remainingCount] = node;
-      activeFlows[remainingCount] = flow;
-      remainingCount++;
     }
-    return remainingCount;
+    return count;
+  }
+
+  private void resolveExceptions(FlowBatch batch, PathColumns paths, int exceptionCount) {
+    for (int index = 0; index < exceptionCount; index++) {
+      int position = exceptions[index];
+      int flow = activeFlows[position];
+      int node = nodes[position];
+      if (!isMemberValid(position, batch.fromTimesMs[flow])
+          || (pinnedSwitches[flow] == node
+              && batch.pinnedLinks[flow] != FlatTables.getHop(selectedMembers[position]))) {
+        selectedMembers[position] = resolveHop(batch, paths, flow, node);
+      }
+    }
   }
 
   private int removeArrivedFlows(int activeCount) {
     int remainingCount = 0;
     for (int position = 0; position < activeCount; position++) {
       int flow = activeFlows[position];
-      int node = nodes[position];
+      int node = FlatTables.getNextNode(selectedMembers[position]);
+      int isUnderway = countIfDifferent(node, destinationSwitches[flow]);
       nodes[remainingCount] = node;
       activeFlows[remainingCount] = flow;
-      remainingCount += countIfDifferent(node, destinationSwitches[flow]);
+      remainingCount += isUnderway;
     }
     return remainingCount;
   }
@@ -243,8 +257,8 @@ final class PathWalker {
     }
   }
 
-  /** Sets one hop without the flat tables, and returns the next node or ABANDONED. */
-  private int resolveHop(FlowBatch batch, PathColumns paths, int flow, int hopIndex, int node) {
+  /** Finds a member without the flat tables. An abandoned flow gets one that ends its path. */
+  private long resolveHop(FlowBatch batch, PathColumns paths, int flow, int node) {
     long fromMs = batch.fromTimesMs[flow];
     long toMs = batch.toTimesMs[flow];
     Frontiers.Step step =
@@ -255,13 +269,12 @@ final class PathWalker {
       paths.abandonPath(
           flow,
           step.hop() == GroupTimeline.AMBIGUOUS ? TraceStatus.AMBIGUOUS : TraceStatus.UNTRACEABLE);
-      return ABANDONED;
+      return FlatTables.packMember(0, destinationSwitches[flow]);
     }
     if (step.isChanged()) {
       paths.setStatus(flow, TraceStatus.OPAQUE_CHANGED);
     }
-    paths.setHop(flow, hopIndex, step.hop());
-    return step.nextNode();
+    return FlatTables.packMember(step.hop(), step.nextNode());
   }
 
   /** Takes the step at a switch that is pinned or has a trusted hash. */

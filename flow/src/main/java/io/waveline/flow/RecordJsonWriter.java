@@ -8,11 +8,6 @@ import tools.jackson.core.io.SerializedString;
 
 /** Writes each flow record as a JSON line; docs/exporters.md lists the fields. */
 public final class RecordJsonWriter {
-  private static final SerializedString EXPORTER = new SerializedString("exporter");
-  private static final SerializedString FORMAT = new SerializedString("format");
-  private static final SerializedString DOMAIN = new SerializedString("domain");
-  private static final SerializedString SEQUENCE = new SerializedString("sequence");
-  private static final SerializedString EXPORT_TIME = new SerializedString("export_time_ms");
   private static final SerializedString SOURCE = new SerializedString("source_address");
   private static final SerializedString DESTINATION = new SerializedString("destination_address");
   private static final SerializedString SOURCE_PORT = new SerializedString("source_port");
@@ -45,13 +40,22 @@ public final class RecordJsonWriter {
   public void writeRecords(FlowMessage message) {
     columns.clear();
     message.appendRecords(columns);
-    SerializedString exporter = new SerializedString(message.getExporter().toString());
+    // The message's fields are rendered once. An address and a label need no escaping.
+    SerializedString messageFields =
+        new SerializedString(
+            "\"exporter\":\""
+                + message.getExporter()
+                + "\",\"format\":\""
+                + message.getProtocol().getLabel()
+                + "\",\"domain\":"
+                + message.getDomain()
+                + ",\"sequence\":"
+                + message.getSequence()
+                + ",\"export_time_ms\":"
+                + message.getExportTimeMs()
+                + ",");
     for (int index = 0; index < columns.size; index++) {
-      json.writeStartObject().writeName(EXPORTER).writeString(exporter);
-      json.writeName(FORMAT).writeString(message.getProtocol().getLabel());
-      json.writeName(DOMAIN).writeNumber(message.getDomain());
-      json.writeName(SEQUENCE).writeNumber(message.getSequence());
-      json.writeName(EXPORT_TIME).writeNumber(message.getExportTimeMs());
+      json.writeStartObject().writeRaw(messageFields);
       columns.readRecord(index, record);
       writeRecordFields();
       json.writeEndObject().writeRaw('\n');

@@ -164,17 +164,21 @@ final class TestFabric {
 
   TestFabric runWindows(int windowCount, Consumer<Flow> impairment) {
     for (int window = 0; window < windowCount; window++) {
-      List<Flow> flows = new ArrayList<>(extraFlows);
-      extraFlows.clear();
-      int hostCount = RACK_COUNT * HOSTS_PER_RACK;
-      for (int index = 0; index < FLOWS_PER_WINDOW; index++) {
-        int source = random.nextInt(hostCount);
-        flows.add(new Flow(source, (source + 1 + random.nextInt(hostCount - 1)) % hostCount));
-      }
-      flows.forEach(impairment);
-      analyzeWindow(flows);
+      analyzeWindow(createFlows(FLOWS_PER_WINDOW, impairment));
     }
     return this;
+  }
+
+  List<Flow> createFlows(int flowCount, Consumer<Flow> impairment) {
+    List<Flow> flows = new ArrayList<>(extraFlows);
+    extraFlows.clear();
+    int hostCount = RACK_COUNT * HOSTS_PER_RACK;
+    for (int index = 0; index < flowCount; index++) {
+      int source = random.nextInt(hostCount);
+      flows.add(new Flow(source, (source + 1 + random.nextInt(hostCount - 1)) % hostCount));
+    }
+    flows.forEach(impairment);
+    return flows;
   }
 
   private void analyzeWindow(List<Flow> flows) {
@@ -187,27 +191,30 @@ final class TestFabric {
         batches.get(deliveryRandom.nextInt(workerCount)).addAll(messages);
       }
     }
+    WindowContext context = createContext();
+    WindowResult result = WindowAnalyzer.analyze(context, checkpoint, batches, Runnable::run);
+    previousTopology = context.topology();
+    checkpoint = result.checkpoint();
+    verdicts.add(result.verdict());
+  }
+
+  WindowContext createContext() {
     history.apply(
         RouteBatch.of(
             List.copyOf(pendingRoutes),
             AnalysisSettings.DEFAULT.getRoutingToMs(getWindowStartMs())));
     pendingRoutes.clear();
     Topology topology = createTopology();
-    WindowContext context =
-        WindowContext.create(
-            getWindowStartMs(),
-            topology,
-            previousTopology == null ? topology : previousTopology,
-            history,
-            AnalysisSettings.DEFAULT);
-    WindowResult result = WindowAnalyzer.analyze(context, checkpoint, batches, Runnable::run);
-    previousTopology = topology;
-    checkpoint = result.checkpoint();
-    verdicts.add(result.verdict());
+    return WindowContext.create(
+        getWindowStartMs(),
+        topology,
+        previousTopology == null ? topology : previousTopology,
+        history,
+        AnalysisSettings.DEFAULT);
   }
 
   /** Exporters are the racks, then the spines. Each sends one message a second. */
-  private List<byte[]> exportFlows(int exporter, List<Flow> flows) {
+  List<byte[]> exportFlows(int exporter, List<Flow> flows) {
     List<byte[]> messages = new ArrayList<>();
     FlowMessageWriter writer = new FlowMessageWriter();
     for (int second = 0; second < 5 && (exporter < RACK_COUNT || spinesExport); second++) {

@@ -35,7 +35,8 @@ final class FlowSetReader implements BiConsumer<DataSet, FlowMessageWriter> {
   public void accept(DataSet set, FlowMessageWriter writer) {
     FlowLayout layout = CONSTANT_LAYOUT != null ? CONSTANT_LAYOUT : variableLayout;
     byte[] data = set.data;
-    FlowRecord record = set.record;
+    // Outside the loop, it is cheap even where escape analysis fails to remove it.
+    FlowRecord record = new FlowRecord();
     for (int index = 0; index < set.recordCount; index++) {
       int offset = set.offset + index * set.recordLength;
 

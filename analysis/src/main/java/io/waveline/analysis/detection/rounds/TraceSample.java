@@ -11,13 +11,13 @@ import io.waveline.fabric.Topology;
  * and keeps the error of a link's load near the one that the exporters' sampling already gives it.
  *
  * @param stride the highest weight; 1 traces every record
- * @param loadExponent a record with a load of 2 to this power, in bytes, is always traced
+ * @param thresholdBytes no weight above 1 raises a record's load beyond this
  */
-public record TraceSample(int stride, int loadExponent) {
+public record TraceSample(int stride, float thresholdBytes) {
   public static final TraceSample ALL_RECORDS = new TraceSample(1, 0);
 
   /** Beyond this stride, outliers are nearly all of the traced records. */
-  private static final int MAX_STRIDE_EXPONENT = 4;
+  private static final int MAX_STRIDE = 16;
 
   /** The sample leaves a core link this many records on average. */
   private static final int MIN_RECORDS_PER_CORE_LINK = 32;
@@ -25,26 +25,28 @@ public record TraceSample(int stride, int loadExponent) {
   /** Tracing this many records takes a fraction of a CPU-second, so they are never thinned. */
   private static final int MIN_RECORD_COUNT = 1 << 20;
 
+  /** The threshold in multiples of the mean weighted load of a record with the full stride. */
+  private static final double THRESHOLD_FACTOR = 4;
+
   public static TraceSample select(Topology topology, long recordCount, double meanLoadBytes) {
     long coreLinkCount = (long) topology.getLinkCount() - topology.getHostCount();
     int stride =
         Math.clamp(
             recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount),
             1,
-            1 << MAX_STRIDE_EXPONENT);
-    return new TraceSample(stride, Math.getExponent(Math.max(1, 4 * stride * meanLoadBytes)));
+            MAX_STRIDE);
+    return new TraceSample(stride, (float) (THRESHOLD_FACTOR * stride * meanLoadBytes));
   }
 
   public int computeWeight(float loadBytes) {
-    int exponent = Math.max(0, loadExponent - Math.getExponent(loadBytes));
-    return Math.min(stride, 1 << Math.min(MAX_STRIDE_EXPONENT, exponent));
+    return Math.max(1, Math.min(stride, (int) (thresholdBytes / loadBytes)));
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeByte(stride).writeByte(loadExponent);
+    writer.writeByte(stride).writeFloat(thresholdBytes);
   }
 
   static TraceSample readFrom(BinaryReader reader) {
-    return new TraceSample(reader.readByte(), reader.readByte());
+    return new TraceSample(reader.readByte(), reader.readFloat());
   }
 }

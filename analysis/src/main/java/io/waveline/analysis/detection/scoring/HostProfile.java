@@ -4,12 +4,15 @@ package io.waveline.analysis.detection.scoring;
  * All that scoring needs to know about a directed host link, in one word.
  *
  * <pre>
- * bit 63..52  51..32  31..12  11..8        7..0
- *     region  pod     switch  speed class  offset
+ * bit 63..52  51..32  31..12  11           10..8        7..0
+ *     region  pod     switch  near a mask  speed class  offset
  * </pre>
  */
 public final class HostProfile {
-  static final int MAX_SPEED_CLASS = 15;
+  /** The host's records may cross a masked link. */
+  public static final int NEAR_MASK_SHIFT = 11;
+
+  static final int MAX_SPEED_CLASS = 7;
 
   private static final int SPEED_CLASS_BITS = 4;
   private static final int SPEED_CLASS_SHIFT = 8;

@@ -63,7 +63,11 @@ public final class CountScan {
     scorer = new RecordScorer(columns, traits, query.servicePorts(), groups);
     traced = new TracedRecords(context, query, chunks, traits, scorer);
     batch = traced.batch;
-    counters = new HopCounters(context.topology(), hostOffsets);
+    counters =
+        new HopCounters(
+            context.topology(),
+            hostOffsets,
+            MaskedFlows.findNearbyHostLinks(context.topology(), query.maskedLinks()));
     tally = new ExportTally(context.topology().getSwitchCount());
     retained = new RetainedRecords(context.topology(), traced.tracer, groups);
     masked = new MaskedFlows(context.topology(), query.maskedLinks(), traits, scorer, traced);
@@ -92,7 +96,8 @@ public final class CountScan {
     counters.ensureBundleCapacity(traced.tracer.getBundleCount());
     sketchFlows(rowCount);
     computeIncrements(rowCount);
-    countLaterRecords(selectLaterRecords(rowCount));
+    tally.recordCount += rowCount;
+    countLaterRecords();
     checkPaths(batch.size());
     weighIncrements(batch.size());
     masked.maskFlows(counters);
@@ -149,23 +154,9 @@ public final class CountScan {
     }
   }
 
-  /** Selects the records that do not come from the ingress of their source's switch. */
-  private int selectLaterRecords(int rowCount) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if (chunks.exporters[row] != traced.getSourceSwitch(row)
-          || (columns.flags[row] & FlowRecord.EGRESS) != 0
-          || !traits.hasTrait(row, KNOWN_HOSTS)) {
-        selection[count++] = row;
-      }
-    }
-    tally.recordCount += rowCount;
-    return count;
-  }
-
-  private void countLaterRecords(int count) {
-    for (int position = 0; position < count; position++) {
-      int row = selection[position];
+  private void countLaterRecords() {
+    for (int position = 0; position < traced.laterRowCount; position++) {
+      int row = traced.laterRows[position];
       if (!traits.hasTrait(row, KNOWN_HOSTS)) {
         tally.unknownHostCount++;
         recordIncrements.counts[row] = 0;

@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.rounds.CountSummary;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.scoring.FabricLayout;
+import io.waveline.analysis.detection.scoring.HostProfile;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.FlowBatch;
 import io.waveline.fabric.LinkBundle;
@@ -13,6 +14,7 @@ import io.waveline.fabric.PathColumns;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.Tracer;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Counters by hop: a directed link, or a bundle of possible links behind an opaque hash. What most
@@ -57,7 +59,7 @@ final class HopCounters {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long prefetchSum;
 
-  HopCounters(Topology topology, byte[] hostOffsets) {
+  HopCounters(Topology topology, byte[] hostOffsets, BitSet hostsNearMasks) {
     directedLinkCount = topology.getDirectedLinkCount();
     firstCoreLink = 2 * topology.getHostCount();
     // A record with an unknown host adds zero to hop 0, which must therefore exist.
@@ -65,7 +67,9 @@ final class HopCounters {
     rareCounts = new int[(directedLinkCount + 1) * RARE_COUNT];
     FabricLayout layout = FabricLayout.of(topology);
     for (int hop = 0; hop < firstCoreLink; hop++) {
-      words[hop * WORD_COUNT + ACK_WORD] = layout.getHostProfile(hop, hostOffsets);
+      words[hop * WORD_COUNT + ACK_WORD] =
+          layout.getHostProfile(hop, hostOffsets)
+              | (hostsNearMasks.get(hop >> 1) ? 1L << HostProfile.NEAR_MASK_SHIFT : 0);
     }
   }
 

@@ -4,6 +4,7 @@ import static io.waveline.fabric.FlowBatch.CAPACITY;
 
 import io.waveline.fabric.PathColumns;
 import io.waveline.fabric.Topology;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -11,7 +12,8 @@ import java.util.BitSet;
  * other links whether it is slow or not, so it counts there as a record without a score.
  */
 final class MaskedFlows {
-  private final BitSet maskedLinks;
+  private final long[] maskedBits;
+  private final int linkCount;
   private final boolean hasMaskedCoreLink;
   private final RecordTraits traits;
   private final RecordScorer scorer;
@@ -24,7 +26,8 @@ final class MaskedFlows {
       RecordTraits traits,
       RecordScorer scorer,
       TracedRecords traced) {
-    this.maskedLinks = maskedLinks;
+    linkCount = topology.getLinkCount();
+    maskedBits = Arrays.copyOf(maskedLinks.toLongArray(), linkCount / Long.SIZE + 1);
     this.traits = traits;
     this.scorer = scorer;
     this.traced = traced;
@@ -58,8 +61,7 @@ final class MaskedFlows {
     int flowCount = traced.batch.size();
     for (int flow = 0; flow < flowCount; flow++) {
       int row = traced.rows[flow];
-      isMasked[flow] =
-          isMaskedHop(traits.senderLinks[row]) || isMaskedHop(traits.receiverLinks[row]);
+      isMasked[flow] = (testHop(traits.senderLinks[row]) | testHop(traits.receiverLinks[row])) != 0;
     }
     if (hasMaskedCoreLink) {
       markCoreHops(traced.batch.getDataPaths());
@@ -78,12 +80,19 @@ final class MaskedFlows {
 
   /** The link index of a bundle is above that of every link, so a bundle is never masked. */
   boolean isMaskedHop(int hop) {
-    return maskedLinks.get(hop >> 1);
+    return testHop(hop) != 0;
+  }
+
+  private long testHop(int hop) {
+    int link = Math.min(hop >> 1, linkCount);
+    return maskedBits[link >>> 6] >>> link & 1;
   }
 
   private void markCoreHops(PathColumns paths) {
     for (int step = 0, stepCount = paths.getStepCount(); step < stepCount; step++) {
-      isMasked[paths.getStepFlow(step)] |= isMaskedHop(paths.getStepHop(step));
+      if (isMaskedHop(paths.getStepHop(step))) {
+        isMasked[paths.getStepFlow(step)] = true;
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.shard;
 
 import static io.waveline.analysis.detection.shard.Predicates.testLess;
+import static io.waveline.analysis.detection.shard.Predicates.testZero;
 import static io.waveline.fabric.FlowBatch.CAPACITY;
 
 import io.waveline.analysis.WindowContext;
@@ -12,9 +13,9 @@ import io.waveline.fabric.FlowBatch;
 import io.waveline.fabric.PathColumns;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.Tracer;
+import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.BitSet;
 
 /**
  * Selects the records of a scored chunk that need their paths, and traces them: the outliers, the
@@ -26,6 +27,7 @@ final class TracedRecords {
   private static final long BACKOFF_PACKET_GAP_US = 30_000;
 
   private static final long BACKOFF_MS = 15_000;
+  private static final int DRAW_BITS = 24;
 
   final Tracer tracer;
   final FlowBatch batch = new FlowBatch();
@@ -39,17 +41,27 @@ final class TracedRecords {
   /** The core link by which the exporter says that the flow left, or {@link Topology#NONE}. */
   final int[] pinnedLinks = new int[CAPACITY];
 
-  /** By row; valid for a traced record. */
+  // By row.
+  /** The switch of the record's source address. */
+  private final int[] sourceSwitches = new int[CAPACITY];
+
+  private final int[] rowWeights = new int[CAPACITY];
+
+  /** 1 for a traced record, and otherwise 0. */
+  private final int[] tracedCounts = new int[CAPACITY];
+
+  /** Valid for a traced record. */
   private final int[] flows = new int[CAPACITY];
+
+  /** The rows that do not come from the ingress of their source's switch, or lack a host. */
+  final int[] laterRows = new int[CAPACITY];
+
+  int laterRowCount;
 
   private final WindowContext context;
   private final Topology topology;
   private final FabricLayout layout;
   private final TraceSample sample;
-
-  /** The links of the hosts whose records are all traced, so that they are masked exactly. */
-  private final BitSet hostsNearMasks;
-
   private final RecordColumns columns;
   private final int[] exporters;
   private final RecordTraits traits;
@@ -70,7 +82,7 @@ final class TracedRecords {
     topology = context.topology();
     layout = FabricLayout.of(topology);
     sample = query.traceSample();
-    hostsNearMasks = MaskedFlows.findNearbyHostLinks(topology, query.maskedLinks());
+
     columns = chunks.columns;
     exporters = chunks.exporters;
     tracer = new Tracer(context.routing(), query.distrustedSwitches());
@@ -78,6 +90,10 @@ final class TracedRecords {
   }
 
   void traceChunk() {
+    findSourceSwitches(columns.size);
+    selectLaterRows(columns.size);
+    computeWeights(columns.size);
+    drawSample(columns.size);
     int flowCount = selectRecords(columns.size);
     batch.setFlows(
         columns.sourceHigh,
@@ -101,19 +117,11 @@ final class TracedRecords {
         : batch.getAckPaths();
   }
 
-  /** Returns the switch of the record's source address. */
-  int getSourceSwitch(int row) {
-    long sender = scorer.senderProfiles[row];
-    long swap =
-        (sender ^ scorer.receiverProfiles[row]) & -traits.testTrait(row, RecordTraits.ACK_ONLY);
-    return HostProfile.getSwitch(sender ^ swap);
-  }
-
   /** Returns whether no switch that the inventory lists as exporting precedes the exporter. */
   boolean isFirstExporter(int row) {
     int exporter = exporters[row];
     if (!needsPathForExporter(row)) {
-      return exporter == getSourceSwitch(row);
+      return exporter == sourceSwitches[row];
     }
     PathColumns paths = batch.getDataPaths();
     for (int index = 0; index < paths.getHopCount(flows[row]) - 1; index++) {
@@ -132,28 +140,70 @@ final class TracedRecords {
   }
 
   private boolean needsPathForExporter(int row) {
-    int sourceSwitch = getSourceSwitch(row);
-    return exporters[row] != sourceSwitch && !layout.isExporting(sourceSwitch);
+    return exporters[row] != sourceSwitches[row] && !layout.isExporting(sourceSwitches[row]);
   }
 
-  private boolean mayBeMasked(int row) {
-    return hostsNearMasks.get(traits.senderLinks[row] >> 1)
-        || hostsNearMasks.get(traits.receiverLinks[row] >> 1);
+  private void findSourceSwitches(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int sender = HostProfile.getSwitch(scorer.senderProfiles[row]);
+      int receiver = HostProfile.getSwitch(scorer.receiverProfiles[row]);
+      sourceSwitches[row] =
+          sender ^ ((sender ^ receiver) & -traits.testTrait(row, RecordTraits.ACK_ONLY));
+    }
+  }
+
+  private void selectLaterRows(int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int bits =
+          (exporters[row] ^ sourceSwitches[row])
+              | (columns.flags[row] & FlowRecord.EGRESS)
+              | (~traits.traits[row] & 1 << RecordTraits.KNOWN_HOSTS);
+      if (bits != 0) {
+        laterRows[count++] = row;
+      }
+    }
+    laterRowCount = count;
+  }
+
+  /** The records of hosts near a masked link are all traced, so that they are masked exactly. */
+  private void computeWeights(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      rowWeights[row] = sample.computeWeight(traits.loadBytes[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int profiles = (int) (scorer.senderProfiles[row] | scorer.receiverProfiles[row]);
+      int reasons = scorer.levels[row] | (profiles & 1 << HostProfile.NEAR_MASK_SHIFT);
+      rowWeights[row] = 1 + ((rowWeights[row] - 1) & -testZero(reasons));
+    }
+    for (int position = 0; position < laterRowCount; position++) {
+      if (needsPathForExporter(laterRows[position])) {
+        rowWeights[laterRows[position]] = 1;
+      }
+    }
+  }
+
+  private void drawSample(int rowCount) {
+    long multiplier = hashMultiplier;
+    for (int row = 0; row < rowCount; row++) {
+      int draw = (int) ((traits.hashes[row] * multiplier) >>> -DRAW_BITS);
+      tracedCounts[row] =
+          testZero((draw * rowWeights[row]) >>> DRAW_BITS)
+              & traits.testTrait(row, RecordTraits.KNOWN_HOSTS);
+    }
   }
 
   private int selectRecords(int rowCount) {
     int flowCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int optionalMask =
-          needsPathForExporter(row) || mayBeMasked(row) ? 0 : (scorer.levels[row] - 1) >> 31;
-      int weight = 1 + ((sample.computeWeight(traits.loadBytes[row]) - 1) & optionalMask);
-      long draw = (traits.hashes[row] * hashMultiplier) >>> Integer.SIZE;
+      int tracedCount = tracedCounts[row];
       rows[flowCount] = row;
-      weights[flowCount] = weight;
-      flows[row] = flowCount;
-      flowCount +=
-          testLess(draw * weight, 1L << Integer.SIZE)
-              & traits.testTrait(row, RecordTraits.KNOWN_HOSTS);
+      flowCount += tracedCount;
+    }
+    for (int flow = 0; flow < flowCount; flow++) {
+      int row = rows[flow];
+      weights[flow] = rowWeights[row];
+      flows[row] = flow;
     }
     return flowCount;
   }

@@ -1,0 +1,139 @@
+package io.waveline.analysis.detection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.waveline.analysis.MessageSet;
+import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.rounds.CountQuery;
+import io.waveline.analysis.detection.rounds.CountSummary;
+import io.waveline.analysis.detection.rounds.LinkCounts;
+import io.waveline.analysis.detection.rounds.Round;
+import io.waveline.analysis.detection.rounds.TraceSample;
+import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.analysis.detection.scoring.ThresholdTable;
+import io.waveline.analysis.detection.shard.CountScan;
+import io.waveline.common.BinaryReader;
+import io.waveline.fabric.Topology;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TraceSampleTest {
+  /** A message then has about 1,600 records, more than a chunk. */
+  private static final int FLOW_COUNT = 48_000;
+
+  private static final TraceSample SAMPLE = new TraceSample(8, 4e6f);
+
+  private final TestFabric fabric = new TestFabric();
+  private final WindowContext context = fabric.createContext();
+  private final Topology topology = context.topology();
+  private final List<TestFabric.Flow> flows =
+      fabric.createFlows(FLOW_COUNT, flow -> flow.isStalled = flow.key.sourcePort() % 50 == 0);
+  private final List<List<byte[]>> messagesByRack =
+      IntStream.range(0, TestFabric.RACK_COUNT)
+          .mapToObj(rack -> fabric.exportFlows(rack, flows))
+          .toList();
+
+  @Test
+  void countsHostLinksAndOutliersExactly() {
+    LinkCounts counts = countLinks(SAMPLE, 1);
+    for (int host = 0; host < topology.getHostCount(); host++) {
+      int source = host;
+      assertThat(counts.getExposure(topology.findLink("host" + host), 0, Severity.STALLED))
+          .isEqualTo((float) flows.stream().filter(flow -> flow.source == source).count());
+    }
+    LinkCounts expected = countLinks(TraceSample.ALL_RECORDS, 1);
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      for (int channel = 0; channel < (topology.isHostLink(link) ? 2 : 4); channel++) {
+        assertThat(counts.getOutlierCount(link, channel, Severity.STALLED))
+            .isPositive()
+            .isEqualTo(expected.getOutlierCount(link, channel, Severity.STALLED));
+      }
+    }
+  }
+
+  @Test
+  void estimatesTheRecordsAndLoadOfCoreLinksWithoutBias() {
+    LinkCounts counts = countLinks(SAMPLE, 1);
+    LinkCounts expected = countLinks(TraceSample.ALL_RECORDS, 1);
+    double errorSum = 0;
+    double exposureSum = 0;
+    for (int link = topology.getHostCount(); link < topology.getLinkCount(); link++) {
+      for (int channel = 0; channel < LinkCounts.CHANNEL_COUNT; channel++) {
+        float exposure = expected.getExposure(link, channel, Severity.STALLED);
+        double error = counts.getExposure(link, channel, Severity.STALLED) - exposure;
+        assertThat(error).isCloseTo(0, within(4 * Math.sqrt(SAMPLE.stride() * exposure)));
+        errorSum += error;
+        exposureSum += exposure;
+      }
+      assertThat(counts.getLoadBytes(2 * link))
+          .isCloseTo(expected.getLoadBytes(2 * link), withinPercentage(25));
+    }
+    assertThat(Math.abs(errorSum) / exposureSum).isPositive().isLessThan(0.04);
+  }
+
+  @Test
+  void selectsTheSameRecordsOnAnyNumberOfWorkers() {
+    assertThat(countLinks(SAMPLE, 4)).usingRecursiveComparison().isEqualTo(countLinks(SAMPLE, 1));
+  }
+
+  @Test
+  void thinsOnlyLargeWindowsAndSparesLargeRecords() {
+    assertThat(TraceSample.select(topology, 2_000_000, 1e5).stride()).isEqualTo(1);
+    TraceSample sample = TraceSample.select(topology, 1_000_000_000, 1e5);
+    assertThat(sample.computeWeight(0)).isEqualTo(16);
+    assertThat(sample.computeWeight(1e5f)).isEqualTo(16);
+    assertThat(sample.computeWeight(1e7f)).isEqualTo(1);
+  }
+
+  private LinkCounts countLinks(TraceSample sample, int workerCount) {
+    CountQuery query =
+        new CountQuery(
+            TestFabric.SERVICE_PORTS,
+            new ThresholdTable(),
+            new BitSet(),
+            new BitSet(),
+            false,
+            false,
+            false,
+            0,
+            sample);
+    byte[] hostOffsets = new byte[2 * topology.getHostCount()];
+    List<BinaryReader> summaries = new ArrayList<>();
+    for (int worker = 0; worker < workerCount; worker++) {
+      CountScan scan =
+          new CountScan(context, selectMessages(worker, workerCount), query, hostOffsets);
+      summaries.add(new BinaryReader(scan.scanMessages().encode()));
+    }
+    Round.readFrom(summaries);
+    CountSummary.readStatistics(summaries);
+    return new LinkCounts(topology, summaries, sample.stride());
+  }
+
+  private MessageSet selectMessages(int worker, int workerCount) {
+    int[] racks =
+        IntStream.range(0, TestFabric.RACK_COUNT)
+            .filter(rack -> rack % workerCount == worker)
+            .toArray();
+    byte[][] batches =
+        IntStream.of(racks)
+            .mapToObj(messagesByRack::get)
+            .flatMap(List::stream)
+            .toArray(byte[][]::new);
+    int[] exporters =
+        IntStream.of(racks)
+            .flatMap(
+                rack ->
+                    messagesByRack.get(rack).stream()
+                        .mapToInt(_ -> topology.findDevice("rack" + rack)))
+            .toArray();
+    long[] locations =
+        IntStream.range(0, batches.length).mapToLong(index -> (long) index << 32).toArray();
+    return new MessageSet(
+        batches, locations, exporters, new int[batches.length], batches.length, FLOW_COUNT);
+  }
+}
