@@ -61,3 +61,17 @@ hidden it:
 
 Not tried: a sign test on the flows above the median, which would estimate offsets more precisely than the tail does, but needs another
 counter for each host link.
+
+## Drift, again
+
+Ten fault-free runs of the second generator with 3,072 hosts each, six of them with a drift of 25%, showed that the new limits were too
+low where hosts drift: one false alarm, and more that only the test for services held back.
+
+| Error | Change |
+| --- | --- |
+| The measured deviation stayed at 0 for 150 s in spite of the drift. Young offsets overshoot, which makes the covariance of residuals negative, and it was remembered | The sum is floored at 0 and has a memory of 10 windows. At 180 s it is 0.04 to 0.22 with that drift, and at most 0.025 without any |
+| The offsets absorb part of a drift, so the deviation understates it | The limits rise to their highest values at a deviation of 0.08: half of the flows halved, 1.9 times the factor, and 12 more nats |
+| Application-limited flows are mild outliers far below the median, and counted as halved by the drift | The share is taken from the most significant band on |
+| An offset that overshot in its first ten windows was frozen as a change | Before 18 windows, medium outliers need 30% of a host's flows |
+
+The ten runs then had no false alarm. Fabrics whose hosts do not drift keep the low limits.

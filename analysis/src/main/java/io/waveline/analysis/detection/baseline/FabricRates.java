@@ -39,8 +39,10 @@ public final class FabricRates {
   /** Variance over mean of the outlier counts by band: of host links, then of other links. */
   private final float[] dispersions = new float[2 * Severity.BAND_COUNT];
 
-  final Heterogeneity hostHeterogeneity = new Heterogeneity();
-  final Heterogeneity coreHeterogeneity = new Heterogeneity();
+  /** Drift must show within the first minutes, and hosts are many enough for a short memory. */
+  final Heterogeneity hostHeterogeneity = new Heterogeneity(0.9f);
+
+  final Heterogeneity coreHeterogeneity = new Heterogeneity(0.97f);
 
   private int age;
   private int disturbedWindowCount;

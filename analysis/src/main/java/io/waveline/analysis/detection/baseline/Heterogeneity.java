@@ -17,7 +17,6 @@ import java.util.function.IntToDoubleFunction;
 final class Heterogeneity {
   private static final int MAX_SAMPLE_SIZE = 4096;
   private static final float RESIDUAL_RATE = 0.35f;
-  private static final float RETENTION = 0.97f;
 
   /**
    * Residuals are clipped to this many standard deviations plus this share of the expected count.
@@ -31,6 +30,13 @@ final class Heterogeneity {
 
   /** The recent mean relative residual of each sampled directed link. */
   private float[] residuals = {};
+
+  private final float retention;
+
+  /** {@code retention} is the weight that the sums keep in each window. */
+  Heterogeneity(float retention) {
+    this.retention = retention;
+  }
 
   /** Returns the standard deviation of the persistent relative error. */
   double getDeviation() {
@@ -49,8 +55,9 @@ final class Heterogeneity {
     if (residuals.length != sampleSize) {
       residuals = new float[sampleSize];
     }
-    sums[0] *= RETENTION;
-    sums[1] *= RETENTION;
+    // Host offsets overshoot while they are young, which makes the covariance negative for a while.
+    sums[0] = Math.max(0, sums[0]) * retention;
+    sums[1] *= retention;
     for (int index = 0; index < sampleSize; index++) {
       int link = firstLink + (index >> 1) * step;
       double expected =

@@ -187,7 +187,11 @@ final class Accumulator {
               ? Integer.MAX_VALUE
               : member.flow.record.depthBins();
       for (int index = 0; index < DEPTH_BINS.length && depthBins >= DEPTH_BINS[index]; index++) {
-        episode.depthCounts[index] += (float) (member.responsibility * evidence.getScale(member));
+        episode.addCount(
+            Episode.SLOW + index,
+            member.channel,
+            member.flow.record.getBand(),
+            member.responsibility * evidence.getScale(member));
       }
     }
   }

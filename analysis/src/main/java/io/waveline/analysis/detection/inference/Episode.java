@@ -29,7 +29,16 @@ final class Episode {
   static final int SIBLING_EXPOSURE = 5;
 
   static final int SIBLING_EXCESS = SIBLING_EXPOSURE + 1;
-  private static final int KIND_COUNT = SIBLING_EXCESS + 1;
+
+  /**
+   * The slow flows that the link explains: all, those at half of their peers' median, and at a
+   * third.
+   */
+  static final int SLOW = SIBLING_EXCESS + 1;
+
+  static final int HALVED = SLOW + 1;
+  static final int DEEP = SLOW + 2;
+  private static final int KIND_COUNT = DEEP + 1;
 
   /** All counts are halved after this many windows, so that old evidence fades. */
   private static final int HALVING_WINDOWS = 24;
@@ -65,12 +74,6 @@ final class Episode {
 
   /** Sums over the windows, by direction: see {@link LoadMonitor#addLoad}. */
   final float[] loadSums = new float[LoadMonitor.SUM_COUNT];
-
-  /**
-   * The slow flows that the link explains: all, those at half of their peers' median, and at a
-   * third.
-   */
-  final float[] depthCounts = new float[3];
 
   private final float[] counts = new float[KIND_COUNT * CELL_COUNT];
 
@@ -158,7 +161,7 @@ final class Episode {
         .writeList(impairedSlots, (slot, _) -> writer.writeVarLong(slot));
     Codecs.writeFloats(writer, coverageSums);
     Codecs.writeFloats(writer, loadSums);
-    Codecs.writeFloats(writer, depthCounts);
+
     Codecs.writeFloats(writer, counts);
   }
 
@@ -176,7 +179,7 @@ final class Episode {
     episode.impairedSlots.addAll(reader.readList(BinaryReader::readVarLong));
     Codecs.readFloats(reader, episode.coverageSums);
     Codecs.readFloats(reader, episode.loadSums);
-    Codecs.readFloats(reader, episode.depthCounts);
+
     Codecs.readFloats(reader, episode.counts);
     return episode;
   }

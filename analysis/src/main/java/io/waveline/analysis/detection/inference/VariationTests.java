@@ -16,21 +16,37 @@ final class VariationTests {
   /** The nats by which the episode must differ from the baseline of the link. */
   private static final double CHANGE_MARGIN = 14;
 
-  /** The share of a host's slow flows that must be halved grows with the drift of healthy hosts. */
+  /**
+   * Between these measured deviations of healthy hosts, the limits for host links rise from their
+   * least to their highest values. The offsets absorb part of a drift, so a small deviation shows a
+   * large one.
+   */
+  private static final double STEADY_DEVIATION = 0.02;
+
+  private static final double DRIFTING_DEVIATION = 0.08;
+
+  /** The share of a host's slow flows that must be halved. */
   private static final double MIN_HALVED_SHARE = 0.2;
 
-  private static final double HALVED_SHARE_PER_DEVIATION = 2;
   private static final double MAX_HALVED_SHARE = 0.5;
+
+  /** The score above the threshold that a drifting host needs, unless its outliers are severe. */
+  private static final double MAX_DRIFT_MARGIN = 12;
+
   private static final double MIN_DEEP_SHARE = 0.25;
   private static final double TWO_WAY_DISCOUNT = 0.72;
 
   /** The least ratio of outliers to their expected number, by link class and strongest band. */
   private static final double CORE_MILD_FACTOR = 1.35;
 
-  private static final double CORE_DEEP_FACTOR = 2.2;
+  private static final double CORE_DEEP_FACTOR = 1.75;
   private static final double HOST_MILD_FACTOR = 1.5;
   private static final double HOST_DEEP_FACTOR = 2.5;
+
+  private static final double MAX_DRIFT_FACTOR = 1.9;
   static final int MATURE_AGE = 24;
+  private static final int MEDIUM_MATURE_AGE = 18;
+  private static final double MAX_OFFSET_ERROR_RATE = 0.3;
 
   /** A core link needs no healthy baseline if it has few windows of one and this excess rate. */
   private static final double START_UP_EXCESS_RATE = 0.08;
@@ -89,20 +105,64 @@ final class VariationTests {
 
   /**
    * Returns whether the effect is one that healthy hosts show by themselves: few flows are halved,
-   * or the rise is mild and the host's offset is still being learned.
+   * or the host's offset is still being learned.
    */
   boolean isHostDrift() {
     if (!topology.isHostLink(candidate.link)) {
       return false;
     }
-    float[] counts = episode.depthCounts;
-    double deviation = observation.model().getHostDeviation();
+
     double minShare =
-        Math.min(MAX_HALVED_SHARE, MIN_HALVED_SHARE + HALVED_SHARE_PER_DEVIATION * deviation)
+        interpolateByDrift(MIN_HALVED_SHARE, MAX_HALVED_SHARE)
             * (isTwoWay() ? TWO_WAY_DISCOUNT : 1);
-    return (counts[1] < minShare * counts[0] && counts[2] < MIN_DEEP_SHARE * counts[0])
-        || (strongestBand == Severity.MILD
-            && observation.baselines().getAge(candidate.link) < MATURE_AGE);
+    return (getDepthShare(Episode.HALVED) < minShare
+            && getDepthShare(Episode.DEEP) < MIN_DEEP_SHARE)
+        || isOffsetError();
+  }
+
+  private double interpolateByDrift(double steadyValue, double driftingValue) {
+    double drift =
+        (observation.model().getHostDeviation() - STEADY_DEVIATION)
+            / (DRIFTING_DEVIATION - STEADY_DEVIATION);
+    return steadyValue + Math.clamp(drift, 0, 1) * (driftingValue - steadyValue);
+  }
+
+  private boolean lacksDriftMargin() {
+    double margin = interpolateByDrift(0, MAX_DRIFT_MARGIN);
+    return topology.isHostLink(candidate.link)
+        && strongestBand <= Severity.MEDIUM
+        && margin > 0
+        && candidate.getScore() < AlarmGate.computeThreshold(topology) + margin;
+  }
+
+  /** The first steps of a host's offset can overshoot, and must not be frozen. */
+  private boolean isOffsetError() {
+    int age = observation.baselines().getAge(candidate.link);
+    if (strongestBand == Severity.MILD) {
+      return age < MATURE_AGE;
+    }
+    double excessRate =
+        episode.getRate(Episode.EXCESS, pattern, Severity.MEDIUM)
+            + episode.getRate(Episode.EXCESS, pattern, Severity.SEVERE);
+    return strongestBand == Severity.MEDIUM
+        && age < MEDIUM_MATURE_AGE
+        && excessRate < MAX_OFFSET_ERROR_RATE;
+  }
+
+  /**
+   * Counts from the most significant band on, since the bands before it have many healthy flows
+   * that are far below the median.
+   */
+  private double getDepthShare(int kind) {
+    return sumFromStrongestBand(kind) / Math.max(1e-6, sumFromStrongestBand(Episode.SLOW));
+  }
+
+  private double sumFromStrongestBand(int kind) {
+    double sum = 0;
+    for (int band = strongestBand; band < BAND_COUNT; band++) {
+      sum += episode.sumCounts(kind, pattern, band);
+    }
+    return sum;
   }
 
   /** A host's sending and receiving vary independently, but a link slows both through the ACKs. */
@@ -114,13 +174,8 @@ final class VariationTests {
 
   /** Returns the outliers over their expected number, from the most significant band on. */
   private double getOutlierFactor() {
-    double count = 0;
-    double expected = 0;
-    for (int band = strongestBand; band < BAND_COUNT; band++) {
-      count += episode.sumCounts(Episode.OUTLIERS, pattern, band);
-      expected += episode.sumCounts(Episode.EXPECTED, pattern, band);
-    }
-    return count / Math.max(1e-6, expected);
+    return sumFromStrongestBand(Episode.OUTLIERS)
+        / Math.max(1e-6, sumFromStrongestBand(Episode.EXPECTED));
   }
 
   /** Returns whether a core link without a baseline is too far from its peers to be healthy. */
@@ -140,26 +195,35 @@ final class VariationTests {
         && episode.siblings.countVotes(Siblings.PARALLEL_GROUP).evidence() >= PARALLEL_LINK_MARGIN;
   }
 
+  private double computeMinFactor() {
+    boolean isMild = strongestBand == Severity.MILD;
+    if (!topology.isHostLink(candidate.link)) {
+      return isMild ? CORE_MILD_FACTOR : CORE_DEEP_FACTOR;
+    }
+    double driftFactor = interpolateByDrift(1, MAX_DRIFT_FACTOR);
+    return (isMild ? HOST_MILD_FACTOR : HOST_DEEP_FACTOR)
+        * Math.max(1, driftFactor * (isTwoWay() ? TWO_WAY_DISCOUNT : 1));
+  }
+
   /**
    * Healthy links vary by small factors that many flows make significant. Hosts also drift and
    * pause by themselves.
    */
   Decision testVariation() {
-    boolean isHostLink = topology.isHostLink(candidate.link);
-    double minFactor =
-        strongestBand == Severity.MILD
-            ? (isHostLink ? HOST_MILD_FACTOR : CORE_MILD_FACTOR)
-            : (isHostLink ? HOST_DEEP_FACTOR : CORE_DEEP_FACTOR);
-    boolean isPauses = isHostLink && new Pauses(episode, pattern).canExplainEvidence();
+    boolean isPauses =
+        topology.isHostLink(candidate.link) && new Pauses(episode, pattern).canExplainEvidence();
     return new Decision(
         Cause.VARIATION,
-        getOutlierFactor() >= minFactor && !isHostDrift() && !isPauses,
+        getOutlierFactor() >= computeMinFactor()
+            && !isHostDrift()
+            && !lacksDriftMargin()
+            && !isPauses,
         List.of(),
         String.format(
             Locale.ROOT,
             "slow flows are %.1f times as frequent as expected, and %.0f%% have under half of their peers' throughput%s",
             getOutlierFactor(),
-            100 * episode.depthCounts[1] / Math.max(1e-6, episode.depthCounts[0]),
+            100 * getDepthShare(Episode.HALVED),
             isPauses ? "; they come in a few bursts, as from pauses of the host" : ""));
   }
 
