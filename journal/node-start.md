@@ -77,3 +77,15 @@ We planned to run the analysis on a made-up window while a node is idle. After t
 with 0.3M records/s took 6.7 s for its first window and 4.2, 3.2 and 2.5 s for the next, so it falls 2 s behind once. A
 warm-up would cost every node an estimated 10 CPU-seconds, also where 100 share a machine, and needs a traffic generator
 inside the analyzer. A localizer compiles for 4 to 5 CPU-seconds more than other nodes, which a failover still pays.
+
+## Result
+
+Three alternating runs on an idle 32-core machine, `taskset -c 3 benchmarks/scripts/cluster-start.sh`: a restart with the
+full topology on one core took 2.6 s (2.5 to 2.9) at 3c9f73c, against 5.6 s (5.4 to 5.9) at 6af825f.
+
+## One parse for a local cluster
+
+`cluster start` parsed the CSV files to check them, and then every node parsed them again. It now leaves their encoding
+beside them. Three nodes on four cores of a busy machine, without the class cache, three alternating runs: 8.1 s (7.4 to
+8.3) instead of 11.3 s (10.9 to 11.4), and about 4 CPU-seconds less for each node. Giving the files to only one node would
+have been simpler, but a follower that has them waits several seconds before it proposes them.

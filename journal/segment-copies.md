@@ -143,3 +143,13 @@ A node's directory was still growing after an hour. Four simulated hours of `sma
 constant once full, and indexes constant after the first hour. Blobs hold the verdict and manifest of the last 720
 windows, released in pages of 240, so they grow for 80 minutes. An unreferenced blob also stays for a minute of real
 time, so in that unpaced run they rose to 310 MB and fell to 200 MB with its speed.
+
+## A cold cluster through `replay`
+
+`benchmarks/scripts/measure-efficiency DATASET replay` with `simulate wavecrest --seed 21 --duration 40` (159M records) on
+an idle 32-core machine, without pinning, three alternating runs. The later commit includes the analysis's own gains.
+
+| Commit | Records per CPU-second, sender and nodes | With the nodes' start | `replay` alone, CPU-s |
+| --- | --- | --- | --- |
+| 6af825f | 377,000, 504,000, 502,000 | 340,000, 452,000, 451,000 | 58, 36, 35 |
+| 3c9f73c | 925,000, 1,019,000, 976,000 | 827,000, 901,000, 868,000 | 30, 28, 29 |

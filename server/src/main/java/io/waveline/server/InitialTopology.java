@@ -4,7 +4,6 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
-import io.waveline.fabric.Topology;
 import io.waveline.runtime.Environment;
 import io.waveline.server.config.NodeConfig;
 import io.waveline.server.config.NodeSettings;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 final class InitialTopology {
   private static final String FINGERPRINT_FILE = "topology-fingerprint";
-  private static final int FORMAT_VERSION = 1;
+
   private static final Logger LOG = LoggerFactory.getLogger(InitialTopology.class);
 
   private InitialTopology() {}
@@ -41,17 +40,16 @@ final class InitialTopology {
     if (files == null) {
       return Optional.empty();
     }
-    Path devices = settings.resolvePath(files.devices());
-    Path links = settings.resolvePath(files.links());
-    BinaryWriter writer = new BinaryWriter().writeByte(FORMAT_VERSION);
-    ContentHash.of(Files.readAllBytes(devices)).writeTo(writer);
-    ContentHash.of(Files.readAllBytes(links)).writeTo(writer);
+    InventoryFiles inventory =
+        new InventoryFiles(
+            settings.resolvePath(files.devices()), settings.resolvePath(files.links()));
+    BinaryWriter writer = new BinaryWriter().writeRaw(inventory.getFingerprint());
     settings.getAnalysisSettings().writeTo(writer);
     byte[] fingerprint = writer.toByteArray();
     Path saved = dataDirectory.resolve(FINGERPRINT_FILE);
     return Files.exists(saved) && Arrays.equals(Files.readAllBytes(saved), fingerprint)
         ? Optional.empty()
-        : Optional.of(new Parsed(EncodedTopology.of(Topology.load(devices, links)), fingerprint));
+        : Optional.of(new Parsed(inventory.load(), fingerprint));
   }
 
   /** Saves the fingerprint when {@code state} first has the same topology and settings. */

@@ -3,6 +3,7 @@ package io.waveline.server.local;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.fabric.Topology;
+import io.waveline.server.InventoryFiles;
 import io.waveline.server.config.MemberConfig;
 import io.waveline.server.config.NodeConfig;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
  * <pre>
  * endpoints                 one HTTP base URL per node; written last
  * devices.csv, links.csv    a copy of the first topology
+ * topology.cache            the same, encoded, so that the nodes need not parse it
  * node-i/node.yaml, node-i/pid, node-i/log, node-i/data/
  * </pre>
  */
@@ -146,7 +148,7 @@ public final class ClusterDirectory {
   }
 
   private void createFiles(int nodeCount, Path dataset, int basePort) throws IOException {
-    Topology.load(dataset);
+    Topology topology = Topology.load(dataset);
     for (String fileName : List.of(DEVICES, LINKS)) {
       if (Files.exists(root.resolve(fileName)) && isDifferent(dataset, fileName)) {
         throw new InvalidInputException(
@@ -165,6 +167,7 @@ public final class ClusterDirectory {
       Files.copy(
           dataset.resolve(fileName), root.resolve(fileName), StandardCopyOption.REPLACE_EXISTING);
     }
+    new InventoryFiles(root.resolve(DEVICES), root.resolve(LINKS)).writeCopy(topology);
     List<MemberConfig> members =
         IntStream.range(0, nodeCount)
             .mapToObj(
