@@ -12,7 +12,6 @@ import io.waveline.analysis.verdict.AlarmReason;
 import io.waveline.analysis.verdict.Evidence;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -121,15 +120,7 @@ public final class Inference {
   }
 
   private void addServices(List<WindowEvidence> evidences, CounterMap serviceCounts) {
-    Map<Integer, Map<Integer, long[]>> countsByLink = new HashMap<>();
-    for (long key : serviceCounts.getSortedKeys()) {
-      int directedLink = (int) (key >>> Short.SIZE);
-      long[] counts =
-          countsByLink
-              .computeIfAbsent(directedLink >> 1, _ -> new HashMap<>())
-              .computeIfAbsent((int) key & 0xffff, _ -> new long[2]);
-      counts[directedLink & 1] = serviceCounts.get(key);
-    }
+    Map<Integer, Map<Integer, long[]>> countsByLink = ServiceEvidence.groupCounts(serviceCounts);
     for (WindowEvidence evidence : evidences) {
       Candidate candidate = evidence.candidate;
       if (candidate.getScore() > 0) {

@@ -4,6 +4,7 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.inference.WindowEvidence.Member;
 import io.waveline.analysis.detection.rounds.Codecs;
+import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
@@ -11,6 +12,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,6 +46,12 @@ final class ServiceEvidence {
   /** The clusters that a window has room for, per expected outlier. */
   private static final double MIN_CLUSTERS_PER_OUTLIER = 8;
 
+  /** A link slows a host as a client at least this much, relative to the host as a server. */
+  private static final double MIN_CLIENT_EFFECT = 0.7;
+
+  private static final double MIN_SERVER_EXCESS = 4;
+  private static final double SERVER_EVIDENCE = 3;
+
   private final Map<Integer, Service> services = new TreeMap<>();
 
   private boolean hasDominatedWindow;
@@ -57,9 +65,12 @@ final class ServiceEvidence {
     private static final int SLOW = RECORDS + 2;
     private static final int SMALL = RECORDS + 3;
     private static final int CLIENT = RECORDS + 4;
+    private static final int CLIENT_RECORDS = RECORDS + 5;
+    private static final int CLIENT_OUTLIERS = RECORDS + 6;
+    private static final int SERVER_OUTLIERS = RECORDS + 7;
 
     final int port;
-    private final float[] sums = new float[CLIENT + 1];
+    private final float[] sums = new float[SERVER_OUTLIERS + 1];
 
     /** Bit n is set if the service became slower n windows ago. */
     private long onsets;
@@ -100,17 +111,38 @@ final class ServiceEvidence {
       return sums[CLIENT];
     }
 
+    /**
+     * Returns the evidence that the flows of which the host is the client are healthy, rather than
+     * nearly as slow as those of which it is the server.
+     */
+    double computeServerEvidence() {
+      double clientShare = sums[CLIENT_RECORDS] / Math.max(1, getRecordCount());
+      double expectedCount = MIN_EXPECTED_COUNT;
+      for (int band = 0; band < BAND_COUNT; band++) {
+        expectedCount += MIN_TOLERANCE * getExpectedCount(band);
+      }
+      double serverExcess = sums[SERVER_OUTLIERS] - (1 - clientShare) * expectedCount;
+      if (clientShare == 0 || serverExcess < MIN_SERVER_EXCESS) {
+        return 0;
+      }
+      double excess =
+          MIN_CLIENT_EFFECT * serverExcess * clientShare / Math.max(1e-3, 1 - clientShare);
+      return excess
+          - sums[CLIENT_OUTLIERS] * FastLog.log(1 + excess / (clientShare * expectedCount));
+    }
+
     boolean hasOnset() {
       return onsets != 0;
     }
 
     /**
-     * Returns whether both became slow in the same or adjacent windows, or either did gradually.
+     * Returns whether both became slow in the same or adjacent windows. One that did so gradually
+     * may have, unless either is slow only where the host is its server.
      */
     boolean coincidesWith(Service other) {
-      return !hasOnset()
-          || !other.hasOnset()
-          || ((onsets | onsets << 1 | onsets >>> 1) & other.onsets) != 0;
+      return (hasOnset() && other.hasOnset())
+          ? ((onsets | onsets << 1 | onsets >>> 1) & other.onsets) != 0
+          : Math.max(computeServerEvidence(), other.computeServerEvidence()) < SERVER_EVIDENCE;
     }
 
     /**
@@ -132,12 +164,19 @@ final class ServiceEvidence {
     }
 
     private void addWindow(Service window) {
-      double[] earlierCounts = new double[BAND_COUNT];
+      double evidence = 0;
       for (int band = 0; band < BAND_COUNT; band++) {
-        earlierCounts[band] =
+        double earlierCount =
             getCount(band) * window.getRecordCount() / Math.max(1, getRecordCount());
+        evidence +=
+            FastLog.computeExcessEvidence(
+                window.getCount(band),
+                Math.max(earlierCount, MIN_TOLERANCE * window.getExpectedCount(band))
+                    + MIN_EXPECTED_COUNT);
       }
-      if (window.computeEvidence(earlierCounts, Integer.MAX_VALUE) >= ONSET_EVIDENCE) {
+      boolean isSlowAlready =
+          !hasOnset() && computeEvidence(new double[BAND_COUNT], 0) >= ONSET_EVIDENCE / 2;
+      if (evidence >= ONSET_EVIDENCE && !isSlowAlready) {
         onsets |= 1;
       }
       for (int index = 0; index < sums.length; index++) {
@@ -146,10 +185,24 @@ final class ServiceEvidence {
     }
   }
 
+  /** Returns the records by link and port: as server and as client upward, then downward. */
+  static Map<Integer, Map<Integer, long[]>> groupCounts(CounterMap serviceCounts) {
+    Map<Integer, Map<Integer, long[]>> countsByLink = new HashMap<>();
+    for (long key : serviceCounts.getSortedKeys()) {
+      int linkAndRole = (int) (key >>> Short.SIZE);
+      long[] counts =
+          countsByLink
+              .computeIfAbsent(linkAndRole >> 2, _ -> new HashMap<>())
+              .computeIfAbsent((int) key & 0xffff, _ -> new long[4]);
+      counts[linkAndRole & 3] = serviceCounts.get(key);
+    }
+    return countsByLink;
+  }
+
   /**
    * Adds one window.
    *
-   * @param recordCounts by port: a host link's records in each direction
+   * @param recordCounts a host link's entry of {@link #groupCounts}
    */
   void addWindow(
       WindowEvidence evidence, Map<Integer, long[]> recordCounts, Observation observation) {
@@ -219,11 +272,13 @@ final class ServiceEvidence {
       double weight = Hypotheses.getChannelWeight(candidate.getPattern(), direction);
       long totalCount = 0;
       for (long[] counts : recordCounts.values()) {
-        totalCount += counts[direction];
+        totalCount += counts[2 * direction] + counts[2 * direction + 1];
       }
       for (Map.Entry<Integer, long[]> entry : recordCounts.entrySet()) {
         float[] sums = window.computeIfAbsent(entry.getKey(), Service::new).sums;
-        double count = (double) entry.getValue()[direction];
+        double clientCount = (double) entry.getValue()[2 * direction + 1];
+        double count = (double) entry.getValue()[2 * direction] + clientCount;
+        sums[Service.CLIENT_RECORDS] += (float) (weight * clientCount);
         sums[Service.ALL_RECORDS] += (float) count;
         sums[Service.RECORDS] += (float) (weight * count);
         for (int band = 0; band < BAND_COUNT; band++) {
@@ -257,6 +312,8 @@ final class ServiceEvidence {
       service.sums[Service.SLOW] += slowCount;
       service.sums[Service.SMALL] += record.isSmall() ? slowCount : 0;
       service.sums[Service.CLIENT] += hostPort == service.port ? 0 : slowCount;
+      service.sums[hostPort == service.port ? Service.SERVER_OUTLIERS : Service.CLIENT_OUTLIERS] +=
+          (float) count;
       Integer lastEndMs = lastEndsMs.get(service.port * BAND_COUNT + band);
       double clusterMs =
           Math.min(

@@ -25,6 +25,12 @@ final class ServiceTests {
   /** The evidence that other services must give, in nats. */
   private static final double MARGIN = 6;
 
+  /** Each service's own evidence already allows for its variation, so their sum needs less. */
+  private static final double SUM_DISCOUNT = 2;
+
+  /** This many slow services are a fault whenever each became slow. */
+  private static final int MANY_SERVICES = 3;
+
   /** Services that are tested together must have this share of the host's excess rate. */
   private static final double MIN_RATE_SHARE = 0.15;
 
@@ -100,8 +106,11 @@ final class ServiceTests {
             && !widelySlowPorts.contains(top.port)
             && episode.rivals.totals[strongestBand] >= SOLE_SERVICE_FLOW_COUNT;
     boolean areSeveralSlow =
-        services.stream()
-            .anyMatch(service -> (service == top || service.hasOnset()) && areOthersSlow(service));
+        services.stream().filter(service -> computeEvidence(service) >= margin).count()
+                >= MANY_SERVICES
+            || services.stream()
+                .anyMatch(
+                    service -> (service == top || service.hasOnset()) && areOthersSlow(service));
     return new Decision(
         Cause.SERVICE,
         isSoleService || (areSeveralSlow && !areTwoServersSlow()),
@@ -135,7 +144,7 @@ final class ServiceTests {
       evidence +=
           episode.computeEvidence(pattern, band, sumCounts(others, band) - expected, expected);
     }
-    return sumEvidence(others) >= margin
+    return sumEvidence(others) >= margin - SUM_DISCOUNT
         || (evidence >= margin
             && Math.max(compareRates(others, 0), compareRates(others, strongestBand))
                 >= MIN_RATE_SHARE);

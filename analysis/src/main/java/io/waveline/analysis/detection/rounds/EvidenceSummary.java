@@ -41,8 +41,9 @@ public final class EvidenceSummary {
     return serviceCounts;
   }
 
-  public static long getServiceKey(int directedLink, int port) {
-    return (long) directedLink << Short.SIZE | port;
+  /** Packs the link, the direction, whether the host is the client, and in 16 bits the port. */
+  public static long getServiceKey(int directedLink, boolean isClient, int port) {
+    return (2L * directedLink + (isClient ? 1 : 0)) << Short.SIZE | port;
   }
 
   /** Returns the hops of opaque paths that switches reported, keyed by {@link #getReportKey}. */

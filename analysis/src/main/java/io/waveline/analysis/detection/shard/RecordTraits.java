@@ -83,7 +83,7 @@ final class RecordTraits {
   private final int[] destinationHosts = new int[CAPACITY];
   private final RoutingView routing;
   private final FabricLayout layout;
-  private final RecordColumns columns;
+  final RecordColumns columns;
   private final int[] exporters;
   private final boolean isLonePacketStalled;
 

@@ -19,8 +19,11 @@ import java.util.List;
 
 /** What a worker keeps after counting: 8 bytes for each record, the outliers and the histograms. */
 public final class RetainedRecords {
-  private static final int HOST_BITS = 24;
+  private static final int HOST_BITS = 23;
   private static final int HOST_MASK = (1 << HOST_BITS) - 1;
+
+  /** The port, and above it whether the sender of the data is the server. */
+  private static final int SERVICE_BITS = Short.SIZE + 1;
 
   final GroupTable groups;
   final OutlierStore outliers = new OutlierStore();
@@ -47,7 +50,10 @@ public final class RetainedRecords {
     for (int row = 0; row < rowCount; row++) {
       long links =
           (long) (traits.senderLinks[row] >> 1) << HOST_BITS | traits.receiverLinks[row] >> 1;
-      page[count] = links << Short.SIZE | servicePorts[row];
+      int isSenderServer =
+          Predicates.testZero(traits.columns.sourcePort[row] ^ servicePorts[row])
+              ^ traits.testTrait(row, RecordTraits.ACK_ONLY);
+      page[count] = links << SERVICE_BITS | isSenderServer << Short.SIZE | servicePorts[row];
       count += (int) recordCounts[row];
     }
     endpointPages.add(count == rowCount ? page : Arrays.copyOf(page, count));
@@ -89,14 +95,16 @@ public final class RetainedRecords {
 
   private static void countServices(long[] page, long[] hopBits, EvidenceSummary summary) {
     for (long packed : page) {
-      for (int shift = Short.SIZE; shift < Long.SIZE; shift += HOST_BITS) {
-        int link = (int) (packed >>> shift) & HOST_MASK;
+      for (int direction = 0; direction < 2; direction++) {
+        int link = (int) (packed >>> (SERVICE_BITS + (1 - direction) * HOST_BITS)) & HOST_MASK;
         if ((hopBits[link >> 5] >>> (2 * link) & 1) != 0) {
           summary
               .getServiceCounts()
               .add(
                   EvidenceSummary.getServiceKey(
-                      2 * link + (shift == Short.SIZE ? 1 : 0), (int) packed & 0xffff),
+                      2 * link + direction,
+                      ((int) packed >>> Short.SIZE & 1) == direction,
+                      (int) packed & 0xffff),
                   1);
         }
       }
