@@ -44,8 +44,8 @@ launch_waveline() {
         ;;
       *)
         options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5)
-        # Further collector threads would mostly spin: see journal/analyze-speed.md.
-        if [[ ${1:-} =~ ^(analyze|doctor|decode)$ ]]; then options+=(-XX:ParallelGCThreads=2); fi
+        # More collector threads would mostly spin, and a larger nursery only adds pages: see journal/analyze-speed.md.
+        if [[ ${1:-} =~ ^(analyze|doctor|decode)$ ]]; then options+=(-XX:ParallelGCThreads=2 -XX:MaxNewSize=256m); fi
         ;;
     esac
   fi

@@ -13,7 +13,6 @@ public final class FlowBatch {
   final long[] fromTimesMs = new long[CAPACITY];
   final long[] toTimesMs = new long[CAPACITY];
   final int[] pinnedLinks = new int[CAPACITY];
-  final boolean[] skipsAck = new boolean[CAPACITY];
   final boolean[] isContradicted = new boolean[CAPACITY];
 
   private final PathColumns dataPaths = new PathColumns();
@@ -41,7 +40,6 @@ public final class FlowBatch {
     protocols[flow] = protocol;
     setSpan(flow, fromMs, toMs);
     pinnedLinks[flow] = Topology.NONE;
-    skipsAck[flow] = false;
     isContradicted[flow] = false;
     size++;
     return flow;
@@ -69,7 +67,6 @@ public final class FlowBatch {
       protocols[flow] = protocolNumbers[rows[flow]];
     }
     Arrays.fill(pinnedLinks, Topology.NONE);
-    Arrays.fill(skipsAck, false);
     Arrays.fill(isContradicted, false);
   }
 
@@ -98,11 +95,6 @@ public final class FlowBatch {
    */
   public void pinLink(int flow, int directedLink) {
     pinnedLinks[flow] = directedLink;
-  }
-
-  /** Leaves the flow's ACK path untraceable and without hops, which saves the time to trace it. */
-  public void skipAck(int flow) {
-    skipsAck[flow] = true;
   }
 
   /**

@@ -99,7 +99,7 @@ final class PathWalker {
     long latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
     int activeCount = 0;
     for (int flow = 0; flow < batch.size(); flow++) {
-      if ((sources.hosts[flow] | destinations.hosts[flow]) < 0 || (isAck && batch.skipsAck[flow])) {
+      if ((sources.hosts[flow] | destinations.hosts[flow]) < 0) {
         paths.setStatus(flow, TraceStatus.UNTRACEABLE);
         paths.setHopCount(flow, 0);
         continue;

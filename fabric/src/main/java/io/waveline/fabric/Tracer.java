@@ -25,22 +25,9 @@ public final class Tracer {
 
   /** Looks up the hosts and traces the data and ACK paths of every flow in {@code batch}. */
   public void trace(FlowBatch batch) {
-    resolveHosts(batch);
-    traceData(batch);
-    traceAcks(batch);
-  }
-
-  /** Looks up the hosts, which {@link #traceData} and {@link #traceAcks} need. */
-  public void resolveHosts(FlowBatch batch) {
     view.getForwarding().classes().resolveHosts(batch.size(), batch.sources);
     view.getForwarding().classes().resolveHosts(batch.size(), batch.destinations);
-  }
-
-  public void traceData(FlowBatch batch) {
     walker.walkPaths(batch, /* isAck= */ false);
-  }
-
-  public void traceAcks(FlowBatch batch) {
     walker.walkPaths(batch, /* isAck= */ true);
   }
 

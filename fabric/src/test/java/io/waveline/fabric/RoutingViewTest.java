@@ -75,7 +75,6 @@ final class RoutingViewTest {
         batch.pinLink(batch.add(LeafSpine.createKey(port), 1, 2), pinnedLink);
       }
       int unpinned = batch.add(LeafSpine.createKey(1), 1, 2);
-      batch.skipAck(unpinned);
       new Tracer(fabric.createView(), switches).trace(batch);
       for (int port = 0; port < 20; port++) {
         assertThat(getHops(batch.getDataPaths(), port)).hasSize(4).contains(pinnedLink);
@@ -84,7 +83,6 @@ final class RoutingViewTest {
       }
       assertThat(batch.getDataPaths().getStatus(unpinned))
           .isEqualTo(switches.isEmpty() ? TraceStatus.EXACT : TraceStatus.OPAQUE);
-      assertThat(getHops(batch.getAckPaths(), unpinned)).isEmpty();
     }
   }
 
