@@ -94,13 +94,15 @@ Figures are on seeds from 101 on. The 10 runs are those in which the informed or
 The last row matters as much as the zero: most of the 8 links carried exactly the flows of two or three others, so
 only the prior tells them apart, and a yardstick that the detector beats there would be too weak.
 
-On the 79 runs, one of 384 faults changes class (marginal to clear). Four runs of 15 minutes with a pause in every
+On the 79 runs, one of 384 faults changes class (marginal to clear). On 65 further runs of `faults` that were not used
+for these steps, neither oracle had a false alarm and 2 of 361 faults change class, one each way between marginal and
+beyond. So the budget costs almost nothing, and the targets are no easier. Four runs of 15 minutes with a pause in every
 hundredth second of every host had no false alarm. Eleven runs of `events` had one: a rack-wide incast's own flows
 reached a chronically slow host over uplinks that were not full, and changed its mix of flows. They are now ignored.
 
 Two limits showed up in later scenarios. When two of a spine's three links fail alike in the same millisecond, the
 third link carries most of the same flows and the prior names it. And a link is named once in a run, so a second fault
-on it counts as beyond the oracle. No built-in case has two faults on one link.
+on it counts as beyond the oracle. In the built-in cases, only faults that overlap in time share a link.
 
 ### What it is still told
 
