@@ -36,3 +36,58 @@ Arrivals are compared with the link's baseline times the fabric's factor. Measur
 are most hosts, and hid the next incast. Taking its square root was the wrong cure, because it understates a real threefold surge. It is now
 measured on downlinks without a surge of their own. Baselines learn traffic relative to it: in a surge on the full topology two faults were filed as
 congestion, and the likely cause is that a frozen baseline fell behind those that kept learning.
+
+## Second round: what a queue cannot do
+
+At df2ca6f, 274 clear faults of tuning seeds had p50 14.2 s, and in 123 of the 158 that took 12 to 25 s the last objection was the wait.
+Each candidate's figures and slow flows were dumped with the truth, and rules were tried on the dumps first.
+
+| Statistic in the first windows | Elephants (821 windows) | Faults | Outcome |
+| --- | --- | --- | --- |
+| Slowdown of the ACK channel over that of the data channel | Median 0.10, but 0.94 at p98 | Latency 0.9 to 1.1 | Useless alone: a full queue is added latency |
+| The same for flows over 200 KB | 0.93 at p98 | Latency 0.9 to 1.3 | Useless: with few elephants the fair share is above most flows' rate |
+| Time lost in each round trip by the ACK channel, times the link's speed | The buffer, up to 8 MB | Latency: median 66 MB; flapping: gigabytes | Kept, with a limit of 32 MB |
+| Slow data in the other direction whose ACKs avoid the link | None | Faults in both directions | Kept. It replaces the ratios of channels, needs no special case for symmetric routes, and works on a congested link |
+| Arrivals over their baseline | Down to 0.43, and to 0 in the independent generator | Blackholes 0 to 0.3 | Kept only together with the ACK channel |
+| Loss in one direction | | | No statistic: elephants behind a shallow buffer are loss in one direction. These faults still wait |
+
+The onset had been the end time of the first few slow flows, 1.5 s late at the median and 4.3 s at p90. It is now a fitted change point. Its lateness
+had hidden that the wait used the mean export delay, so the wait now uses 1.6 times that.
+
+Mistakes on the way, each found as a false alarm:
+
+| Rule | What broke it | Correction |
+| --- | --- | --- |
+| Delayed ACKs suffice | With a polarized hash, a link carried the ACKs of another link's congested flows, and was named before that load arrived | The data direction must be delayed too |
+| Round trips from the octets | A packet-sampled record's times say nothing about round trips | They do not count |
+| Unrelated flows on a congested link | In an incast to a rack, their ACKs cross the rack's other full links: 3 false alarms in 2 runs | Flows that cross any loaded link are related |
+| Timeouts on 8% of the ACK channel | Long flows slowed ninefold lose 60 ms in each round trip too | They must also be 32 times slower than their peers |
+| Restart the wait after every incomplete window | With half of the windows incomplete it never ended | Each phase of the active timeout must be seen once, for at most 8 windows |
+
+## Kinds of false alarm
+
+Of 30 in the suite `events` on 12 tuning seeds, and those that later seeds and wider ranges added:
+
+| Kind | Cause | Fix |
+| --- | --- | --- |
+| Burst incast, 10 | The mean load rises by 0.1 to 0.2 with an error of 0.1, and arrivals by 10% | The load of the other slow flows at each one's midpoint. Where it exceeded 0.1 in a steady fault, it was at most 1.25 times their mean load, so the limit is 1.45 |
+| Slices in incomplete windows, 2 | The wait ran on | See above |
+| Elephants whose load vanished, 4 | A drain rehashed them, but the simulator left their congestion on the link | Fixed in the simulator. The hold also continues while the slowdown does, for up to 60 s |
+| Elephants on a link at 60% | 1.3 times the baseline plus 0.24 is more than a full link | The limit is capped, and a link at 75% is never named without a signature |
+| A wrong route into congestion, 6 | A tenth of a healthy link's flows really took a full link | Such a diluted copy of a full link of the same ECMP stage is a suspect |
+| One lucky window | The gate is tried every 5 s, so a cause that holds by a small margin fails sooner or later; and an old onset spared a new event its wait | A cause that has held must be beaten for up to three windows, and a step in the evidence restarts the wait |
+| A surge that slows its busiest links | Each link has its usual share of the fabric's load: 14 false alarms in one dataset | A busy link that becomes slow as the fabric's load doubles is a suspect: 1 was left |
+
+Not fixed: when a wrong route moves the elephants' own records to another link, the congested link shows no load. That was 2 in 5,503 events.
+Looking for a full link without slow flows in the same stage would also delay many faults, because single sampled flows make links look full.
+
+## Faults taken for congestion
+
+| Cause | Fix | Effect |
+| --- | --- | --- |
+| Only stalls and timeouts of small flows in the congested direction's ACK channel were looked for | The signatures above | `congested-link`: 4 of 13 clear faults named before, 10 after |
+| Every link from an incast's senders on has a surge of arrivals, at 2% to 20% load | A surge counts only where the flows converge, or with load | 7 faults in 2 runs took 76 to 123 s; none over 25 s after |
+| The hold grew with every sign | It grows only when signs come and go | Loss 5 s after an incast, 8 seeds: 6 over 25 s before, 2 after |
+
+Loss or latency on a host link with a burst incast is still missed. Telling bursts from the time between them would need several concurrent
+sampled flows, and was not tried. One large sampled flow can also pass for long flows, which delayed 1 of 284 clear faults by 15 s.

@@ -115,6 +115,40 @@ class OtherEventsTest {
     assertThat(fabric.listAlarmChanges()).hasSize(expectedAlarmCount);
   }
 
+  @Test
+  void waitsForLongFlowsThatBeginDuringASlowService() {
+    Consumer<Flow> congestion = slowFlows(flow -> flow.destination == HOST && flow.octets < 1e9);
+    fabric.runWindows(8, slowService(0)).runWindows(2, slowService(0).andThen(congestion));
+    fabric.extraFlows.add(createElephant(fabric.new Flow(0, HOST), 10));
+    assertThat(fabric.runWindows(2, congestion).listAlarmChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "5, 1"})
+  void blamesASurgeOnlyForABusyLinkThatSlowsAsItBegins(int lagWindowCount, int expectedAlarmCount) {
+    int hostCount = TestFabric.RACK_COUNT * HOSTS_PER_RACK;
+    Consumer<Flow> busyHost =
+        flow -> {
+          flow.octets *= flow.destination == HOST ? 4 : 1;
+          flow.durationMs *= flow.destination == HOST ? 4 : 1;
+        };
+    fabric.runWindows(12, busyHost);
+    for (int window = 0; window < lagWindowCount + 5; window++) {
+      for (int index = 0; index < 3000; index++) {
+        fabric.extraFlows.add(
+            fabric
+            .new Flow(
+                index % hostCount, (index + 1 + index / hostCount % (hostCount - 1)) % hostCount));
+      }
+      fabric.runWindows(
+          1,
+          window < lagWindowCount
+              ? busyHost
+              : busyHost.andThen(slowFlows(flow -> flow.destination == HOST)));
+    }
+    assertThat(fabric.listAlarmChanges()).hasSize(expectedAlarmCount);
+  }
+
   private void runCongestedUplink(int windowCount, Consumer<Flow> impairment) {
     for (int window = 0; window < windowCount; window++) {
       if (window % 2 == 0) {

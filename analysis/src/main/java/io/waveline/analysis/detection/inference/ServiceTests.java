@@ -44,6 +44,7 @@ final class ServiceTests {
   /** A port is slow on many hosts if it has this share of the slow flows of each. */
   private static final double MIN_CONFINED_SHARE = 0.9;
 
+  private static final double MIN_SLOW_HOST_SCORE = 10;
   private static final int MIN_SLOW_HOST_COUNT = 3;
   private static final double MIN_SLOW_HOST_SHARE = 0.005;
 
@@ -79,7 +80,7 @@ final class ServiceTests {
     Map<Integer, Integer> hostCounts = new HashMap<>();
     for (Candidate candidate : hostCandidates) {
       ServiceEvidence evidence = candidate.episode.services;
-      if (candidate.isCause
+      if (candidate.getScore() >= MIN_SLOW_HOST_SCORE
           && candidate.alarm == null
           && evidence.getTopShare() >= MIN_CONFINED_SHARE) {
         List<Service> ranked = evidence.rankServices();
