@@ -46,7 +46,7 @@ The first design missed its targets beside real faults: 14 false alarms in 360 r
 Figures are on tuning seeds, and mostly on runs chosen because they failed, so they show that a kind is fixed and not how common it is.
 
 The first step changed five things at once, so their own gains are known only from the runs of each kind. On 31 failing runs it took false
-alarms from 19 to 3 and alarms on failing switches from 4 to 0, and named 84 instead of 88 of 110 faults; the loss was all behind opaque hashes.
+alarms from 19 to 3 and alarms on failing switches from 4 to 0, and named 86 instead of 88 of 110 faults; the loss was all behind opaque hashes.
 
 | Kind | Diagnosis | Change | Result |
 | --- | --- | --- | --- |
@@ -82,7 +82,7 @@ let a failing switch through. Each sibling now has its own sum, and all tiers vo
 ### Flows that left a faulty link
 
 After a route change moves flows off a blackhole, they back off for up to a minute, and their next slices begin after the change and have an
-exact path. This raised 2 of the 4 false alarms in 176 runs of `faults`, and probably the 3 in 6 runs of `closed-loop`. The localizer now traces
+exact path. This raised the 4 false alarms in 176 runs of `faults`, and probably the 3 in 6 runs of `closed-loop`. The localizer now traces
 the deep outliers of new causes at eight earlier times.
 
 Under 100 changes a minute the blackhole itself can stay unknown, since all its flows are ambiguous. A wrong guess was that resumed flows lack

@@ -28,6 +28,10 @@ final class OpenAlarm {
 
   private static final int MAX_QUIET_WINDOWS = 120;
   private static final int RELOCALIZATION_WINDOWS = 6;
+  private static final int ESTABLISHED_WINDOWS = 1;
+
+  /** The slow flows of another cause can hide the link's own, so such windows count less. */
+  private static final int EXPLAINED_WINDOWS_PER_QUIET = 3;
 
   /** The fault that was named. */
   private final int hypothesis;
@@ -76,7 +80,7 @@ final class OpenAlarm {
     if (!hasFlows(evidence, observation)) {
       return null;
     }
-    quietWindowCount++;
+
     recoveryScore =
         (float)
             Math.clamp(
@@ -84,14 +88,15 @@ final class OpenAlarm {
                 0,
                 2 * RECOVERY_SCORE);
     explainedWindowCount = evidence.isExplainedByOthers() ? explainedWindowCount + 1 : 0;
+    quietWindowCount += explainedWindowCount % EXPLAINED_WINDOWS_PER_QUIET == 0 ? 1 : 0;
     int minQuietCount =
         longestGap == 0 && faultyWindowCount >= STEADY_WINDOWS
             ? MIN_STEADY_QUIET_WINDOWS
             : MIN_QUIET_WINDOWS;
     boolean isExplained = explainedWindowCount >= RELOCALIZATION_WINDOWS;
-    // An alarm that has had evidence of its own for a while may be in a pause of its fault.
+    // An alarm that has had evidence of its own since it was raised may be in a pause of its fault.
     boolean isOver =
-        (isExplained && faultyWindowCount < RELOCALIZATION_WINDOWS)
+        (isExplained && faultyWindowCount < ESTABLISHED_WINDOWS)
             || quietWindowCount >= Math.clamp(2L * longestGap, minQuietCount, MAX_QUIET_WINDOWS);
     if (!isRecovering() || !isOver) {
       return null;

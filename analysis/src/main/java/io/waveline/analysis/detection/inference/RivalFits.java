@@ -34,6 +34,14 @@ final class RivalFits {
   private static final double ABSORBED_RATIO = 4;
 
   private static final double MIN_INTER_REGION_SHARE = 0.1;
+
+  /** From this gain on, links behind an opaque hash are compared by their {@link JointFit}. */
+  private static final double MIN_JOINT_GAIN = 10;
+
+  /** The error of a rival's rate that the difference of joint gains must exceed. */
+  private static final double JOINT_RATE_FACTOR = 1.15;
+
+  private static final double MIN_WITHDRAWN_SHARE = 0.05;
   private static final double MIN_TESTED_GAIN = 1;
   private static final int MAX_COMPARISON_COUNT = 8192;
 
@@ -70,18 +78,17 @@ final class RivalFits {
   private void compareRivals(WindowEvidence evidence) {
     evidence.removeRates();
     double gain = evidence.fitRates();
+    evidence.comparedGain = gain;
+    evidence.comparisons.clear();
     if (gain >= MIN_TESTED_GAIN) {
       evidence.assignResponsibilities();
       double hurtCount = evidence.hurtCount;
-      // A withdrawn direction stays a possible hop of only the slow flows, since they last longer.
-      RoutingView routing = observation.context().routing();
-      int link = evidence.candidate.link;
-      boolean isWithdrawn =
-          evidence.isOpaque() && !(routing.isRouted(2 * link) && routing.isRouted(2 * link + 1));
+      boolean isBiased =
+          evidence.isOpaque() && computeWithdrawnShare(evidence) >= MIN_WITHDRAWN_SHARE;
       Int2DoubleMap shares = computeShares(evidence);
       for (WindowEvidence rival : findRivals(evidence, shares)) {
         evidence.comparisons.add(
-            isWithdrawn
+            isBiased
                 ? new Comparison(rival.candidate.link, (float) gain, 0)
                 : compareRival(evidence, gain, hurtCount, rival, shares.get(rival.candidate.link)));
       }
@@ -89,14 +96,39 @@ final class RivalFits {
     evidence.restoreRates();
   }
 
+  /**
+   * A withdrawn link stays a possible hop of only the slow flows, since they last longer. The links
+   * before and behind it then have slow flows without the normal ones, and seem to fit better.
+   */
+  private double computeWithdrawnShare(WindowEvidence evidence) {
+    RoutingView routing = observation.context().routing();
+    double withdrawnWeight = 0;
+    double totalWeight = 0;
+    for (Member member : evidence.members) {
+      totalWeight += member.responsibility;
+      if (member.responsibility > 0
+          && Arrays.stream(member.flow.record.hops())
+              .anyMatch(hop -> !routing.isRouted(2 * (hop >> 2) + (hop & 1)))) {
+        withdrawnWeight += member.responsibility;
+      }
+    }
+    return withdrawnWeight / totalWeight;
+  }
+
   /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
   private Comparison compareRival(
       WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival, double share) {
     rival.removeRates();
-    double ownGain = rival.isSelected() ? evidence.fitRates() : gain;
+    boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || rival.isOpaque());
+    double ownGain = rival.isSelected() || isJoint ? evidence.fitRates() : gain;
     double rivalGain = rival.fitRates();
     double concentration = estimateConcentration(evidence, rival);
-    double advantage = rivalGain - ownGain + share * hurtCount * FastLog.log(concentration);
+    double advantage =
+        (isJoint
+                ? JointFit.computeGain(rival, observation)
+                    - JointFit.computeGain(evidence, observation)
+                : rivalGain - ownGain)
+            + share * hurtCount * FastLog.log(concentration);
     double[] rivalRates = Arrays.stream(rival.rates).map(rate -> concentration * rate).toArray();
     rival.applyRates(rivalRates, 1);
     double remainingGain = evidence.fitRates();
@@ -111,7 +143,9 @@ final class RivalFits {
     }
     // The rival's fitted rate ignores its normal flows, which the difference of the gains counts.
     double tolerantDifference =
-        -advantage - hurtCount * FastLog.log(WindowEvidence.CAUSE_RATE_FACTOR);
+        -advantage
+            - hurtCount
+                * FastLog.log(isJoint ? JOINT_RATE_FACTOR : WindowEvidence.CAUSE_RATE_FACTOR);
     double margin =
         Math.min(gain, Math.max(remainingGain, tolerantDifference))
             - Math.min(MAX_CHANCE_MARGIN, CHANCE_MARGIN_SHARE * gain);
@@ -161,7 +195,13 @@ final class RivalFits {
                         >= REPLACEMENT_ADVANTAGE)
         .max(Comparator.comparingDouble(Comparison::advantage))
         .map(comparison -> evidenceByLink.get(comparison.link()))
-        .ifPresent(rival -> exchangeCauses(evidence, rival));
+        .ifPresent(
+            rival -> {
+              exchangeCauses(evidence, rival);
+              if (rival.candidate.alarm == null) {
+                compareRivals(rival);
+              }
+            });
   }
 
   private static void exchangeCauses(WindowEvidence evidence, WindowEvidence rival) {

@@ -19,6 +19,11 @@ final class RivalLinks {
   /** Route changes bias the probabilities of a slow flow's possible links, as it lasts longer. */
   private static final double RELATIVE_OPAQUE_MARGIN = 0.12;
 
+  /** A large gain needs a smaller share: a bias, and a multiple of its square root. */
+  private static final double OPAQUE_BIAS = 0.015;
+
+  private static final double OPAQUE_NOISE = 2;
+
   /** The same if the other link has the higher gain, so that there would be two faults. */
   private static final double SECOND_FAULT_MARGIN = 14;
 
@@ -46,7 +51,11 @@ final class RivalLinks {
    */
   void addWindow(WindowEvidence evidence) {
     double windowGain = evidence.conditionalEvidence;
-    for (Comparison comparison : evidence.comparisons) {
+    for (Comparison compared : evidence.comparisons) {
+      double margin = evidence.comparedGain - compared.sharedGain;
+      Comparison comparison =
+          new Comparison(
+              compared.link, (float) Math.max(0, windowGain - margin), compared.advantage);
       if (evidence.candidate.isOpaque && windowGain > 0 && !sums.containsKey(comparison.link)) {
         float share = (float) Math.min(1, comparison.sharedGain / windowGain);
         sums.put(comparison.link, new Comparison(comparison.link, share * gain, 0));
@@ -77,12 +86,16 @@ final class RivalLinks {
 
   /** Returns the links that the evidence does not tell from the candidate. */
   List<Integer> findTiedLinks(boolean isOpaque) {
-    double relativeMargin = isOpaque ? RELATIVE_OPAQUE_MARGIN : RELATIVE_MARGIN;
+    double errorMargin =
+        isOpaque
+            ? Math.min(
+                RELATIVE_OPAQUE_MARGIN * gain, OPAQUE_BIAS * gain + OPAQUE_NOISE * Math.sqrt(gain))
+            : RELATIVE_MARGIN * gain;
     return rankRivals().stream()
         .filter(
             rival ->
                 gain - rival.sharedGain
-                    < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN) + relativeMargin * gain)
+                    < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN) + errorMargin)
         .map(Comparison::link)
         .toList();
   }

@@ -76,6 +76,9 @@ final class WindowEvidence {
   /** The comparisons with the links that could carry most of the slow flows. */
   final List<RivalLinks.Comparison> comparisons = new ArrayList<>();
 
+  /** The link's gain when it was compared, which later exchanges of causes can change. */
+  double comparedGain;
+
   WindowEvidence(Candidate candidate, Observation observation) {
     this.candidate = candidate;
     this.observation = observation;
@@ -136,6 +139,10 @@ final class WindowEvidence {
       this.flow = flow;
       this.channel = channel;
       this.weight = weight;
+    }
+
+    double getBackground() {
+      return background;
     }
 
     int getCell() {
