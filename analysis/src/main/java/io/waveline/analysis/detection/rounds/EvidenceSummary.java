@@ -6,7 +6,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.LittleEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -15,8 +14,6 @@ import java.util.List;
  */
 public final class EvidenceSummary {
   private static final int MAX_FLOW_BYTES = 16 << 20;
-  private static final Comparator<byte[]> FLOW_ORDER =
-      Comparator.comparingInt(EvidenceSummary::getHash).thenComparing(Arrays::compare);
 
   private final GroupHistograms histograms = new GroupHistograms();
   private final CounterMap levelCounts = new CounterMap();
@@ -105,7 +102,7 @@ public final class EvidenceSummary {
   }
 
   private void truncateFlows() {
-    flows.sort(FLOW_ORDER);
+    sortFlows();
     long byteCount = 0;
     for (byte[] flow : flows) {
       byteCount += flow.length;
@@ -115,6 +112,24 @@ public final class EvidenceSummary {
       }
     }
     flows.removeIf(flow -> getHash(flow) >= hashLimit);
+  }
+
+  /**
+   * Sorts by hash, as primitive keys so that each flow is read once, and equal hashes by content.
+   */
+  private void sortFlows() {
+    byte[][] unsorted = flows.toArray(byte[][]::new);
+    long[] keys = new long[unsorted.length];
+    Arrays.setAll(keys, index -> (long) getHash(unsorted[index]) << Integer.SIZE | index);
+    Arrays.sort(keys);
+    for (int start = 0, end = 0; start < keys.length; start = end) {
+      for (; end < keys.length && keys[end] >> Integer.SIZE == keys[start] >> Integer.SIZE; end++) {
+        flows.set(end, unsorted[(int) keys[end]]);
+      }
+      if (end - start > 1) {
+        flows.subList(start, end).sort(Arrays::compare);
+      }
+    }
   }
 
   private static int getHash(byte[] flow) {
