@@ -20,8 +20,10 @@ records and exact weights, the busiest of 3 to 48 one-core nodes stays below 1.5
 a failure (`ShardBalancerTest`).
 
 With real processes (`bench`, 12 one-core nodes, 2,048 exporters of which 20 adjacent ones sent 36% of 0.6M records/s,
-through a simulator patched to make them so), the first placement had an imbalance of 2.77. One rebalancing, 22 s after
-the start, brought it to 1.05, and the busiest node used 1.53 times the mean CPU.
+through a simulator patched to make them so), the first placement had an imbalance of 4.5. Two rebalancings, 31 and 50 s
+after the start, brought it to 1.27. In two runs the busiest node used 1.99 and 1.84 times the mean CPU. That node was
+the localizer, whose fixed work stands out at so low a rate; once balanced, the other owners stayed within 1.4 times the mean.
+With five times as many shards, one rebalancing reached 1.05.
 
 Load is measured for each shard, from the manifests, rather than for each exporter: a report to the leader is a
 few bytes a shard. The leader scales its per-switch weights to match, and keeps their proportions inside a shard,

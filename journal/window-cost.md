@@ -42,6 +42,23 @@ of two, so times are the best of several windows and shares come from a sampling
 | Blobs stream through the tree in pieces ([blobs.md](blobs.md)) | By the model above, 20 checkpoints on the path become 4 at 1,000 nodes |
 | The checkpoint is broadcast while the segments are still being synced; its copy for `verify` is stored during the count round; in a backlog the next step starts before the compression | Waits that were in series overlap. Not measured by themselves |
 
+## Overlap in a backlog
+
+An owner admitted window N + 4 when window N committed. Its ingest and copies then shared the core with the count round
+of N + 1, after which the owner idled through the localizer's part. Now the next window is admitted when the owner has
+answered the count round of the oldest, so it arrives in that idle time.
+
+`bench --speed 0` with 3.4M records a window, two one-core owners and a dedicated localizer, alternating, after the first 30 s:
+
+| Network | Before, records/s | After |
+| --- | --- | --- |
+| Loopback | 1.36M, 1.33M | 1.36M, 1.34M |
+| With a delay loop of 6 multiplications for each byte sent or received, like the tunnel's cost | 0.92M, 0.91M | 1.04M, 0.98M |
+
+In the second case the count round fell from about 3.0 to 1.6 s. Part of the gain is lost again because the localizer
+holds copies of its neighbours' segments, which now arrive during its own work. Taking it out of the ring of holders
+would make repair move all retained segments of two nodes whenever the localizer changes, so it stays in.
+
 ## Wrong guesses and failures
 
 - **The passes over all links were not most of the localizer's time.** Inference was 55% of it. On a healthy fabric

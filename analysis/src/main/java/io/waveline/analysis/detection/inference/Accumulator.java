@@ -96,10 +96,14 @@ final class Accumulator {
     boolean isHostLink = observation.getTopology().isHostLink(candidate.link);
     double maxIncrement = 0;
     double[] divergences = computeDivergences();
+    boolean[] ruledOut = new boolean[Hypotheses.PATTERN_COUNT];
+    for (int pattern = 0; pattern < ruledOut.length; pattern++) {
+      ruledOut[pattern] = isRuledOut(pattern);
+    }
     for (int hypothesis = 0; hypothesis < Hypotheses.getCount(isHostLink); hypothesis++) {
       double increment =
           Math.max(MIN_INCREMENT, Hypotheses.sumChannels(evidence.logRatios, hypothesis));
-      if (isRuledOut(hypothesis)) {
+      if (ruledOut[Hypotheses.getPattern(hypothesis)]) {
         candidate.scores[hypothesis] = 0;
       } else {
         double drift = Math.max(0, MIN_DRIFT - Hypotheses.sumChannels(divergences, hypothesis));
@@ -133,8 +137,7 @@ final class Accumulator {
   }
 
   /** A drained direction has only the late records of long flows. */
-  private boolean isRuledOut(int hypothesis) {
-    int pattern = Hypotheses.getPattern(hypothesis);
+  private boolean isRuledOut(int pattern) {
     boolean isRouted = false;
     for (int direction = 0; direction < 2; direction++) {
       isRouted |=
