@@ -43,6 +43,9 @@ final class VariationTests {
   private static final double HOST_MILD_FACTOR = 1.5;
   private static final double HOST_DEEP_FACTOR = 2.5;
 
+  /** A change of the traffic would show on the parallel links too. */
+  private static final double COMPARED_MILD_FACTOR = 1.1;
+
   private static final double MAX_DRIFT_FACTOR = 1.9;
   static final int MATURE_AGE = 24;
   private static final int MEDIUM_MATURE_AGE = 18;
@@ -198,7 +201,8 @@ final class VariationTests {
   private double computeMinFactor() {
     boolean isMild = strongestBand == Severity.MILD;
     if (!topology.isHostLink(candidate.link)) {
-      return isMild ? CORE_MILD_FACTOR : CORE_DEEP_FACTOR;
+      double mildFactor = hasHealthyParallelLinks() ? COMPARED_MILD_FACTOR : CORE_MILD_FACTOR;
+      return isMild ? mildFactor : CORE_DEEP_FACTOR;
     }
     double driftFactor = interpolateByDrift(1, MAX_DRIFT_FACTOR);
     return (isMild ? HOST_MILD_FACTOR : HOST_DEEP_FACTOR)
