@@ -153,3 +153,26 @@ an idle 32-core machine, without pinning, three alternating runs. The later comm
 | --- | --- | --- | --- |
 | 6af825f | 377,000, 504,000, 502,000 | 340,000, 452,000, 451,000 | 58, 36, 35 |
 | 3c9f73c | 925,000, 1,019,000, 976,000 | 827,000, 901,000, 868,000 | 30, 28, 29 |
+
+## Holders chosen by delay
+
+At 40M records/s on 16 separate machines, each node needed 118 MB/s inbound, two thirds of it copies, and the machines
+gave 66 to 253. The slowest one's copies lagged by 6 to 19 s and set the whole cluster's rate, since a holder was replaced
+only after lagging 5 s on one segment.
+
+An origin now estimates each neighbour's delay from its recent and pending copies, and takes the fastest of the next
+eight, still in three zones. Estimates under 250 ms count as equal, so a healthy cluster uses the same holders and
+connections as before. Counting only pending copies was rejected, because it keeps the slow node's link full, and that
+link also carries the node's own ingest. Repair would have fetched the avoided copies again at full speed, so a fetch that
+takes over 150 ms is now followed by a pause of a second.
+
+Nine local nodes at 2M records/s, one of them stopped for 0.7 s of every second from the 12th second on; one run each:
+
+| Holders | Copies received by the slow node, MB | Peer bytes a record | Publication after warm-up, p50 |
+| --- | --- | --- | --- |
+| Fixed | 437 | 32.3 | 1.7 s |
+| By delay | 316 | 33.7 | 1.5 s |
+
+At this rate an origin sends one segment a second, so retrying the slow node is a large share; the extra bytes are
+probably repair. This shows that copies move, not the gain under a real bandwidth limit. A slow *owner* still has to send
+two copies of everything: forwarding along a chain of holders, or fewer shards for it, is not built.

@@ -9,12 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Decides where copies belong: on the origin and its successors in a ring that interleaves zones.
  * Every node therefore exchanges segments with a few neighbours only, and holds as many as they do.
  */
 final class HolderRing {
+  /** Three members in each of three zones. It bounds a node's connections for copies. */
+  private static final int CANDIDATE_COUNT = 3 * SegmentStore.COPY_COUNT;
+
   private final List<Member> ring;
 
   HolderRing(List<Member> members) {
@@ -36,16 +41,37 @@ final class HolderRing {
    * three zones, then the others in ring order.
    */
   List<Integer> selectHolders(int originId, IntPredicate isEligible, int limit) {
-    List<Integer> holders = new ArrayList<>();
-    List<Integer> sameZoneHolders = new ArrayList<>();
-    Set<String> zones = new HashSet<>();
+    return selectByZone(listSuccessors(originId, isEligible), limit).stream()
+        .map(Member::id)
+        .toList();
+  }
+
+  /** Like {@link #selectHolders}, but among the nearest few a lower cost counts before distance. */
+  List<Integer> selectCheapestHolders(
+      int originId, IntPredicate isEligible, IntToLongFunction getCost, int limit) {
+    List<Member> byCost =
+        selectByZone(listSuccessors(originId, isEligible), CANDIDATE_COUNT).stream()
+            .sorted(Comparator.comparingLong(member -> getCost.applyAsLong(member.id())))
+            .toList();
+    return selectByZone(byCost, limit).stream().map(Member::id).toList();
+  }
+
+  private List<Member> listSuccessors(int originId, IntPredicate isEligible) {
     int start = findPosition(originId);
-    for (int distance = 0; distance < ring.size(); distance++) {
-      Member member = ring.get((start + distance) % ring.size());
-      if (isEligible.test(member.id())) {
-        boolean addsZone = zones.size() < SegmentStore.COPY_COUNT && zones.add(member.zone());
-        (addsZone ? holders : sameZoneHolders).add(member.id());
-      }
+    return IntStream.range(0, ring.size())
+        .mapToObj(distance -> ring.get((start + distance) % ring.size()))
+        .filter(member -> isEligible.test(member.id()))
+        .toList();
+  }
+
+  /** Returns the first member of each of three zones, and then the others in their order. */
+  private static List<Member> selectByZone(List<Member> members, int limit) {
+    List<Member> holders = new ArrayList<>();
+    List<Member> sameZoneHolders = new ArrayList<>();
+    Set<String> zones = new HashSet<>();
+    for (Member member : members) {
+      boolean addsZone = zones.size() < SegmentStore.COPY_COUNT && zones.add(member.zone());
+      (addsZone ? holders : sameZoneHolders).add(member);
     }
     holders.addAll(sameZoneHolders);
     return holders.subList(0, Math.min(limit, holders.size()));

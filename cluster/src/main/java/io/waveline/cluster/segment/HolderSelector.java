@@ -16,6 +16,7 @@ final class HolderSelector {
   private final EventLoop loop;
   private final Membership membership;
   private final Map<Integer, Long> failureTimesMs = new HashMap<>();
+  private final HolderDelays delays = new HolderDelays();
   private List<Member> members = List.of();
   private HolderRing ring = new HolderRing(members);
   private Map<Integer, Long> liveIncarnations = Map.of();
@@ -60,10 +61,34 @@ final class HolderSelector {
   }
 
   List<Integer> selectHolders(int originId, IntPredicate isEligible, int limit) {
+    return getRing().selectHolders(originId, isEligible, limit);
+  }
+
+  /** Selects holders for a new segment: the origin and the chosen ones first, then the fastest. */
+  List<Integer> selectFastestHolders(
+      int originId, IntPredicate isEligible, IntPredicate isChosen, int limit) {
+    long nowMs = loop.getMonotonicMs();
+    return getRing()
+        .selectCheapestHolders(
+            originId,
+            isEligible,
+            id ->
+                id == originId || isChosen.test(id) ? -1 : delays.estimateExcessDelayMs(id, nowMs),
+            limit);
+  }
+
+  /** Records the start of a write, and returns the action to run at its end. */
+  Runnable recordWrite(int memberId) {
+    long startMs = loop.getMonotonicMs();
+    delays.recordStart(memberId, startMs);
+    return () -> delays.recordEnd(memberId, startMs, loop.getMonotonicMs());
+  }
+
+  private HolderRing getRing() {
     if (!members.equals(membership.getMembers())) {
       members = List.copyOf(membership.getMembers());
       ring = new HolderRing(members);
     }
-    return ring.selectHolders(originId, isEligible, limit);
+    return ring;
   }
 }

@@ -19,6 +19,9 @@ import java.util.function.Function;
 final class SegmentRepair {
   private static final long THROTTLE_DELAY_MS = 1_000;
 
+  /** Origins avoid a slow node, and it must not fetch those copies at full speed instead. */
+  private static final long SLOW_FETCH_MS = 150;
+
   private final EventLoop loop;
   private final int localId;
   private final SegmentTransport transport;
@@ -31,6 +34,7 @@ final class SegmentRepair {
   private boolean fetching;
   private boolean throttled;
   private long repairedCount;
+  private long fetchStartMs;
 
   SegmentRepair(
       EventLoop loop,
@@ -90,6 +94,7 @@ final class SegmentRepair {
       SegmentId id = ids.removeLast();
       if (logs.apply(id.kind()).needsCopy(id)) {
         fetching = true;
+        fetchStartMs = loop.getMonotonicMs();
         transport.readCopy(peerId, id, result -> storeCopy(peerId, id, result));
       }
     }
@@ -114,7 +119,7 @@ final class SegmentRepair {
       offers.remove(peerId);
     }
     loop.schedule(
-        throttled ? THROTTLE_DELAY_MS : 0,
+        throttled || loop.getMonotonicMs() - fetchStartMs > SLOW_FETCH_MS ? THROTTLE_DELAY_MS : 0,
         () -> {
           fetching = false;
           fetchNextCopy();

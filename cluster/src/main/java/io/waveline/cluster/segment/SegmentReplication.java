@@ -71,15 +71,22 @@ public final class SegmentReplication {
       return;
     }
     // Present holders stay eligible so that their zones count as covered.
+    IntPredicate isChosen = member -> holderIds.contains(member) || pendingIds.contains(member);
     IntPredicate isCandidate =
-        member ->
-            holderIds.contains(member)
-                || pendingIds.contains(member)
-                || (isEligible.test(member) && !triedIds.contains(member));
-    for (int holderId : selector.selectHolders(id.originId(), isCandidate, copyCount)) {
+        isChosen.or(member -> isEligible.test(member) && !triedIds.contains(member));
+    for (int holderId :
+        selector.selectFastestHolders(id.originId(), isCandidate, isChosen, copyCount)) {
       if (holderIds.size() + pendingIds.size() < copyCount && triedIds.add(holderId)) {
         pendingIds.add(holderId);
-        transport.writeCopy(holderId, id, content, synced -> finishWrite(holderId, synced));
+        Runnable recordEnd = selector.recordWrite(holderId);
+        transport.writeCopy(
+            holderId,
+            id,
+            content,
+            synced -> {
+              recordEnd.run();
+              finishWrite(holderId, synced);
+            });
       }
     }
   }

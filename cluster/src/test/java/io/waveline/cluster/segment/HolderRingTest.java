@@ -30,6 +30,26 @@ class HolderRingTest {
   }
 
   @Test
+  void slowHolderIsReplacedWithinItsZoneUntilItsMeasurementExpires() {
+    HolderDelays delays = new HolderDelays();
+    List<Integer> usualIds = ring.selectHolders(4, _ -> true, 3);
+    delays.recordStart(14, 0);
+    delays.recordStart(24, 0);
+    delays.recordEnd(24, 0, 100);
+    delays.recordEnd(14, 0, 2_000);
+
+    assertThat(usualIds).containsExactly(4, 14, 24);
+    assertThat(
+            ring.selectCheapestHolders(
+                4, _ -> true, id -> delays.estimateExcessDelayMs(id, 2_000), 3))
+        .containsExactly(4, 24, 15);
+    assertThat(
+            ring.selectCheapestHolders(
+                4, _ -> true, id -> delays.estimateExcessDelayMs(id, 6_000), 3))
+        .isEqualTo(usualIds);
+  }
+
+  @Test
   void usesRemainingZonesAfterLossOfOne() {
     List<Integer> holderIds = ring.selectHolders(4, id -> id < 20, 3);
 
