@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.baseline.ExportProfile;
 import io.waveline.analysis.detection.baseline.FabricRates;
 import io.waveline.analysis.detection.baseline.NullModel;
 import io.waveline.analysis.detection.baseline.Screen;
+import io.waveline.analysis.detection.inference.Capacities;
 import io.waveline.analysis.detection.inference.Inference;
 import io.waveline.analysis.detection.inference.LocalCoverage;
 import io.waveline.analysis.detection.inference.Observation;
@@ -153,6 +154,7 @@ public final class Detector {
             state.baselines(),
             maskedLinks,
             new LocalCoverage(context.topology(), coverage),
+            new Capacities(context.topology(), state.baselines()),
             state.exports().estimateSliceLatencyMs(),
             isWarmingUp());
     List<Screen.Hit> hits =

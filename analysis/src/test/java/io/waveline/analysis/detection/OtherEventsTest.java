@@ -149,6 +149,20 @@ class OtherEventsTest {
     assertThat(fabric.listAlarmChanges()).hasSize(expectedAlarmCount);
   }
 
+  @Test
+  void namesAFaultAlthoughEveryLinkSeemsOverloaded() {
+    TestFabric misstated = new TestFabric();
+    Consumer<Flow> inflation =
+        flow -> {
+          flow.octets *= 10_000;
+          flow.durationMs *= 100;
+        };
+    misstated
+        .runWindows(12, inflation)
+        .runWindows(6, inflation.andThen(slowFlows(flow -> leavesRackOver(flow, UPLINK))));
+    assertThat(misstated.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
   private void runCongestedUplink(int windowCount, Consumer<Flow> impairment) {
     for (int window = 0; window < windowCount; window++) {
       if (window % 2 == 0) {

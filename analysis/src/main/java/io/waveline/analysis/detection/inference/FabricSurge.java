@@ -1,7 +1,6 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.inference.Decision.Cause;
-import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Locale;
 
@@ -22,11 +21,8 @@ final class FabricSurge {
   /** A busy link has this multiple of the mean utilization of the host links or the core links. */
   private static final double BUSY_FACTOR = 1.2;
 
-  private static final int MAX_SAMPLE_SIZE = 4096;
-
   private final Observation observation;
   private final long startMs;
-  private final double[] meanUtilizations = new double[2];
 
   /** {@code previousStartMs} is {@link #getStartMs} of the previous complete window. */
   FabricSurge(long previousStartMs, Observation observation) {
@@ -37,12 +33,6 @@ final class FabricSurge {
             : previousStartMs == Episode.NO_TIME
                 ? observation.context().startMs()
                 : previousStartMs;
-    Topology topology = observation.getTopology();
-    if (startMs != Episode.NO_TIME) {
-      meanUtilizations[0] = computeMeanUtilization(0, 2 * topology.getHostCount());
-      meanUtilizations[1] =
-          computeMeanUtilization(2 * topology.getHostCount(), topology.getDirectedLinkCount());
-    }
   }
 
   /** Returns the start of the surge's first window, or {@link Episode#NO_TIME} without a surge. */
@@ -52,14 +42,12 @@ final class FabricSurge {
 
   Decision testCandidate(Candidate candidate, LoadTests load) {
     long onsetMs = candidate.episode.onsetMs;
-    double meanUtilization =
-        meanUtilizations[observation.getTopology().isHostLink(candidate.link) ? 0 : 1];
     boolean isBusy = false;
     for (int direction = 0; direction < 2; direction++) {
       isBusy |=
           Hypotheses.hasDirection(candidate.getPattern(), direction)
-              && observation.baselines().getMeanUtilization(2 * candidate.link + direction)
-                  >= BUSY_FACTOR * meanUtilization;
+              && observation.capacities().getRelativeUtilization(2 * candidate.link + direction)
+                  >= BUSY_FACTOR;
     }
     boolean isExplained =
         startMs != Episode.NO_TIME
@@ -78,19 +66,5 @@ final class FabricSurge {
                 "this busy link became slow as the fabric's load rose to %.1f times its baseline",
                 observation.model().getLoadFactor())
             : "the slowdown is not that of a busy link at the start of a surge");
-  }
-
-  /** The odd step visits both directions. */
-  private double computeMeanUtilization(int firstDirectedLink, int endDirectedLink) {
-    int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
-    double sum = 0;
-    int count = 0;
-    for (int directedLink = firstDirectedLink;
-        directedLink < endDirectedLink;
-        directedLink += step) {
-      sum += observation.baselines().getMeanUtilization(directedLink);
-      count++;
-    }
-    return sum / Math.max(1, count);
   }
 }

@@ -1,6 +1,5 @@
 package io.waveline.analysis.detection.inference;
 
-import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.inference.WindowEvidence.Member;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
@@ -15,9 +14,6 @@ final class LoadMonitor {
   private static final double HIGH_UTILIZATION = 0.6;
   private static final double NEARLY_FULL_UTILIZATION = 0.75;
   private static final double FULL_UTILIZATION = 0.85;
-
-  /** A baseline above this shows that sampling intervals or link speeds are misstated. */
-  private static final double MAX_PLAUSIBLE_UTILIZATION = 1.5;
 
   private static final double LOAD_RISE_FACTOR = 1.3;
   private static final double MIN_RISE_UTILIZATION = 0.05;
@@ -71,8 +67,7 @@ final class LoadMonitor {
     this.evidence = evidence;
     this.observation = observation;
     directedLink = 2 * evidence.candidate.link + direction;
-    capacityBytes =
-        LinkBaselines.getWindowCapacityBytes(observation.getTopology(), evidence.candidate.link);
+    capacityBytes = observation.capacities().getCapacityBytes(evidence.candidate.link);
   }
 
   /** Updates the candidate's utilizations and congestion holds. */
@@ -229,14 +224,13 @@ final class LoadMonitor {
   static boolean mayBeFull(Candidate candidate, int direction, Observation observation) {
     Episode episode = candidate.episode;
     int directedLink = 2 * candidate.link + direction;
-    double capacityBytes =
-        LinkBaselines.getWindowCapacityBytes(observation.getTopology(), candidate.link);
+    double capacityBytes = observation.capacities().getCapacityBytes(candidate.link);
     double meanLoad = episode.loadSums[LOAD + direction] / episode.windowCount;
     double rise =
         candidate.utilizations[direction]
             - episode.loadSums[BASELINE + direction] / episode.windowCount;
     return (meanLoad >= NEARLY_FULL_UTILIZATION
-            && observation.baselines().getMeanUtilization(directedLink) < FULL_UTILIZATION)
+            && observation.capacities().getUsualUtilization(directedLink) < FULL_UTILIZATION)
         || (episode.loadSums[BASELINE + direction] > 0
             && rise >= SUDDEN_RISE_UTILIZATION
             && (candidate.utilizations[direction] >= FULL_UTILIZATION
@@ -276,7 +270,7 @@ final class LoadMonitor {
 
   /** Returns the utilization expected at the fabric's present load. */
   private double getBaseline() {
-    return observation.baselines().getMeanUtilization(directedLink)
+    return observation.capacities().getUsualUtilization(directedLink)
         * Math.max(1, observation.model().getLoadFactor());
   }
 
@@ -311,9 +305,7 @@ final class LoadMonitor {
   private boolean hasHighLoad() {
     double lowerBound = getUtilization() - 1.5 * getError();
     return lowerBound >= Math.max(HIGH_UTILIZATION, LOAD_RISE_FACTOR * getBaseline())
-        || (lowerBound >= FULL_UTILIZATION
-            && observation.baselines().getMeanUtilization(directedLink)
-                < MAX_PLAUSIBLE_UTILIZATION);
+        || lowerBound >= FULL_UTILIZATION;
   }
 
   /** A fault makes large flows long without adding load, so the total must have risen too. */

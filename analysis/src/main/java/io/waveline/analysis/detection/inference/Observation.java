@@ -20,6 +20,7 @@ public record Observation(
     LinkBaselines baselines,
     BitSet maskedLinks,
     LocalCoverage coverage,
+    Capacities capacities,
     long sliceLatencyMs,
     boolean isWarmingUp) {
   Topology getTopology() {
@@ -32,8 +33,7 @@ public record Observation(
   }
 
   double getUtilization(int directedLink) {
-    return counts.getLoadBytes(directedLink)
-        / LinkBaselines.getWindowCapacityBytes(getTopology(), directedLink >> 1);
+    return counts.getLoadBytes(directedLink) / capacities.getCapacityBytes(directedLink >> 1);
   }
 
   boolean isRouted(int link) {

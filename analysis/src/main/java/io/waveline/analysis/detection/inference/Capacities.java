@@ -1,0 +1,72 @@
+package io.waveline.analysis.detection.inference;
+
+import io.waveline.analysis.detection.baseline.LinkBaselines;
+import io.waveline.fabric.Topology;
+
+/**
+ * The capacity against which a link's load is judged. No link is more than full for long, and no
+ * fabric nearly full on average, so such baselines show that sampling intervals or link speeds are
+ * misstated. The capacity is then raised until the baselines are ordinary.
+ */
+public final class Capacities {
+  private static final double MAX_FABRIC_UTILIZATION = 0.7;
+  private static final double ORDINARY_FABRIC_UTILIZATION = 0.15;
+  private static final double MAX_LINK_UTILIZATION = 1.5;
+  private static final double ORDINARY_LINK_UTILIZATION = 0.4;
+  private static final int MAX_SAMPLE_SIZE = 4096;
+
+  private final Topology topology;
+  private final LinkBaselines baselines;
+  private final double hostMean;
+  private final double coreMean;
+
+  public Capacities(Topology topology, LinkBaselines baselines) {
+    this.topology = topology;
+    this.baselines = baselines;
+    hostMean = computeMean(0, 2 * topology.getHostCount());
+    coreMean = computeMean(2 * topology.getHostCount(), topology.getDirectedLinkCount());
+  }
+
+  /** Returns the bytes that fill one direction of {@code link} for a window. */
+  double getCapacityBytes(int link) {
+    return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
+  }
+
+  double getUsualUtilization(int directedLink) {
+    return baselines.getMeanUtilization(directedLink) / getScale(directedLink >> 1);
+  }
+
+  /** Returns a direction's usual utilization over the mean of the host links or the core links. */
+  double getRelativeUtilization(int directedLink) {
+    return baselines.getMeanUtilization(directedLink) / Math.max(1e-9, getMean(directedLink >> 1));
+  }
+
+  private double getScale(int link) {
+    double mean = getMean(link);
+    double scale = mean > MAX_FABRIC_UTILIZATION ? mean / ORDINARY_FABRIC_UTILIZATION : 1;
+    double utilization =
+        Math.max(
+            baselines.getMeanUtilization(2 * link), baselines.getMeanUtilization(2 * link + 1));
+    // In a misstated fabric, a full baseline is no sign of a full link either.
+    double limit = scale > 1 ? scale * ORDINARY_LINK_UTILIZATION : MAX_LINK_UTILIZATION;
+    return utilization > limit ? utilization / ORDINARY_LINK_UTILIZATION : scale;
+  }
+
+  private double getMean(int link) {
+    return topology.isHostLink(link) ? hostMean : coreMean;
+  }
+
+  /** The odd step visits both directions. */
+  private double computeMean(int firstDirectedLink, int endDirectedLink) {
+    int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
+    double sum = 0;
+    int count = 0;
+    for (int directedLink = firstDirectedLink;
+        directedLink < endDirectedLink;
+        directedLink += step) {
+      sum += baselines.getMeanUtilization(directedLink);
+      count++;
+    }
+    return sum / Math.max(1, count);
+  }
+}
