@@ -49,6 +49,7 @@ loop; we did not build them. They would matter most in a surge of small flows.
 | Peer groups do not learn the outliers of a link with a rising score | Hard runs | 248 | 258 |
 | Least tolerances of 1.05 to 1.2 instead of 1.1 to 1.5, and 7 nats for an excess in the baseline | Hard runs | 258 | 259 |
 | A window with 1.6 times the usual deep outliers is not learned, and a link's baseline begins with its first scored flows | 25 faults at once, or after a drain | 61/80 | 72/80 |
+| The shift of the thresholds discounts the share of flows that cross an alarm or a congested link; 25 faults had lowered them by up to six octaves | 25 runs with many faults | 261/306 | 266/306 |
 | Narrow shapes of effects instead of broad ones | 79 weak faults, replayed | 41 over 25 nats | 50 |
 
 Masking had removed a flow's outlier but left the flow in the counts. Beside an alarm, a link of a small fabric lost 30% to 50% of its
@@ -73,3 +74,17 @@ Twice as many hurt shares gained 4% in score, and full weight for the ACK channe
 - The shift of the thresholds could feed itself. The sample that sets it includes flows that are later dropped as ambiguous, so it can be
   slower than what is learned; the window was learned without the shift, the median rose, and the shift grew to four octaves. Removing a shift
   can no longer raise a median. Where half of the flows are ambiguous and all ports are random, the detector still names nothing.
+
+## What is left
+
+On 35 fresh runs (`loss`, `reduced-rate`, `latency`, `few-flows`, `during-surge`, `simultaneous` and `large`, seeds from 301, commit 106271c),
+247 of 251 clear faults and 72 of 73 marginal ones were named, with one false alarm. The calibration runs, which were selected for their
+misses, still have these kinds:
+
+- About 100 delayed flows a minute on a link with 20,000 or more, where healthy flows are that slow as often as 1 in 500: 15 nats.
+- Mild loss in a surge of small flows, and a rate limit that slows 8% of the flows within a wide group. Both need tests by flow size.
+- Flows slowed into the range of the application-limited ones.
+
+In 38 fault-free runs of 3,840 hosts with different traffic, and in the quiet minutes of one at full size, no host link passed the other tests
+with 8 nats. The highest core link had 19 in a single window, which is what chance gives in 3 million tests. The threshold of 28.7 therefore
+has little room to fall.

@@ -182,6 +182,12 @@ public final class Detector {
     Findings findings = reports.createFindings(listSlowHostLinks());
     Details details = reports.createDetails(createDiagnostics(window.statistics));
 
+    // In a surge, congested links carry most flows and the others are slow too.
+    BitSet causes =
+        model.isTrafficShifted() ? new BitSet() : state.watchlist().findEstablishedCauses();
+    state
+        .peers()
+        .setMaskedShare(1 - Watchlist.estimateHealthyShare(causes, observation, recordCount));
     boolean isDisturbed =
         state.rates().trackDisturbance(outlierCounts, exposureShare * scoredCount)
             && !model.isTrafficShifted();

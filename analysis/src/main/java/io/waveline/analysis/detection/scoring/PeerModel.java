@@ -53,6 +53,8 @@ public final class PeerModel {
   /** The shifts of the latest thresholds, which the workers remove from the window's histograms. */
   private final Map<Long, Integer> shifts = new HashMap<>();
 
+  private float maskedShare;
+
   /**
    * Ranks the pooled windows, which needs no sample and is most of the work. The returned function
    * gives the thresholds, lowered where its sample shows a general slowdown. It is valid until the
@@ -209,12 +211,24 @@ public final class PeerModel {
     return serviceShifts;
   }
 
-  /** Returns the fall of the median as a negative value, or 0 unless a sign test confirms it. */
-  private static int measureShift(float[] observed, double pooledMedian) {
+  /**
+   * Sets the share of the flows that cross established causes. The next sample includes them, and
+   * their slowness must not lower the thresholds of the others.
+   */
+  public void setMaskedShare(double maskedShare) {
+    this.maskedShare = (float) maskedShare;
+  }
+
+  /**
+   * Returns the fall of the median of the flows that are not masked as a negative value, or 0
+   * unless a sign test confirms it.
+   */
+  private int measureShift(float[] observed, double pooledMedian) {
     double total = sumCounts(observed);
-    double upperRank = 0.55 * total + 1.5 * Math.sqrt(total);
+    double maskedCount = maskedShare * total;
+    double upperRank = maskedCount + 0.55 * (total - maskedCount) + 1.5 * Math.sqrt(total);
     return upperRank < total && findValueAtRank(observed, upperRank) < pooledMedian
-        ? (int) (findMedian(observed) - pooledMedian)
+        ? (int) (findValueAtRank(observed, (total + maskedCount) / 2) - pooledMedian)
         : 0;
   }
 
@@ -245,7 +259,7 @@ public final class PeerModel {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(groups.size());
+    writer.writeFloat(maskedShare).writeVarLong(groups.size());
     groups.forEach(
         (key, histogram) -> {
           writer.writeVarLong(key);
@@ -260,6 +274,7 @@ public final class PeerModel {
 
   public static PeerModel readFrom(BinaryReader reader) {
     PeerModel model = new PeerModel();
+    model.maskedShare = reader.readFloat();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       float[] histogram = new float[BIN_COUNT];
       model.groups.put(reader.readVarLong(), histogram);

@@ -79,6 +79,18 @@ class ScoringTest {
   }
 
   @Example
+  void theFlowsOfEstablishedCausesDoNotLowerTheThresholds() {
+    PeerModel model = learnModel();
+    int[] counts = new int[LogThroughput.BIN_COUNT];
+    counts[LogThroughput.getBin(MEDIAN - 5 * DEVIATION)] = 3000;
+    GroupHistograms sample = drawHistograms(2000, MEDIAN);
+    sample.addCounts(GROUP, counts, 0);
+    assertThat(model.prepareThresholds().apply(sample).findEntry(GROUP).shift()).isNegative();
+    model.setMaskedShare(0.6);
+    assertThat(model.prepareThresholds().apply(sample).findEntry(GROUP).shift()).isZero();
+  }
+
+  @Example
   void servicePortsAreTheFrequentOnesInAnyRange() {
     int[] countsByPort = new int[1 << 16];
     new Random(1).ints(20_000, 1, 1 << 16).forEach(port -> countsByPort[port]++);
