@@ -104,3 +104,8 @@ now keeps its own sums over all hypotheses.
 
 A core link without a baseline had to be 8 points above the fabric's rate. Its parallel links carry the same traffic and can replace the
 baseline: 10 to 12 of 16 faults named in 6 runs. Links between regions are left out, since their lengths differ.
+
+### A failure: severe outliers by themselves
+
+A rack link that flaps during a pod-wide slow service stays a suspect, since its siblings have as many medium outliers. Comparing siblings in
+the severe band alone, once the link has 30 such outliers, did not name it: the service makes severe outliers too. It was removed again.

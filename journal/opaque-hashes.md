@@ -40,3 +40,32 @@ averaged. The frontier cache also got a bound, because a real routing loop would
 
 Using only the routes at the start or the end of the span also avoids loops. It was rejected because
 it omits a link that was just drained or just returned, and blames that link's outliers on its siblings.
+
+## Telling opaque siblings apart
+
+Figures are named faults among those that hurt 50 flows, on tuning seeds. Other parts of the detector changed between the first two columns.
+
+| Case | 6af825f | Exclusive margins, no masking, ACK bound (0db4906) | Joint fit (9867b40) |
+| --- | --- | --- | --- |
+| `some-opaque`, 20 runs | 72 of 92, no false alarm | 78, 2 false alarms | 80, 1 false alarm |
+| `all-opaque`, 14 runs | 30 of 62, 5 false alarms | 30, none | 32, none |
+| `opaque-every-hop`, 24 runs | 86 of 108, 7 false alarms | 91, none | 3 more in the 5 runs repeated |
+
+Of the 30 faults that `all-opaque` still misses, 27 were published in a suspect set. In the runs that we read, the links of the set had
+identical counts: with only the first switch exporting, nothing tells a pod's links to one plane of spines apart.
+
+- **Each channel was fitted by itself**, and a link's gain was that of its best two. An uncertain channel contains every slow flow, so it
+  always was the best, and it is the same for all siblings. The certain channel, which held three times the siblings' outliers, never
+  counted. Rivals are now compared by a fit in which each flow counts once. The separate fit stays for everything else, since the tests
+  for congestion compare its data and ACK rates.
+- **A margin that came from bookkeeping.** The shared gain was measured before an exchange of causes and the total gain after it. The
+  difference grew to 12% and raised an alarm on a sibling. The margin itself is now stored.
+- **Route changes bias the weights.** A slow flow lasts longer, so its span more often includes a link that was just withdrawn, while the
+  normal flows' spans do not. The links next to the withdrawn one then have slow flows without exposure. Discarding such flows was tried and
+  moved the false alarm 10 s earlier, because that removes slow flows from the other links instead. No margin counts while 5% of the slow
+  flows may cross a withdrawn link.
+- **A polarized hash is not uniform.** With CRC hashes, a faulty spine link carried half of the flows of a few racks and none of the others',
+  and those racks' uplinks fitted better: 3 false alarms in one of 32 runs of `opaque-every-hop`. Comparing the reported hops of deep and mild
+  outliers needs no uniformity, and named the right link. One false alarm remains in that run, from ACK paths, which nobody reports.
+
+Not built: applying known hashes behind an opaque one to outliers, and narrowing paths by ingress interfaces.

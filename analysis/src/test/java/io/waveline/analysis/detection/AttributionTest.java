@@ -7,6 +7,7 @@ import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.analysis.detection.baseline.FabricRates;
 import io.waveline.analysis.verdict.Findings;
 import io.waveline.fabric.EcmpHash;
 import java.util.ArrayList;
@@ -72,6 +73,27 @@ class AttributionTest {
     }
     assertThat(blockedFlows).hasSizeGreaterThan(30);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised", UPLINK + " DRAINED");
+  }
+
+  @Test
+  void blamesNoSiblingBehindAWrongSeedThatNoInterfaceReveals() {
+    fabric.statedSeedOffset = 99;
+    fabric.reportsInterfaces = false;
+    assertThat(warmUp().runWindows(8, slowLink(UPLINK)).listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void keepsTiedLinksOneSuspectForLongerThanBaselinesRemember() {
+    fabric.statedHash = EcmpHash.OPAQUE;
+    fabric.reportsInterfaces = false;
+    // In the first minute, peer groups still learn windows in which many flows are slow.
+    warmUp().runWindows(4, HEALTHY).runWindows(FabricRates.MEMORY_WINDOWS + 30, slowLink(UPLINK));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.verdicts.getLast().window().findings().suspects())
+        .singleElement()
+        .satisfies(
+            suspect ->
+                assertThat(suspect.links()).hasSize(TestFabric.SPINE_COUNT).contains(UPLINK));
   }
 
   @Test

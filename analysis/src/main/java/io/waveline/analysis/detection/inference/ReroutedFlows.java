@@ -130,24 +130,14 @@ final class ReroutedFlows {
       int link = entry.getKey();
       double usualShare =
           (mild.stream().filter(links -> links.contains(link)).count() + 1.0) / (mild.size() + 2);
-      double evidence = computeBinomialEvidence(entry.getValue(), severe.size(), usualShare);
+      double evidence =
+          FastLog.computeBinomialEvidence(entry.getValue(), severe.size(), usualShare);
       if (evidence > maxEvidence) {
         maxEvidence = evidence;
         commonLink = link;
       }
     }
     return commonLink;
-  }
-
-  /**
-   * Returns the evidence in nats that {@code count} of {@code total} exceeds {@code usualShare}.
-   */
-  private static double computeBinomialEvidence(int count, int total, double usualShare) {
-    double share = (double) count / total;
-    return share <= usualShare
-        ? 0
-        : count * FastLog.log(share / usualShare)
-            + (count == total ? 0 : (total - count) * FastLog.log((1 - share) / (1 - usualShare)));
   }
 
   /** Returns the links that the flow's data or ACKs would have crossed earlier, and now avoid. */

@@ -134,6 +134,10 @@ final class RivalFits {
     double remainingGain = evidence.fitRates();
     rival.applyRates(rivalRates, -1);
     rival.restoreRates();
+    double reportedGain = ReportedHops.computeRivalGain(evidence, rival);
+    if (reportedGain >= REPLACEMENT_ADVANTAGE) {
+      return new Comparison(rival.candidate.link, (float) gain, (float) reportedGain);
+    }
     if (share >= COVERING_SHARE
         && !evidence.isOpaque()
         && rival.marginalEvidence
