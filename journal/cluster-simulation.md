@@ -78,3 +78,12 @@ seeds fail. Larger fabrics keep the large buffer, since `verify` could not hold 
 
 The guess was that the analysis would dominate. A profile showed 45% of the samples in the simulated disk summing its
 files' sizes on every write; it now does so only when it has a capacity.
+
+With 1,000 analyzers the heap is mostly checkpoints on simulated disks, and 32 GiB no longer sufficed. A file's visible
+and durable contents now share one array until they differ.
+
+## The remaining tail
+
+With slow machines reporting themselves, 8,600 seeds on three successive commits had no wait above 43 s. That one was a
+dead sender behind a cut tree link: the link takes two detections to exclude, and the sender's grace period runs only
+while all owners answer. Not tried: excluding a child at the first detection if reconnecting to it has failed too.

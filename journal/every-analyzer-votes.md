@@ -91,3 +91,6 @@ A bare majority needs every node's report, so the first commit waited for the wo
 the blob tree and six more back up, after the analysis tree had opened its own level by level. Now reports return on
 the parent's connection, both trees open when the attempt starts, and the root starts another round only when reports
 have stopped. The three were not measured apart.
+
+The price of the scaled timeouts, where connections cost nothing: with 1,000 simulated analyzers the alarm after losing
+499 of them now comes after 19.6 s instead of 14.0 s.

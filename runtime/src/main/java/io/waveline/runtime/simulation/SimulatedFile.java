@@ -16,6 +16,7 @@ final class SimulatedFile {
   private final Content visible = new Content();
   private final Content durable = new Content();
   private final List<Change> unsyncedChanges = new ArrayList<>();
+  private boolean shared;
 
   static SimulatedFile createSynced(byte[] content) {
     SimulatedFile file = new SimulatedFile();
@@ -40,13 +41,17 @@ final class SimulatedFile {
     applyChange(new Truncation(size));
   }
 
+  /** The two contents share one array until a change overwrites durable bytes. */
   void sync() {
-    unsyncedChanges.forEach(durable::apply);
+    durable.bytes = visible.bytes;
+    durable.size = visible.size;
+    shared = true;
     unsyncedChanges.clear();
   }
 
   /** Returns what a power loss leaves: each unsynced change is lost, kept or torn on its own. */
   SimulatedFile recover(RandomGenerator random) {
+    durable.bytes = Arrays.copyOf(durable.bytes, durable.size);
     double lossProbability = random.nextBoolean() ? 1 : random.nextDouble();
     for (Change change : unsyncedChanges) {
       if (random.nextDouble() >= lossProbability) {
@@ -67,6 +72,10 @@ final class SimulatedFile {
   }
 
   private void applyChange(Change change) {
+    if (change instanceof Write write && write.position() < durable.size && shared) {
+      visible.bytes = visible.bytes.clone();
+      shared = false;
+    }
     visible.apply(change);
     unsyncedChanges.add(change);
   }
