@@ -59,6 +59,25 @@ In the second case the count round fell from about 3.0 to 1.6 s. Part of the gai
 holds copies of its neighbours' segments, which now arrive during its own work. Taking it out of the ring of holders
 would make repair move all retained segments of two nodes whenever the localizer changes, so it stays in.
 
+## Result
+
+On 100 one-core machines at 4M records/s (`5131456`, one run, typical windows), beside the run at `da1138c`. Other work made
+the owners faster in between, which is part of the count round's gain.
+
+| Stage | Before | After |
+| --- | --- | --- |
+| Checkpoint and first query | 0.5 s | 0, before the freeze |
+| Sample round, with coverage and thresholds | 0.5 s | 0.4 s |
+| Count round, with the screen | 1.7 s | 0.8 s |
+| Evidence round | 0.3 s | 0.2 s |
+| Inference and learning | 0.4 s | 0.7 s |
+| Compression and majority | 1.4 s | 0.6 s |
+| Freeze to proposal | 4.7 s | 2.7 s |
+
+Inference is now the largest central stage: the watchlist fills again within 30 windows, with 9 MB of flows, and the gate has more
+tests. Its profile is flat, with no test above 10%. On three one-core nodes over loopback at 0.2M records/s, where bytes are
+nearly free, publication took p50 1.14 s against 1.38 and 1.51 s at `6af825f`, and the cold start's 8.4 s did not change.
+
 ## Wrong guesses and failures
 
 - **The passes over all links were not most of the localizer's time.** Inference was 55% of it. On a healthy fabric
@@ -67,6 +86,11 @@ would make repair move all retained segments of two nodes whenever the localizer
 - **Admitting only 64 host hits in each warm-up window** was the first cure. The slow hosts that were left out had no
   cause, so 330 of their racks' uplinks became causes instead, and 90 still were ten windows later. Hosts must be explained
   in the window in which they are hits; they need not be remembered.
+- **A separate, small budget of flows for weak candidates**, those outside the 48 strongest host links and 48 strongest core
+  links and without an alarm or a change. Most of the flows belong to 500 weak core links with about 22 outliers in each of four
+  channels, so a limit of 16 a cell cut a healthy window only from 89,000 to 70,000 flows, and one of 32 to 81,000. Of 26 faults at full size
+  all were still named, with the same p50 and p90, but the slowest after 53 and 58 s instead of 43. On 6,144 hosts nothing changed.
+  A quarter less inference did not justify that. Not kept.
 - **One fused loop for the baselines** (convert, update, convert back) was not vectorized and took 20% of the profile, five
   times the scalar code that it replaced. As three loops it takes 1.5%.
 - **Keeping the state decoded between windows** would save the 1.5% that decoding takes once the baselines are columns, and
@@ -82,3 +106,5 @@ would make repair move all retained segments of two nodes whenever the localizer
 | Three stripes of the checkpoint down three trees | The root sends a third, but one slow node at the top of any tree delays every member |
 | Fewer owners than nodes | The lowest level of the tree has the smallest summaries, so removing it gains the least, and a surge would begin with a resend |
 | Count window N + 1 while the localizer concludes window N | Its thresholds, masks and offsets would be a window older, which changes detection. Only deduplication, 3% to 6% of an owner's work, is independent |
+| Pause segment copies while a summary is in flight | At 40M records/s on a saturated network, the count round took about 1 s longer than its slowest owner. But up to 64 MB of copies are already on their way, which drain in about the summary's own time, and an idle link lowers the throughput that was the limit |
+| Shards in proportion to each machine's measured speed | Machines differ by a factor of two, but the copies, over half of the bytes, go by position in the ring. It could not be tested on one machine |
