@@ -109,3 +109,12 @@ baseline: 10 to 12 of 16 faults named in 6 runs. Links between regions are left 
 
 A rack link that flaps during a pod-wide slow service stays a suspect, since its siblings have as many medium outliers. Comparing siblings in
 the severe band alone, once the link has 30 such outliers, did not name it: the service makes severe outliers too. It was removed again.
+
+### A blackhole next to heavy churn
+
+With 100 route changes a minute in its pod, a blackhole on one of a rack's two uplinks hurt 23,000 flows and was missed, and the other uplink
+was alarmed (1 of 12 fresh runs of `route-churn`). Its flows last seconds, and their spans were widened by 15 s for backoff, so nearly all had
+an ambiguous ACK path and were discarded. A stalled record needs no such widening, since all its packets were lost during its own span. That
+alone made the link visible but changed no verdict: the discarded flows still counted as exposure of the stalled band, so 61 stalled flows of
+61 looked like 61 of 824. The fit now estimates the tested flows from the link's usual share of scored records. On 36 runs of `route-churn`,
+`blackhole` and `few-flows`, both together removed that false alarm and named 185 instead of 182 of 208 faults.

@@ -167,7 +167,8 @@ final class Accumulator {
             channel,
             band,
             Math.min(0, outliers - expected)
-                + exposure * evidence.rates[Episode.getCell(channel, band)]);
+                + evidence.getTestedCount(Episode.getCell(channel, band))
+                    * evidence.rates[Episode.getCell(channel, band)]);
         if (band != Severity.MILD && channel < 2) {
           flowCount += band == Severity.STALLED ? exposure : 0;
           outlierCount += outliers;

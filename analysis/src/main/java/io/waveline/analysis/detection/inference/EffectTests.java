@@ -86,7 +86,7 @@ record EffectTests(WindowEvidence evidence, Observation observation) {
             observation.counts().getOutlierCount(evidence.candidate.link, channel, band);
       }
       double normalCount =
-          Math.max(0, evidence.getExposure(Episode.getCell(channel, band)) - outlierCount)
+          Math.max(0, evidence.getTestedCount(Episode.getCell(channel, band)) - outlierCount)
               * evidence.getEfficiency(band);
       for (int effect = 0; effect < Hypotheses.EFFECT_COUNT && normalCount > 0; effect++) {
         evidence.logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=

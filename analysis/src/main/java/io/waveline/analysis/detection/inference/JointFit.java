@@ -35,7 +35,7 @@ final class JointFit {
         }
       }
       for (int cell = 0; cell < rates.length; cell++) {
-        rates[cell] *= counts[cell] / Math.max(1e-3, evidence.getExposure(cell));
+        rates[cell] *= counts[cell] / Math.max(1e-3, evidence.getTestedCount(cell));
       }
     }
     double[] gains = new double[BAND_COUNT];
@@ -48,7 +48,7 @@ final class JointFit {
     }
     double gain = 0;
     for (int cell = 0; cell < rates.length; cell++) {
-      gains[cell % BAND_COUNT] -= rates[cell] * evidence.getExposure(cell);
+      gains[cell % BAND_COUNT] -= rates[cell] * evidence.getTestedCount(cell);
     }
     for (int band = 0; band < BAND_COUNT; band++) {
       gain +=

@@ -207,7 +207,7 @@ final class Siblings {
       int channel = ownChannel ^ (directedLink & 1);
       for (int band = firstBand; band < BAND_COUNT && weight > 0; band++) {
         int cell = Episode.getCell(channel, band);
-        double exposure = counts.getExposure(link, channel, band);
+        double exposure = WindowEvidence.estimateTestedCount(observation, link, channel, band);
         double outlierCount = counts.getOutlierCount(link, channel, band);
         double expected = exposure * observation.model().getRate(link, channel, band);
         double explained = Math.max(0, outlierCount - expected - excess.unexplained[cell]);
@@ -315,7 +315,7 @@ final class Siblings {
       counts[cell] =
           (float)
               (sibling != null
-                  ? sibling.rates[cell] * exposure
+                  ? sibling.rates[cell] * sibling.getTestedCount(cell)
                   : observation.counts().getOutlierCount(link, channel, band)
                       - exposure
                           * Math.max(

@@ -3,8 +3,11 @@ package io.waveline.analysis.detection.inference;
 import static io.waveline.analysis.detection.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
+import io.waveline.analysis.detection.baseline.LinkBaselines;
+import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -85,7 +88,7 @@ final class WindowEvidence {
     Arrays.setAll(
         exposures,
         cell ->
-            observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT));
+            estimateTestedCount(observation, candidate.link, cell / BAND_COUNT, cell % BAND_COUNT));
   }
 
   /** An outlier and the rates that the baselines and the selected causes add to its band. */
@@ -150,6 +153,27 @@ final class WindowEvidence {
     }
   }
 
+  /**
+   * Returns the flows that could have been outliers of {@code band}. The counts of the stalled band
+   * also hold the flows that were masked or had an ambiguous path, which under route churn are most
+   * flows of a blackhole. They are left out by the link's usual share of scored flows.
+   */
+  static double estimateTestedCount(Observation observation, int link, int channel, int band) {
+    LinkCounts counts = observation.counts();
+    LinkBaselines baselines = observation.baselines();
+    double exposure = counts.getExposure(link, channel, band);
+    int directedLink = 2 * link + (channel < 2 ? channel : 3 - channel);
+    double usualScoredCount = baselines.getMeanExposure(directedLink, Severity.MILD);
+    if (band != Severity.STALLED || usualScoredCount < 1) {
+      return exposure;
+    }
+    double scoredCount = counts.getExposure(link, channel, Severity.MILD);
+    return Math.min(
+        exposure,
+        counts.getOutlierCount(link, channel, band)
+            + (scoredCount + 1) * baselines.getMeanExposure(directedLink, band) / usualScoredCount);
+  }
+
   double getScale(Member member) {
     return scales[member.getCell()];
   }
@@ -166,6 +190,11 @@ final class WindowEvidence {
   }
 
   double getExposure(int cell) {
+    return observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+  }
+
+  /** Returns the flows to which {@link #rates} refers; see {@link #estimateTestedCount}. */
+  double getTestedCount(int cell) {
     return exposures[cell];
   }
 

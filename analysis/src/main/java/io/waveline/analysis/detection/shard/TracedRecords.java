@@ -217,8 +217,11 @@ final class TracedRecords {
       long endUs = columns.endUs[row];
       long toMs =
           Math.min(lastRoutedMs, (endUs + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
+      // Every packet of a stalled record was lost on the path that it took during the record.
       long backoffMs =
-          BACKOFF_MS * testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], endUs - startUs);
+          BACKOFF_MS
+              * (testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], endUs - startUs)
+                  & ~traits.testTrait(row, RecordTraits.STALLED));
       batch.setSpan(flow, Math.min(toMs, startUs / 1000 - uncertaintyMs - backoffMs), toMs);
     }
   }
