@@ -152,6 +152,7 @@ public final class Detector {
             counts,
             model,
             state.baselines(),
+            state.hosts(),
             maskedLinks,
             new LocalCoverage(context.topology(), coverage),
             new Capacities(context.topology(), state.baselines()),

@@ -65,7 +65,8 @@ final class AlarmGate {
     decisions.addAll(location.testSiblings());
     if (topology.isHostLink(candidate.link)) {
       decisions.add(
-          new ServiceTests(candidate, location::computeRackExcess).testServices(widelySlowPorts));
+          new ServiceTests(candidate, location::computeRackExcess, observation)
+              .testServices(widelySlowPorts));
     }
     decisions.addAll(
         List.of(

@@ -219,7 +219,8 @@ final class LoadMonitor {
 
   /**
    * Returns whether the load is too high to rule congestion out: near the capacity over the
-   * episode, or rising in this window, as when the first slices of a slow incast arrive.
+   * episode, high with more flows than usual, or rising in this window, as when the first slices of
+   * a slow incast arrive.
    */
   static boolean mayBeFull(Candidate candidate, int direction, Observation observation) {
     Episode episode = candidate.episode;
@@ -229,7 +230,12 @@ final class LoadMonitor {
     double rise =
         candidate.utilizations[direction]
             - episode.loadSums[BASELINE + direction] / episode.windowCount;
-    return (meanLoad >= NEARLY_FULL_UTILIZATION
+    boolean isBusyWithMoreFlows =
+        candidate.utilizations[direction] >= HIGH_UTILIZATION
+            && episode.loadSums[ARRIVALS + direction]
+                >= MIN_BURST_ARRIVAL_FACTOR * episode.loadSums[EXPECTED_ARRIVALS + direction];
+    return isBusyWithMoreFlows
+        || (meanLoad >= NEARLY_FULL_UTILIZATION
             && observation.capacities().getUsualUtilization(directedLink) < FULL_UTILIZATION)
         || (episode.loadSums[BASELINE + direction] > 0
             && rise >= SUDDEN_RISE_UTILIZATION

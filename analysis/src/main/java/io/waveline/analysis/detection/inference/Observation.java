@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.baseline.HostOffsets;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.NullModel;
 import io.waveline.analysis.detection.rounds.LinkCounts;
@@ -18,6 +19,7 @@ public record Observation(
     LinkCounts counts,
     NullModel model,
     LinkBaselines baselines,
+    HostOffsets hosts,
     BitSet maskedLinks,
     LocalCoverage coverage,
     Capacities capacities,

@@ -122,7 +122,8 @@ public final class Reports {
     floodedLinks.forEach(
         (link, utilization) ->
             congestion.add(
-                new Findings.Congestion(topology.getLinkId(link), roundFigure(utilization))));
+                new Findings.Congestion(
+                    topology.getLinkId(link), roundFigure(Math.min(1, utilization)))));
     return new Findings(
         truncateList(suspects),
         truncateList(congestion),
@@ -269,8 +270,9 @@ public final class Reports {
         .toList();
   }
 
+  /** The sampled load can exceed the capacity; the load cannot. */
   private static double getUtilization(Candidate candidate) {
-    return roundFigure(Math.max(candidate.utilizations[0], candidate.utilizations[1]));
+    return roundFigure(Math.min(1, Math.max(candidate.utilizations[0], candidate.utilizations[1])));
   }
 
   private static <T> List<T> truncateList(List<T> findings) {

@@ -29,6 +29,8 @@ final class ServiceEvidence {
 
   private static final double MIN_TOLERANCE = 1.5;
   private static final double TOLERANCE_PER_WINDOW = 0.05;
+  private static final double TOLERANCE_PER_OCTAVE = 16;
+  private static final double USUAL_SLOWNESS_OCTAVES = 0.2;
 
   /** A service dominates a window with this many slow flows if it has this share of them. */
   private static final double MIN_DOMINATED_COUNT = 10;
@@ -148,9 +150,7 @@ final class ServiceEvidence {
     /**
      * Returns the evidence that it is slower than tolerated, beyond {@code otherCounts} by band.
      */
-    double computeEvidence(double[] otherCounts, int windowCount) {
-      double tolerance =
-          Math.min(MAX_TOLERANCE, MIN_TOLERANCE + TOLERANCE_PER_WINDOW * windowCount);
+    double computeEvidence(double[] otherCounts, double tolerance) {
       double evidence = 0;
       for (int band = 0; band < BAND_COUNT; band++) {
         evidence +=
@@ -175,7 +175,8 @@ final class ServiceEvidence {
                     + MIN_EXPECTED_COUNT);
       }
       boolean isSlowAlready =
-          !hasOnset() && computeEvidence(new double[BAND_COUNT], 0) >= ONSET_EVIDENCE / 2;
+          !hasOnset()
+              && computeEvidence(new double[BAND_COUNT], MIN_TOLERANCE) >= ONSET_EVIDENCE / 2;
       if (evidence >= ONSET_EVIDENCE && !isSlowAlready) {
         onsets |= 1;
       }
@@ -183,6 +184,16 @@ final class ServiceEvidence {
         sums[index] += window.sums[index];
       }
     }
+  }
+
+  /**
+   * Returns the multiple of a host's frequent outlier rates that one service may have. A slow host
+   * has one offset for all services, but slows some far more than others.
+   */
+  static double computeTolerance(int windowCount, double slownessOctaves) {
+    return Math.min(MAX_TOLERANCE, MIN_TOLERANCE + TOLERANCE_PER_WINDOW * windowCount)
+        * StrictMath.pow(
+            TOLERANCE_PER_OCTAVE, Math.max(0, slownessOctaves - USUAL_SLOWNESS_OCTAVES));
   }
 
   /** Returns the records by link and port: as server and as client upward, then downward. */

@@ -48,6 +48,9 @@ final class ServiceTests {
   private static final int MIN_SLOW_HOST_COUNT = 3;
   private static final double MIN_SLOW_HOST_SHARE = 0.005;
 
+  private static final double SLOW_HOST_OCTAVES = 0.5;
+  private static final int MIN_SLOW_HOST_SERVICES = 4;
+
   private static final double MIN_SPARED_FLOW_COUNT = 15;
   private static final double MIN_SMALL_FLOW_SHARE = 0.3;
   private static final double MAX_CLIENT_SHARE = 0.15;
@@ -63,12 +66,20 @@ final class ServiceTests {
   /** The margin grows with the number of windows in which chance could have reached it. */
   private final double margin;
 
-  ServiceTests(Candidate candidate, IntToDoubleFunction rackExcess) {
+  private final double tolerance;
+
+  /** One service of such a host can have had too many outliers all along, so it is no witness. */
+  private final boolean isSlowHost;
+
+  ServiceTests(Candidate candidate, IntToDoubleFunction rackExcess, Observation observation) {
     episode = candidate.episode;
     pattern = candidate.getPattern();
     strongestBand = episode.findStrongestBand(pattern);
     services = episode.services.rankServices();
     rackCounts = IntStream.range(0, BAND_COUNT).mapToDouble(rackExcess).toArray();
+    double slownessOctaves = observation.hosts().getSlownessOctaves(candidate.link);
+    tolerance = ServiceEvidence.computeTolerance(episode.windowCount, slownessOctaves);
+    isSlowHost = slownessOctaves >= SLOW_HOST_OCTAVES;
     margin = MARGIN + FastLog.log(episode.windowCount);
   }
 
@@ -132,6 +143,7 @@ final class ServiceTests {
     List<Service> others =
         services.stream()
             .filter(service -> service != first && service.coincidesWith(first))
+            .skip(isSlowHost && services.size() >= MIN_SLOW_HOST_SERVICES ? 1 : 0)
             .toList();
     if (first != services.getFirst() && computeEvidence(first) < margin) {
       return false;
@@ -177,7 +189,7 @@ final class ServiceTests {
     for (Service service : subset) {
       double share = getRecordShare(List.of(service));
       double[] spreadCounts = Arrays.stream(rackCounts).map(count -> share * count).toArray();
-      double evidence = Math.max(1, service.computeEvidence(spreadCounts, episode.windowCount));
+      double evidence = Math.max(1, service.computeEvidence(spreadCounts, tolerance));
       sum += evidence - 1;
       maxExplained = Math.max(maxExplained, evidence - Math.max(1, computeEvidence(service)));
     }
@@ -185,7 +197,7 @@ final class ServiceTests {
   }
 
   private double computeEvidence(Service service) {
-    return service.computeEvidence(rackCounts, episode.windowCount);
+    return service.computeEvidence(rackCounts, tolerance);
   }
 
   /** Returns the excess rate of {@code others} over that of all flows, from a band on. */
