@@ -3,7 +3,8 @@
 ## Problem
 
 The target is 5M records per CPU-second. The baseline (25d6621) did 0.9M on the full topology.
-**The target is not met**: this work reached 1.26M on one thread, and 0.58M on sixteen.
+**The target is not met.** A first round reached 1.26M on one thread and 0.58M on sixteen; the
+[second](#second-round) 1.63M and 1.37M, start-up included.
 
 ## Result
 
@@ -74,9 +75,64 @@ On the full topology one more worker costs about 70 ms a window.
 - We designed a partition of records by destination, to keep the counters in the cache, and dropped it:
   `medium`, whose tables fit the cache, was not faster for each record. Instructions matter as much as misses.
 
-## Open
+## Second round
 
-Sixteen threads use twice the CPU time of one on the full topology. Shared cores, memory bandwidth and
-contended profiling counters are candidates; none is confirmed. No function is above about a tenth of the steady
-state, so a further factor of four needs less work for each record, such as tracing only a sample of the ACK
-paths of normal flows. That changes verdicts and has not been tried.
+CPU-seconds, median and range of three alternating runs on an otherwise idle machine, with up to four commands at a time. The
+record loop is in [record-loop.md](record-loop.md); the detector also grew between these commits.
+
+| Dataset | Threads | 25d6621 | 2958702 | Wall time, before and after |
+| --- | --- | --- | --- | --- |
+| `wavecrest`, 98.0M records | 1 | 113 (104 to 120) | 60 (59 to 61) | 86 s, 45 s |
+| The same | 16 | 166 (160 to 198) | 71 (70 to 76) | 21 s, 27 s |
+| `medium`, 18.5M records | 1 | 27 (26 to 27) | 25 (25 to 26) | 14 s, 16 s |
+| The same | Default: 16, then 4 | 65 (64 to 66) | 29 (28 to 30) | 8 s, 14 s |
+| `small`, 2.6M records | 1 | 14 (13 to 15) | 13 (13 to 15) | 5 s, 7 s |
+
+A warm window of the full fabric takes about 7.5 CPU-seconds, or 2.6M records per CPU-second: 4.8 s in the worker, 1.5 s
+reading, 0.5 s in the localizer and 0.7 s collecting garbage. The other 22 s of the run are start-up and compilation.
+Small fabrics gained nothing on one thread: they are not sampled, a quarter of `medium` is the compiler, and a quarter of the rest the localizer.
+
+### Why sixteen threads doubled the CPU time
+
+With 16 workers from the first window, the pool took 158 CPU-seconds where one thread took 48, and the excess was in code that had been
+discarded by the end of the run: the profiling tier. Every thread increments the same counters there, and all of them stay in that
+tier until one compiler thread is done. The outlier paths first run in the second window, so it happens twice. With two workers in the
+first window, at most 5 later, one decoder and 3 collector threads, the pool took 64 s (busy machine, one run each). Workers now double
+with each window, from one. Each needs 8 records a link, and the default is 4 threads, because one decoder feeds no more.
+
+Collector threads were second: the default number for 16 cores took 15.8 s, and 3 took 6.3 s. The launcher gives `analyze` two.
+
+### Memory
+
+The first touch of a page costs about 3 s per GB on these machines, and neither the parallel nor the serial collector collects the old
+generation while it can grow. `wavecrest` on one thread, busy machine, one run each:
+
+| Variant | Resident | System time |
+| --- | --- | --- |
+| Parallel | 6.0 GB | 20 s |
+| Parallel, 200 MB nursery | 5.3 GB | 18 s |
+| Serial, 96 MB nursery | 5.0 GB | 12 s |
+| G1 | 2.7 GB | 6 s |
+| Parallel with `System.gc()` between windows, 0.1 s each | 2.0 GB | 2 s |
+
+The last is used, with a nursery of at most 256 MB, since its adaptive size still reached 4 GB in some runs. The first two rows also had a
+`FlowRecord` allocated for each record, 63% of all allocation: one method was too large to inline, so escape analysis failed.
+
+### Compiler options without gain
+
+C2 compiles about 1,600 methods, none for more than 0.4 s, and scoring and counting are a tenth of its time. On `medium`, all within the
+noise of 26 to 28 user seconds: `LoopOptsCount=6`; `MaxInlineLevel=6` with `FreqInlineSize=150`; lower tier 3 thresholds; and tier 4
+thresholds 3 to 7 times higher again, which halved C2's time and lost as much in slower code. C1 alone saved 2 of 13 s on `small`.
+
+### Other commands
+
+One run each on three cores of a busy machine, in CPU-seconds and wall time:
+
+| Records | `simulate` | `decode` |
+| --- | --- | --- |
+| 0.1M | 2.8, 1.6 s | 1.9, 1.2 s |
+| 2.6M | 5.0, 2.3 s | 4.8, 3.4 s |
+| 12M and 18.5M | 8.0, 3.3 s | 19.5, 17.9 s |
+
+`decode` was the worse, with 1 µs a record, nearly all in the JSON generator. Rendering a message's own fields once took 10% off its
+user time on 2.6M records (two runs each), with the same bytes. It stays on one thread.
