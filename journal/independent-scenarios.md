@@ -115,6 +115,12 @@ long flows only, services spread over many ports, UDP, faults that ramp up, and 
 | Long flows before their first export at 60 s | Generator | 3 false alarms in 4 runs |
 | One of two services slow on a tenth of the hosts | Generator | 2 false alarms in 4 runs |
 
+The detector was then changed with these runs in view, so the next figures are not held out. At fa571ed, the 87 runs of
+our simulator have 263 of 276 clear faults named (250 when first run), 64 of 74 marginal ones (55), and 1 false alarm (9).
+Seven of the 13 clear misses are in `same-onset`. Two are behind a wrong seed, where a false alarm has become a miss. One, in
+`slow-pod-service`, is a flapping link whose switch's other links were slowed by a service. The false alarms that
+remain, one in `long-timeout-congestion` and three in the generator, are all long flows under a 60 s active timeout.
+
 One scenario was withdrawn after it had raised 13 false alarms: in incasts of very long flows, our simulator applies the
 congestion at once while the load builds up over most of a minute, so the link really is slow without load. With the
 default block sizes, that takes at most a few seconds.
