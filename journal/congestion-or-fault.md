@@ -51,6 +51,21 @@ Each candidate's figures and slow flows were dumped with the truth, and rules we
 | Arrivals over their baseline | Down to 0.43, and to 0 in the independent generator | Blackholes 0 to 0.3 | Kept only together with the ACK channel |
 | Loss in one direction | | | No statistic: elephants behind a shallow buffer are loss in one direction. These faults still wait |
 
+Each signature's own gain, on 165 clear faults of the cases `mixed`, `loss`, `latency`, `reduced-rate`, `blackhole` and `flapping` (tuning seeds
+101 to 108, at ca82df6). None of these runs had a false alarm.
+
+| Change | p50, s | Named within 12 s |
+| --- | --- | --- |
+| None | 8.8 | 105 |
+| Without delayed ACKs | 12.8 | 70 |
+| Only delays of 60 ms count | 10.0 | 89 |
+| Without unrelated flows | 12.5 | 77 |
+| Without lost flows | 8.9 | 101 |
+| 4 s of slow flows also for timeouts | 9.9 | 100 |
+| A queue limit of 12 MB and 1 ms | 8.7 | 109 |
+
+The times have two modes, with and without the wait, so the median jumps. The lower queue limit gains too little for its risk.
+
 The onset had been the end time of the first few slow flows, 1.5 s late at the median and 4.3 s at p90. It is now a fitted change point. Its lateness
 had hidden that the wait used the mean export delay, so the wait now uses 1.6 times that.
 
@@ -77,8 +92,9 @@ Of 30 in the suite `events` on 12 tuning seeds, and those that later seeds and w
 | A wrong route into congestion, 6 | A tenth of a healthy link's flows really took a full link | Such a diluted copy of a full link of the same ECMP stage is a suspect |
 | One lucky window | The gate is tried every 5 s, so a cause that holds by a small margin fails sooner or later; and an old onset spared a new event its wait | A cause that has held must be beaten for up to three windows, and a step in the evidence restarts the wait |
 | A surge that slows its busiest links | Each link has its usual share of the fabric's load: 14 false alarms in one dataset | A busy link that becomes slow as the fabric's load doubles is a suspect: 1 was left |
+| An incast on a host link at 66%, on the full fabric | It added 0.1 of load, with an error of 0.09, and 12% of arrivals | A link at 60% with 5% more flows than usual is a suspect. The run was not repeated |
 
-Not fixed: when a wrong route moves the elephants' own records to another link, the congested link shows no load. That was 2 in 5,503 events.
+Not fixed: when a wrong route moves the elephants' own records to another link, the congested link shows no load. That was 2 in 5,503 events, and 1 in 6,554 later.
 Looking for a full link without slow flows in the same stage would also delay many faults, because single sampled flows make links look full.
 
 ## Faults taken for congestion
@@ -88,6 +104,7 @@ Looking for a full link without slow flows in the same stage would also delay ma
 | Only stalls and timeouts of small flows in the congested direction's ACK channel were looked for | The signatures above | `congested-link`: 4 of 13 clear faults named before, 10 after |
 | Every link from an incast's senders on has a surge of arrivals, at 2% to 20% load | A surge counts only where the flows converge, or with load | 7 faults in 2 runs took 76 to 123 s; none over 25 s after |
 | The hold grew with every sign | It grows only when signs come and go | Loss 5 s after an incast, 8 seeds: 6 over 25 s before, 2 after |
+| An inventory that overstated the sampling interval 200 times | Every link was 20 times full, and the test for long flows needed only 0.24 above the baseline. Impossible baselines now raise the capacity | 8% loss on a spine link was missed on the full fabric; on three pods it is now named after 5 s |
 
 Loss or latency on a host link with a burst incast is still missed. Telling bursts from the time between them would need several concurrent
 sampled flows, and was not tried. One large sampled flow can also pass for long flows, which delayed 1 of 284 clear faults by 15 s.

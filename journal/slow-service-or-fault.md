@@ -25,6 +25,21 @@ that were chosen for their slow host faults, for two reasons:
 
 With the last row, 2,660 events had no false alarm instead of 2, and marginal faults named went from 39 to 40 of 45.
 
+## Slow hosts
+
+A later seed had 9 false alarms at the start of a fabric-wide slow service, all on chronically slow hosts. One offset serves all services of a
+host, and the service with the largest flows had 70% outliers all along, while paced ones had none. The first test had been safe here by accident,
+through the cancellation that was its defect.
+
+| Option | False alarms of the 9 |
+| --- | --- |
+| Excuse as many outliers as the other services lack | 5; dropped |
+| A tolerance that grows 16 times with each octave of the host's offset | 4 |
+| The same, and the slowest other service of such a host is no witness | 0. It costs one clear fault in 12 seeds of `busiest-host`, a latency of 0.4 ms on a slow host |
+
+Ten nats from all but two services prove a fault whatever the rack does. With 25 lossy links at once, the misses in which this test objected fell from 10 to 4
+in two runs. Leaving out the two with most slow flows gave 2 false alarms in 4,256 events; leaving out the two with most evidence gave none.
+
 ## What is left
 
 A host that sends only one service, but receives another, cannot show whether that service or its uplink is slow. It is reported as the service,

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -28,8 +29,11 @@ final class ServiceTests {
   /** Each service's own evidence already allows for its variation, so their sum needs less. */
   private static final double SUM_DISCOUNT = 2;
 
-  /** This many slow services are a fault whenever each became slow. */
-  private static final int MANY_SERVICES = 3;
+  /** The evidence that the services beyond the two slowest must give to prove a fault alone. */
+  private static final double REST_MARGIN = 10;
+
+  private static final double REST_TOLERANCE = 1.5;
+  private static final double MIN_REST_COUNT = 0.03;
 
   /** Services that are tested together must have this share of the host's excess rate. */
   private static final double MIN_RATE_SHARE = 0.15;
@@ -118,14 +122,11 @@ final class ServiceTests {
             && !widelySlowPorts.contains(top.port)
             && episode.rivals.totals[strongestBand] >= SOLE_SERVICE_FLOW_COUNT;
     boolean areSeveralSlow =
-        services.stream().filter(service -> computeEvidence(service) >= margin).count()
-                >= MANY_SERVICES
-            || services.stream()
-                .anyMatch(
-                    service -> (service == top || service.hasOnset()) && areOthersSlow(service));
+        services.stream()
+            .anyMatch(service -> (service == top || service.hasOnset()) && areOthersSlow(service));
     return new Decision(
         Cause.SERVICE,
-        isSoleService || (areSeveralSlow && !areTwoServersSlow()),
+        isSoleService || isRestSlow() || (areSeveralSlow && !areTwoServersSlow()),
         List.of(top.port),
         String.format(
             Locale.ROOT,
@@ -194,6 +195,25 @@ final class ServiceTests {
       maxExplained = Math.max(maxExplained, evidence - Math.max(1, computeEvidence(service)));
     }
     return sum - maxExplained;
+  }
+
+  /** Two services can be slow at once, on the host or in its rack, but not three. */
+  private boolean isRestSlow() {
+    double[] noCounts = new double[BAND_COUNT];
+    List<Service> rest =
+        services.stream()
+            .sorted(
+                Comparator.comparingDouble(
+                    service -> -service.computeEvidence(noCounts, REST_TOLERANCE)))
+            .skip(2)
+            .toList();
+    double evidence = 0;
+    for (int band = 0; band < BAND_COUNT; band++) {
+      evidence +=
+          FastLog.computeExcessEvidence(
+              sumCounts(rest, band), REST_TOLERANCE * (MIN_REST_COUNT + sumExpected(rest, band)));
+    }
+    return evidence >= REST_MARGIN;
   }
 
   private double computeEvidence(Service service) {
