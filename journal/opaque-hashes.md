@@ -69,3 +69,7 @@ identical counts: with only the first switch exporting, nothing tells a pod's li
   outliers needs no uniformity, and named the right link. One false alarm remains in that run, from ACK paths, which nobody reports.
 
 Not built: applying known hashes behind an opaque one to outliers, and narrowing paths by ingress interfaces.
+
+The last false alarm of `some-opaque` was an uplink whose stalled flows all belonged to one host with a partial blackhole. That host's link was
+not on the watchlist, and so was no rival; we did not find out why the screen passed it. Such a host now ties the window. Nothing else changed
+in 12 runs of `few-flows`.

@@ -42,6 +42,7 @@ final class RivalFits {
   private static final double JOINT_RATE_FACTOR = 1.15;
 
   private static final double MIN_WITHDRAWN_SHARE = 0.05;
+  private static final double UNWATCHED_HOST_SHARE = 0.75;
   private static final double MIN_TESTED_GAIN = 1;
   private static final int MAX_COMPARISON_COUNT = 8192;
 
@@ -92,6 +93,7 @@ final class RivalFits {
                 ? new Comparison(rival.candidate.link, (float) gain, 0)
                 : compareRival(evidence, gain, hurtCount, rival, shares.get(rival.candidate.link)));
       }
+      addUnwatchedHosts(evidence, shares, gain);
     }
     evidence.restoreRates();
   }
@@ -241,6 +243,23 @@ final class RivalFits {
       entry.setValue(entry.getDoubleValue() / total);
     }
     return shares;
+  }
+
+  /**
+   * A host link that is not on the watchlist has no fit. If it carries most of the slow flows, they
+   * are no evidence against a core link.
+   */
+  private void addUnwatchedHosts(WindowEvidence evidence, Int2DoubleMap shares, double gain) {
+    Topology topology = observation.getTopology();
+    if (!topology.isHostLink(evidence.candidate.link)) {
+      shares
+          .keySet()
+          .intStream()
+          .filter(link -> topology.isHostLink(link) && shares.get(link) >= UNWATCHED_HOST_SHARE)
+          .filter(link -> !evidenceByLink.containsKey(link))
+          .sorted()
+          .forEach(link -> evidence.comparisons.add(new Comparison(link, (float) gain, 0)));
+    }
   }
 
   private List<WindowEvidence> findRivals(WindowEvidence evidence, Int2DoubleMap shares) {
