@@ -92,6 +92,19 @@ A warm window of the full fabric takes about 7.5 CPU-seconds, or 2.6M records pe
 reading, 0.5 s in the localizer and 0.7 s collecting garbage. The other 22 s of the run are start-up and compilation.
 Small fabrics gained nothing on one thread: they are not sampled, a quarter of `medium` is the compiler, and a quarter of the rest the localizer.
 
+### Against nfcapd
+
+`benchmarks/scripts/compare-analyze` at f2b873c on a busy machine, in records per CPU-second:
+
+| Dataset | Runs | `analyze`, 1 thread | 4 threads | nfcapd 1.7.1 |
+| --- | --- | --- | --- | --- |
+| `medium` | 3 | 0.69M (0.69M to 0.75M) | 0.64M (0.57M to 0.65M) | 3.20M (3.14M to 3.58M) |
+| `wavecrest` | 1 | 1.48M | 1.34M | 0.26M |
+
+So `analyze` is above twice nfcapd on the full fabric only because nfcapd slows down with 25,000 exporters. It kept 89% of
+the records at 10,000 datagrams a second, and 29% at 40,000, with 0.27M. We did not reproduce the design study's 1.7M for that case, and did not
+profile nfcapd. About 9,000 of the exporters sent each datagram from a new port, because of the sender's descriptor limit.
+
 ### Why sixteen threads doubled the CPU time
 
 With 16 workers from the first window, the pool took 158 CPU-seconds where one thread took 48, and the excess was in code that had been
