@@ -73,3 +73,6 @@ Not built: applying known hashes behind an opaque one to outliers, and narrowing
 The last false alarm of `some-opaque` was an uplink whose stalled flows all belonged to one host with a partial blackhole. That host's link was
 not on the watchlist, and so was no rival; we did not find out why the screen passed it. Such a host now ties the window. Nothing else changed
 in 12 runs of `few-flows`.
+
+With all of these (5f9a3d8), the same runs name 81 of 92, 33 of 62 and 95 of 108 faults, without a false alarm. In `opaque-every-hop`, 12
+faults take over 30 s, against 3 at 6af825f.
