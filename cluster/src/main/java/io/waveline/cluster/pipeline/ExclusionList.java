@@ -11,25 +11,36 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
- * The members that answer the leader but get no role for a while, because they compute slowly or
- * because their peers or the senders cannot work with them. The first cause excludes at most half
- * of the live members, and the second at most half of the rest.
+ * The members that answer the leader but get no role for a while. Those that compute slowly or
+ * dropped out recently are at most half of the live members. Those that their peers or the senders
+ * cannot work with are at most half of the rest.
  */
 final class ExclusionList {
   private static final long FIRST_EXCLUSION_MS = 60_000;
   private static final long MAX_EXCLUSION_MS = 16 * 60_000;
   private static final long REPEATED_FAILURE_MS = 60_000;
 
+  /**
+   * A process that keeps dropping out, as with a disk near the timeout, would end every attempt.
+   */
+  private static final long PROBATION_MS = 20_000;
+
   private record Exclusion(long endMs, long durationMs) {}
 
   private final SequencedMap<Integer, Long> endTimesMs = new LinkedHashMap<>();
   private final Map<Integer, Exclusion> lastExclusions = new HashMap<>();
   private final Map<Integer, Long> lastFailureTimesMs = new HashMap<>();
+  private final Map<Node, Long> dropTimesMs = new HashMap<>();
+  private Set<Node> previousNodes = Set.of();
   private Set<Integer> slowIds = Set.of();
 
-  /** Without {@link #slowIds}. */
+  /** The slow members, and those that dropped out recently if that leaves half of all. */
+  private Set<Integer> unfitIds = Set.of();
+
+  /** Without {@link #unfitIds}. */
   private Map<Integer, Node> liveNodes = Map.of();
 
   /** Ends the exclusions that have expired, and those of processes that are gone. */
@@ -37,10 +48,11 @@ final class ExclusionList {
     List<Integer> reportedIds =
         live.stream().filter(LiveMember::slow).map(node -> node.member().id()).toList();
     slowIds = reportedIds.size() <= live.size() / 2 ? Set.copyOf(reportedIds) : Set.of();
+    updateUnfitIds(live, nowMs);
     Map<Integer, Node> previous = liveNodes;
     liveNodes = new HashMap<>();
     live.forEach(node -> liveNodes.put(node.member().id(), AttemptPlanner.toNode(node)));
-    liveNodes.keySet().removeAll(slowIds);
+    liveNodes.keySet().removeAll(unfitIds);
     endTimesMs
         .entrySet()
         .removeIf(
@@ -53,7 +65,7 @@ final class ExclusionList {
 
   Set<Integer> getExcludedIds() {
     Set<Integer> ids = new TreeSet<>(endTimesMs.keySet());
-    ids.addAll(slowIds);
+    ids.addAll(unfitIds);
     return ids;
   }
 
@@ -82,6 +94,18 @@ final class ExclusionList {
       unreachableIds.forEach(memberId -> exclude(memberId, nowMs));
     }
     return helpsSender || !failedIds.isEmpty() || !stalledIds.isEmpty();
+  }
+
+  private void updateUnfitIds(List<LiveMember> live, long nowMs) {
+    Set<Node> nodes = live.stream().map(AttemptPlanner::toNode).collect(Collectors.toSet());
+    previousNodes.stream()
+        .filter(node -> !nodes.contains(node))
+        .forEach(node -> dropTimesMs.put(node, nowMs));
+    previousNodes = nodes;
+    dropTimesMs.values().removeIf(dropMs -> nowMs - dropMs >= PROBATION_MS);
+    Set<Integer> ids = new TreeSet<>(slowIds);
+    dropTimesMs.keySet().stream().filter(nodes::contains).forEach(node -> ids.add(node.id()));
+    unfitIds = ids.size() <= live.size() / 2 ? ids : slowIds;
   }
 
   private List<Integer> selectLiveIds(List<Suspicion> suspicions, Cause cause) {
