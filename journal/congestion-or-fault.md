@@ -108,3 +108,22 @@ Looking for a full link without slow flows in the same stage would also delay ma
 
 Loss or latency on a host link with a burst incast is still missed. Telling bursts from the time between them would need several concurrent
 sampled flows, and was not tried. One large sampled flow can also pass for long flows, which delayed 1 of 284 clear faults by 15 s.
+
+## What is left
+
+At 235bdfd, on seeds that no fix had used:
+
+| Runs | Other events | False alarms |
+| --- | --- | --- |
+| The suite `events`, seeds 133 to 138 | 3,894 | 3 |
+| `collector-crash`, `silent-exporters` and `datagram-loss`, 4 seeds | 36 | 0 |
+| The scenario `congestion-with-silent-exporters`, 8 runs | 432 | 1 |
+| The scenario `wide-congestion`, 8 runs | 520 | 4 |
+
+In all eight the sampled load did not show a full link:
+
+- Two were elephants whose records did not appear on the link while exporters were silent. Whether the silent ones were their senders was not checked.
+- Two were burst incasts with a duty cycle under 0.2, on hosts at 20% and 40% load. Counting a concurrent load of 0.08 when it is three times the
+  mean would have removed one, and held one flapping link in 892 named faults, so it was not adopted.
+- Four were incasts of 15 to 25 MB blocks under sampling of 1 in 300 to 600, where a window has about one of their flows. A rule that the fault must
+  exclude a full link at the load's upper bound would remove some, at the price of every fault that shares its link with one large sampled flow.
