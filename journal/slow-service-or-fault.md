@@ -45,3 +45,7 @@ in two runs. Leaving out the two with most slow flows gave 2 false alarms in 4,2
 A host that sends only one service, but receives another, cannot show whether that service or its uplink is slow. It is reported as the service,
 which missed 2 clear faults in 12 seeds of `through-acks`. A host with only one service in both directions is named, unless the same port is slow
 on 0.5% of the hosts.
+
+Seeds 77 (L150, L1052) and 80 (L631) of the independent generator raise 3 false alarms, with scores of 24 to 29 from about 10 severely slow flows.
+Both datasets have a slow service in a whole pod, which is the likely cause. The alarms are absent at 0db4906; the regression was not bisected.
+An objection to core links whose most frequent port is slow on many hosts removed none of the 3 and lost 1 of 42 marginal faults, so it was dropped.
