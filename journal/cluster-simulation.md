@@ -105,3 +105,4 @@ and durable contents now share one array until they differ.
 With slow machines reporting themselves, 8,600 seeds on three successive commits had no wait above 43 s. That one was a
 dead sender behind a cut tree link: the link takes two detections to exclude, and the sender's grace period runs only
 while all owners answer. Not tried: excluding a child at the first detection if reconnecting to it has failed too.
+A later run of 2,000 seeds found one more kind of long wait, from nodes that flap (failure-blame.md).

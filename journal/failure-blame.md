@@ -66,6 +66,21 @@ Longest wait of a window, seeds 1 to 300 with `--faults SLOW_CPU,PARTITION,CONNE
 In the three worst seeds of a later run with all faults, the wait was the 10 s and 25 s for which a dead or stalled
 *sender* is waited for, plus a failover.
 
+## Nodes that flap
+
+After about 13,000 runs without a long wait, seed 8610 of `fa571ed` waited over 60 s. Nine of 21 disks took about as long
+as the heartbeat timeout, so those nodes left and returned every few seconds. Each departure ended the attempt, and each
+new attempt gave shards to the ones that had returned: 19 attempts and no window. The probe does not see disks.
+
+A process now has no role for 20 s from when it dropped out. Counting from its return would also have idled the nodes
+that come back after a long partition. Having nodes report slow syncs was rejected, since saturated disks have them too.
+
+The fix changed that seed's faults, so the case was forced with a patched injector: groups of up to nine of 21 disks
+with a latency limit of 3 to 6 s, for 80 s. 19 of 45 seeds failed before and none after, but the longest wait is still
+56 s. In that run a commit took 8 to 14 s, with the leader's disk among the slow ones, and the coming and going of nodes
+without a role restarted the attempt after each commit, which discarded the windows behind it. Not tried: ignoring such
+changes for longer.
+
 ## Work that a failover did twice
 
 Found by reading, for the case that half of the nodes must carry a surge and its backlog. Their separate gains were
