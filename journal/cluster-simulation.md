@@ -45,6 +45,10 @@ The first run of 10,000 seeds (commit `8f81383`) had six failures, all windows t
   so both changes were dropped. Not tried: reporting each node's compute latency to the leader, which could then
   exclude slow nodes without waiting for them. That was the fix in the end (failure-blame.md).
 
+One of 10,000 seeds at `ad4eb15` (7381) threw an exception in the localizer. A topology change took effect at a window
+that was analyzed but not committed, so the fenced attempt paired a checkpoint of 96 links with a context of 108. Its
+commits were refused, so no wrong verdict could be published. A fenced attempt now receives no contexts, on any node.
+
 ## Where the test was wrong
 
 - A wiped node that votes was not caught in 300 seeds. Random faults rarely leave an entry on a bare majority, wipe one

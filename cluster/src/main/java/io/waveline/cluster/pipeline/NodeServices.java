@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.analysis.WindowContext;
 import io.waveline.cluster.blob.BlobStore;
 import io.waveline.cluster.control.Membership;
 import io.waveline.cluster.peer.PeerMessenger;
@@ -8,6 +9,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.RoutingReplica;
 import io.waveline.cluster.state.StateLog;
 import io.waveline.runtime.EventLoop;
+import java.util.function.Consumer;
 
 /** The parts of a node that the data path builds on. */
 record NodeServices(
@@ -31,5 +33,20 @@ record NodeServices(
 
   int localId() {
     return messenger.getLocalId();
+  }
+
+  /**
+   * Passes the window's context to {@code callback}, unless {@code attempt} is fenced or replaced
+   * by then. All contexts of an attempt, on all nodes, thus have the topologies and settings that
+   * were logged at its start, to which the indexes in its checkpoints and queries refer.
+   */
+  void loadAttemptContext(long attempt, long windowStartMs, Consumer<WindowContext> callback) {
+    routing.loadContext(
+        windowStartMs,
+        context -> {
+          if (state().getAttempt() == attempt && !state().isAttemptFenced()) {
+            callback.accept(context);
+          }
+        });
   }
 }

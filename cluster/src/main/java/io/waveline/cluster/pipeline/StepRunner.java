@@ -127,14 +127,13 @@ final class StepRunner {
   }
 
   private void loadNextContext(long startMs) {
-    services
-        .routing()
-        .loadContext(
-            startMs,
-            context -> {
-              nextContext = context;
-              prepareStep();
-            });
+    services.loadAttemptContext(
+        attempt,
+        startMs,
+        context -> {
+          nextContext = context;
+          prepareStep();
+        });
   }
 
   private void prepareStep() {

@@ -254,13 +254,13 @@ final class TreeNode {
       if (nextContext != null && nextContext.startMs() == startMs) {
         onContext.accept(nextContext);
       } else {
-        services.routing().loadContext(startMs, onContext);
+        services.loadAttemptContext(attempt, startMs, onContext);
       }
     }
   }
 
   /** A live window's routes are complete about a second before its messages. */
   private void prefetchContext(long startMs) {
-    services.routing().loadContext(startMs, context -> nextContext = context);
+    services.loadAttemptContext(attempt, startMs, context -> nextContext = context);
   }
 }
