@@ -78,7 +78,7 @@ takes more than 20 KiB, so the test was wrong. It now has 96 KiB and sends the s
 exemption. A second reader agreed, and asked whether shed copies still lose anything: without the exemption, 8 of 100
 seeds fail. Larger fabrics keep the large buffer, since `verify` could not hold even their normal windows.
 
-### A second reading of the changes from `6af825f` to `ef339ac`
+### A second reading of the changes from `6af825f` to `2daa6c7`
 
 By a model that wrote none of them. It read the changes and ran nothing. No limit was raised, no test's seed was
 changed, and no invariant or fault was removed.
@@ -87,7 +87,7 @@ changed, and no invariant or fault was removed.
 | --- | --- |
 | Members that senders know; relays cut off together; `MEMORY_IS_BOUNDED`; slow connections | Stricter |
 | Small buffers | A new case, taken from a sixth of the seeds. In their surge windows, `late` and a `verify` without a result are no longer errors. That exemption is wider than it needs to be: it does not ask whether anything was shed, and accepts `not_retained` as well as `unavailable`. A mismatch, and every count, are still checked |
-| New random draws | A seed now gives another run than before, so earlier failing seeds no longer reproduce their bugs. The planted bugs were found again at `f07f2e5` |
+| New random draws | A seed now gives another run than before, so earlier failing seeds no longer reproduce their bugs. The planted bugs were found again at `f07f2e5`. The test of seed 7381 will lose its case in the same way, and does not assert that it occurs |
 | Shared arrays in `SimulatedFile` | Equivalent: an overwrite copies first, and a power loss cuts the array to its durable size |
 | Planted `no-fsync-of-segments` | Equivalent. But the simulated disk takes the buffered path, so no simulated power loss reaches `UncachedOutput` |
 | The checker's encoder | Agrees with docs/message-format.md in header, field order, widths, exponents, mantissas, padding and bases, and still shares no code. Its author also wrote the format, so this reading is its only independent check |
