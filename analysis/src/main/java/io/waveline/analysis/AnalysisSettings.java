@@ -24,7 +24,7 @@ public record AnalysisSettings(
     long routingLookbackMs,
     long silentExporterTimeoutMs) {
   /** The version of the analysis rules and of the checkpoint format. Every digest covers it. */
-  public static final int ANALYSIS_VERSION = 1;
+  public static final int ANALYSIS_VERSION = 2;
 
   public static final AnalysisSettings DEFAULT =
       new AnalysisSettings(1_000, 250, 180_000, 86_400_000);

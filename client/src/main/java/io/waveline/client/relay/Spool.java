@@ -255,7 +255,7 @@ final class Spool {
   private void requireKnownVersion(String path) throws IOException {
     try (Disk.File handle = disk.open(path)) {
       int version = handle.getSize() == 0 ? 0 : handle.read(0, 1)[0] & 0xff;
-      if (version > SpoolChunk.VERSION) {
+      if (version != 0 && version != SpoolChunk.VERSION) {
         throw new InvalidInputException(
             "%s: unsupported spool format version %d; expected %d"
                 .formatted(path, version, SpoolChunk.VERSION));

@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 record SpoolChunk(byte[] data) {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private static final int LENGTH_OFFSET = 1;
   private static final int CHECKSUM_OFFSET = 5;

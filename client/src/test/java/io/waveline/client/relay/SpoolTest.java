@@ -72,10 +72,10 @@ class SpoolTest {
   @Test
   void refusesAnUnknownVersionAndLeavesItUntouched() throws IOException {
     String path = "spool/000000000000000007";
-    disk.writeAtomically(path, new byte[] {2, 0});
+    disk.writeAtomically(path, new byte[] {9, 0});
     assertThatThrownBy(() -> new Spool(disk, MAX_BYTES))
-        .hasMessageContaining("spool format version 2");
-    assertThat(disk.readAll(path)).containsExactly(2, 0);
+        .hasMessageContaining("spool format version 9");
+    assertThat(disk.readAll(path)).containsExactly(9, 0);
   }
 
   private static void appendChunks(Spool spool, long from, long to) {

@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
 final class LogFile {
   static final String PATH = "control/log";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int FRAME_HEADER_BYTES = 8;
 
   /** The payloads of the valid frames, from the base frame on. */

@@ -27,7 +27,7 @@ record Assignment(
     int localizerIndex,
     List<Shard> shards,
     List<SenderDelay> senderDelays) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   record Node(int id, long incarnation, Endpoint ingestAddress) {}
 

@@ -61,13 +61,13 @@ class LogFileTest {
 
   @Test
   void refusesUnknownVersion() {
-    file[8] = 2;
+    file[8] = 9;
     CRC32C checksum = new CRC32C();
-    checksum.update(new byte[] {0, 0, 0, 0, 0, 0, 0, 0, 2});
+    checksum.update(new byte[] {0, 0, 0, 0, 0, 0, 0, 0, 9});
     LittleEndian.putInt(file, 4, (int) checksum.getValue());
     assertThatThrownBy(() -> readFrom(file))
         .isInstanceOf(InvalidInputException.class)
-        .hasMessageContaining("version 2");
+        .hasMessageContaining("version 9");
   }
 
   private LogFile.Contents readFrom(byte[] content) throws IOException {
