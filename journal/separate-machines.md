@@ -15,7 +15,7 @@ an 8-core node, using 1.6 to 3.4 of its cores), disks that sync 206 to 364 MB/s,
 A window on 100 one-core nodes at `da1138c`: checkpoint and first query 0.5 s, sample round 0.5 s, count round 1.7 s
 (a 14.6 MB summary), evidence round 0.3 s, result 0.4 s (an 18 MB checkpoint, 8.4 MB compressed), commit 1.4 s.
 
-## What to try next, in order of expected gain
+## What we planned to try after these runs
 
 1. Overlap windows: tracing and counting flows do not depend on the checkpoint; only scoring does. Today a node idles
    through the localizer's part, and the localizer through the nodes'.
@@ -42,3 +42,35 @@ In both, the nodes sampled on each side served identical windows after healing, 
 The first checker run on nine machines restarted nodes from the newest build, so it became a mixed cluster when the
 detector's state changed. It was abandoned after 15 minutes, with 8 false alarms on host links and no other violation.
 Later runs pin the build.
+
+## After the work on the fixed cost, the record loop and the data path
+
+[window-cost.md](window-cost.md) and [record-loop.md](record-loop.md) have the changes; docs/performance.md has the last runs.
+
+| Commit | Analyzers | What happened |
+| --- | --- | --- |
+| `5131456` | 100 of 1 core | 2.7 s per window instead of 4.7. With 49 cut off: a leader after 6 s, the next window after 18 s |
+| `5131456` | 16 of 4 cores | 31M/s instead of 22M. Nodes were 25% to 50% idle while segment copies lagged by up to 19 s |
+| `e343ed3` | 1,000 of 1 core | 2.2 s per window, less than on 100: the deeper tree cost less than the smaller shards saved |
+| `ad4eb15` | 32 of 2 cores | 40M/s with a standing delay of 14 s, until the generators starved |
+
+We had sized the surge by a node's bandwidth when it sends alone, about 300 MB/s. With all 16 sending to two neighbours,
+plain TCP gave 66 to 253 MB/s (mean 146), and a window waits for its slowest copy. Twice the nodes with half the cores
+halve each node's bytes, and then the copies were synced 0.6 s after the freeze. The count round is now the limit: 3.4 s of
+a 5.3 s step. Next would be to deduplicate and decode while the window fills, and to give summaries priority over copies.
+
+### Mistakes in these runs
+
+- **A stale inventory.** It was written at a 200 times lower record rate, so it stated a sampling interval of 5,780 for
+  records sampled 1 in 29. Loads came out at 30 times the capacity, and a spine fault was filed as congestion for 70 s. An
+  operator can make the same mistake, so the detector now rescales the capacity when baselines are impossible (`8ab58e8`).
+  The runs of `5131456` and `e343ed3` had that inventory.
+- **A second run on a used cluster** named neither of its faults. They were on the same links as the first run's, whose
+  alarms were probably still open; we did not check before the machines were gone.
+- **The cut of 490 nodes took 20 s to take effect**, so it came after the onset of both faults meant for it, and one had
+  already been named.
+- **Two of four load processes never finished** while those 490 stayed cut off. The likely cause is a window that committed
+  at the cut: its acknowledgements were lost, and every copy of some of its segments was on the other side, so the answer
+  stays "retry". That is within the protocol, but it is not confirmed.
+- **21 of 24 fault-free runs were stopped unfinished**, because an output file that exists from the start was taken as the
+  sign of the end. They were repeated with other seeds.
