@@ -51,7 +51,7 @@ Later runs pin the build.
 | --- | --- | --- |
 | `5131456` | 100 of 1 core | 2.7 s per window instead of 4.7. With 49 cut off: a leader after 6 s, the next window after 18 s |
 | `5131456` | 16 of 4 cores | 31M/s instead of 22M. Nodes were 25% to 50% idle while segment copies lagged by up to 19 s |
-| `e343ed3` | 1,000 of 1 core | 2.2 s per window, less than on 100: the deeper tree cost less than the smaller shards saved |
+| `e343ed3` | 1,000 of 1 core | About 2.2 s per window, no more than on 100 |
 | `ad4eb15` | 32 of 2 cores | 40M/s with a standing delay of 14 s, until the generators starved |
 
 We had sized the surge by a node's bandwidth when it sends alone, about 300 MB/s. With all 16 sending to two neighbours,
