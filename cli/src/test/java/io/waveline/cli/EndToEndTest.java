@@ -60,6 +60,10 @@ class EndToEndTest {
       assertThat(directory.resolve("parallel").resolve(name))
           .hasSameBinaryContentAs(directory.resolve("serial").resolve(name));
     }
+    runCommand(0, "analyze", dataset, "--output", directory.resolve("alarms"), "--threads", 7);
+    assertThat(readLines(directory.resolve("alarms/alarms.jsonl"), AlarmEvent.class))
+        .isNotEmpty()
+        .isEqualTo(expectedAlarms);
   }
 
   @Test

@@ -26,7 +26,7 @@ final class ExclusionList {
   /**
    * A process that keeps dropping out, as with a disk near the timeout, would end every attempt.
    */
-  private static final long PROBATION_MS = 20_000;
+  private static final long READMISSION_DELAY_MS = 20_000;
 
   private record Exclusion(long endMs, long durationMs) {}
 
@@ -38,9 +38,9 @@ final class ExclusionList {
   private Set<Integer> slowIds = Set.of();
 
   /** The slow members, and those that dropped out recently if that leaves half of all. */
-  private Set<Integer> unfitIds = Set.of();
+  private Set<Integer> ineligibleIds = Set.of();
 
-  /** Without {@link #unfitIds}. */
+  /** Without {@link #ineligibleIds}. */
   private Map<Integer, Node> liveNodes = Map.of();
 
   /** Ends the exclusions that have expired, and those of processes that are gone. */
@@ -52,7 +52,7 @@ final class ExclusionList {
     Map<Integer, Node> previous = liveNodes;
     liveNodes = new HashMap<>();
     live.forEach(node -> liveNodes.put(node.member().id(), AttemptPlanner.toNode(node)));
-    liveNodes.keySet().removeAll(unfitIds);
+    liveNodes.keySet().removeAll(ineligibleIds);
     endTimesMs
         .entrySet()
         .removeIf(
@@ -65,7 +65,7 @@ final class ExclusionList {
 
   Set<Integer> getExcludedIds() {
     Set<Integer> ids = new TreeSet<>(endTimesMs.keySet());
-    ids.addAll(unfitIds);
+    ids.addAll(ineligibleIds);
     return ids;
   }
 
@@ -102,10 +102,10 @@ final class ExclusionList {
         .filter(node -> !nodes.contains(node))
         .forEach(node -> dropTimesMs.put(node, nowMs));
     previousNodes = nodes;
-    dropTimesMs.values().removeIf(dropMs -> nowMs - dropMs >= PROBATION_MS);
+    dropTimesMs.values().removeIf(dropMs -> nowMs - dropMs >= READMISSION_DELAY_MS);
     Set<Integer> ids = new TreeSet<>(slowIds);
     dropTimesMs.keySet().stream().filter(nodes::contains).forEach(node -> ids.add(node.id()));
-    unfitIds = ids.size() <= live.size() / 2 ? ids : slowIds;
+    ineligibleIds = ids.size() <= live.size() / 2 ? ids : slowIds;
   }
 
   private List<Integer> selectLiveIds(List<Suspicion> suspicions, Cause cause) {

@@ -61,7 +61,7 @@ public final class Pipeline {
     lookup = new CommitLookup(services, counters, Math.min(MAX_LOOKUP_BYTES, maxBytes / 8));
     owner = new ShardOwner(services, lookup, counters, maxBytes);
     server = new IngestServer(services, owner, lookup, counters, this::routeHeartbeat);
-    owner.setRoomListener(server::pushStatusIfChanged);
+    owner.setCapacityListener(server::pushStatusIfChanged);
     leader = new AttemptLeader(services);
     verifier = new WindowVerifier(services, () -> (maxBytes - owner.getHeapBytes()) / 4 * 3);
   }

@@ -39,7 +39,7 @@ final class ShardOwner {
   private final PipelineCounters counters;
   private final long maxBytes;
   private final NavigableMap<Long, OpenWindow> windows = new TreeMap<>();
-  private Runnable onRoom = () -> {};
+  private Runnable onCapacityAvailable = () -> {};
   private long heapBytes;
   private long lastCountedWindowMs = Long.MIN_VALUE;
   private long lastShedWindowMs = ClusterState.NO_WINDOW;
@@ -77,8 +77,8 @@ final class ShardOwner {
   }
 
   /** Sets who is told when {@link #getAcceptBeforeMs} may have risen without a commit. */
-  void setRoomListener(Runnable listener) {
-    onRoom = listener;
+  void setCapacityListener(Runnable listener) {
+    onCapacityAvailable = listener;
   }
 
   /**
@@ -87,7 +87,7 @@ final class ShardOwner {
    */
   void markWindowCounted(long startMs) {
     lastCountedWindowMs = startMs;
-    onRoom.run();
+    onCapacityAvailable.run();
   }
 
   /** Takes a valid batch of an owned shard and an uncommitted window, if there is room. */

@@ -19,7 +19,7 @@ final class EvidenceFilter {
   }
 
   /** Returns whether the oracle is told that a cause other than a fault has touched the record. */
-  boolean isExcused(ObservedFlows observed) {
+  boolean isExcluded(ObservedFlows observed) {
     return observed.slice.hasNonFaultCause
         || (kind == OracleKind.INFORMED ? observed.slice.isPaused : observed.flow.isIncast);
   }

@@ -96,7 +96,7 @@ final class HealthyModel {
 
   /** Records before {@code switchMs} give the distributions, and later ones the links' rates. */
   private void addRecord(ObservedFlows observed, long switchMs) {
-    if (filter.isExcused(observed)) {
+    if (filter.isExcluded(observed)) {
       return;
     }
     if (observed.exportTimeMs < switchMs) {

@@ -51,7 +51,7 @@ final class OracleFeed {
       healthy = surge.getKey().isActive(observed.slice.startUs) ? surge.getValue() : healthy;
     }
     int level = healthy.getLevel(observed);
-    boolean isEvidence = !filter.isExcused(observed) && filter.registerLevel(observed, level);
+    boolean isEvidence = !filter.isExcluded(observed) && filter.registerLevel(observed, level);
     if (isEvidence && !observed.slice.hasMetFault) {
       window.unharmedTotals[level]++;
     }

@@ -19,7 +19,7 @@ final class Incasts {
   private static final double FLOOD_UTILIZATION = 0.6;
 
   /** An incast has one victim if a host receives this share of its rack's additional flows. */
-  private static final double MIN_VICTIM_SHARE = 0.6;
+  private static final double MIN_TARGET_SHARE = 0.6;
 
   private Incasts() {}
 
@@ -63,7 +63,7 @@ final class Incasts {
         totalExcess += excess;
       }
     }
-    return maxExcess < MIN_VICTIM_SHARE * totalExcess;
+    return maxExcess < MIN_TARGET_SHARE * totalExcess;
   }
 
   /**
