@@ -57,7 +57,7 @@ record LinkFlowFactory(
         .filter(record -> !isOutlierOfOtherCause(record))
         .flatMap(
             record ->
-                Optional.of(describeFlow(record, connection.stream().anyMatch(this::isSentByHost)))
+                Optional.of(describeFlow(record, findHostTraits(connection, longestMs)))
                     .filter(flow -> flow.otherCauseProbability() <= MAX_OTHER_CAUSE_PROBABILITY)
                     .filter(flow -> isSampled(record, flow)));
   }
@@ -75,11 +75,11 @@ record LinkFlowFactory(
                         .findTailMs()));
   }
 
-  private LinkFlow describeFlow(OutlierFlow record, boolean isSentByHost) {
+  private LinkFlow describeFlow(OutlierFlow record, int hostTraits) {
     float scale = record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? record.samplingInterval() : 1;
     float octets = record.octets() * scale;
     float packets = record.packets() * scale;
-    int traits = findTraits(record, packets) | (isSentByHost ? LinkFlow.SENT_BY_HOST : 0);
+    int traits = findTraits(record, packets) | hostTraits;
     boolean isAckOnly = record.hasFlag(OutlierFlow.ACK_ONLY);
     float dataPackets =
         Math.max(
@@ -112,6 +112,7 @@ record LinkFlowFactory(
         traits,
         record.servicePort(),
         HostPairs.hashHostPair(record) & 0x3fff,
+        findEndpointGroup(record),
         crossingProbability,
         (float) estimateOtherCauseProbability(record),
         Math.min(
@@ -145,20 +146,43 @@ record LinkFlowFactory(
         | (isServedByHost(record) ? LinkFlow.SERVED_BY_HOST : 0);
   }
 
+  private int findHostTraits(List<OutlierFlow> connection, double longestMs) {
+    double sentMs =
+        connection.stream()
+            .filter(this::isSentByHost)
+            .mapToDouble(OutlierFlow::durationMs)
+            .max()
+            .orElse(-1);
+    boolean isLate = sentMs < Math.min(longestMs / 2, longestMs - MIN_IDLE_PACKET_GAP_MS);
+    return sentMs < 0 ? 0 : LinkFlow.SENT_BY_HOST | (isLate ? LinkFlow.ANSWERED_LATE : 0);
+  }
+
+  private int findEndpointGroup(OutlierFlow record) {
+    if (!isHostLink()) {
+      return isSourceServer(record) ? record.sourceHost() : record.destinationHost();
+    }
+    boolean isSource = record.getCrossingProbability(link, 0) > 0;
+    return observation
+        .getTopology()
+        .getAttachedSwitch(isSource ? record.destinationHost() : record.sourceHost());
+  }
+
   private boolean isSentByHost(OutlierFlow record) {
     return isHostLink()
         && record.getCrossingProbability(link, record.hasFlag(OutlierFlow.ACK_ONLY) ? 1 : 0) > 0;
   }
 
-  /** A SYN goes to the server. Otherwise the server has the service port, or else the lower one. */
   private boolean isServedByHost(OutlierFlow record) {
+    return isHostLink() && record.getCrossingProbability(link, isSourceServer(record) ? 0 : 1) > 0;
+  }
+
+  /** A SYN goes to the server. Otherwise the server has the service port, or else the lower one. */
+  private static boolean isSourceServer(OutlierFlow record) {
     int sourcePort = record.ports() >>> Short.SIZE;
-    boolean isSourceServer =
-        record.level() != Severity.STALLED_LEVEL
-            && (record.servicePort() == 0
-                ? sourcePort < (record.ports() & 0xffff)
-                : sourcePort == record.servicePort());
-    return isHostLink() && record.getCrossingProbability(link, isSourceServer ? 0 : 1) > 0;
+    return record.level() != Severity.STALLED_LEVEL
+        && (record.servicePort() == 0
+            ? sourcePort < (record.ports() & 0xffff)
+            : sourcePort == record.servicePort());
   }
 
   /** It depends on the flow's paths only, and not on whether the flow is slow. */

@@ -108,6 +108,7 @@ final class TestLink {
           traits,
           port,
           peer,
+          peer / 4,
           1,
           0,
           1);

@@ -27,7 +27,7 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
     long lastSentMs = 0;
     for (int index = 0; index < flows.size(); index++) {
       LinkFlow flow = flows.get(index);
-      if (flow.hasTrait(LinkFlow.SENT_BY_HOST)) {
+      if (isStartedWithHost(flow)) {
         sum -= SENT_FLOW_WEIGHT;
         lastSentMs = Math.max(lastSentMs, flow.startMs());
       } else if (flow.hasTrait(LinkFlow.UNANSWERED)
@@ -54,10 +54,15 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
             lastSentMs <= (fromMs + toMs) / 2 && toMs - fromMs > 2 * BOUNDARY_ERROR_MS));
   }
 
+  /** A late answer shows that the host was running at the flow's end, but not at its start. */
+  private static boolean isStartedWithHost(LinkFlow flow) {
+    return flow.hasTrait(LinkFlow.SENT_BY_HOST) && !flow.hasTrait(LinkFlow.ANSWERED_LATE);
+  }
+
   /** Returns whether a host that stopped for this interval accounts for the flow's being slow. */
   public boolean explainsFlow(LinkFlow flow) {
     boolean isSentWithin =
-        flow.hasTrait(LinkFlow.SENT_BY_HOST)
+        isStartedWithHost(flow)
             && flow.startMs() > fromMs + BOUNDARY_ERROR_MS
             && flow.startMs() < toMs - BOUNDARY_ERROR_MS;
     return (flow.hasTrait(LinkFlow.UNANSWERED) ? flow.startMs() : flow.getEndMs())

@@ -14,6 +14,7 @@ import io.waveline.common.BinaryWriter;
  * @param correction what the hosts' offsets add to the log throughput
  * @param servicePort the server's port, or 0 if neither port is a known service
  * @param peer identifies the other host on a host link, and the pair of hosts on a core link
+ * @param endpointGroup the rack switch of the other host on a host link; the server on a core link
  * @param crossingProbability below 1 behind an opaque hash
  * @param otherCauseProbability the probability that a cause on another link slowed the flow
  * @param normalShare the probability that the flow is sampled if it is not in the slow tail of its
@@ -31,6 +32,7 @@ public record LinkFlow(
     int traits,
     int servicePort,
     int peer,
+    int endpointGroup,
     float crossingProbability,
     float otherCauseProbability,
     float normalShare) {
@@ -67,6 +69,9 @@ public record LinkFlow(
 
   /** The duration is only that between two sampled packets. */
   public static final int PACKET_SAMPLED = 1 << 12;
+
+  /** On a host link: the host's own record covers less than half of the time of its peer's. */
+  public static final int ANSWERED_LATE = 1 << 13;
 
   /** Returns whether the flow has any of the bits of {@code mask}. */
   public boolean hasTrait(int mask) {
@@ -114,6 +119,7 @@ public record LinkFlow(
         .writeVarLong(traits)
         .writeVarLong(servicePort)
         .writeVarLong(peer)
+        .writeVarLong(endpointGroup)
         .writeFloat(durationMs)
         .writeFloat(resolutionMs)
         .writeFloat(rankedOctets)
@@ -131,6 +137,7 @@ public record LinkFlow(
     int traits = reader.readVarInt();
     int servicePort = reader.readVarInt();
     int peer = reader.readVarInt();
+    int endpointGroup = reader.readVarInt();
     return new LinkFlow(
         startMs,
         reader.readFloat(),
@@ -143,6 +150,7 @@ public record LinkFlow(
         traits,
         servicePort,
         peer,
+        endpointGroup,
         reader.readFloat(),
         reader.readFloat(),
         reader.readFloat());
