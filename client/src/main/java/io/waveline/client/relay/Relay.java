@@ -204,7 +204,7 @@ public final class Relay implements Closeable {
         runtime.getLoop(),
         runtime.getNetwork(),
         List.copyOf(seeds),
-        BlockingSender.getDefaultBufferBytes() / 4,
+        BlockingSender.getDefaultBufferBytes(),
         new OutcomeRecorder());
   }
 
