@@ -14,7 +14,10 @@ import io.waveline.analysis.detection.shard.IncrementalScan;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The worker side of the detector for one window, over a growing list of messages. */
@@ -25,12 +28,18 @@ public final class ShardAnalysis {
   private MessageList sflowMessages = new MessageList();
   private @Nullable IncrementalScan scan;
   private @Nullable CountedShard counted;
+  private @Nullable PartialCounts partial;
+
+  /** The counts that were taken from {@code scan} before the query. */
+  private record PartialCounts(CountSummary summary, IncrementalScan scan) {}
 
   /** What the evidence round needs from the count round. */
-  private record CountedShard(CountSummary summary, IncrementalScan scan, DeficitSample sample) {
+  private record CountedShard(
+      List<CountSummary> summaries, IncrementalScan scan, DeficitSample sample) {
     byte[] collectEvidence(EvidenceQuery query, MessageList sflowMessages, PortCollector ports) {
       EvidenceSummary evidence = scan.collectEvidence(query, sflowMessages);
-      summary.addDeferredCounts(query.links(), evidence.getDeferredCounts());
+      summaries.forEach(
+          summary -> summary.addDeferredCounts(query.links(), evidence.getDeferredCounts()));
       BinaryWriter writer = new BinaryWriter().writeRaw(evidence.encode());
       new SwitchSummary(sample, ports.createSummary(query.links())).writeTo(writer);
       return writer.toByteArray();
@@ -79,16 +88,19 @@ public final class ShardAnalysis {
     this.sflowMessages = sflowMessages;
   }
 
+  /** Returns a summary of the links' counts so far, which the next answer leaves out; only once. */
+  public Optional<byte[]> takePartialSummary() {
+    if (scan == null || partial != null) {
+      return Optional.empty();
+    }
+    partial = new PartialCounts(scan.takeLinkCounts(), scan);
+    return Optional.of(partial.summary.encode());
+  }
+
   public byte[] answer(byte[] query) {
     BinaryReader reader = new BinaryReader(query);
     return switch (Round.readFrom(reader)) {
-      case COUNT -> {
-        setModel(query);
-        CountScan counts = Objects.requireNonNull(scan).countRemainingMessages(sflowMessages);
-        counted = new CountedShard(counts.createSummary(), scan, counts.getDeficitSample());
-        scan = null;
-        yield counted.summary.encode();
-      }
+      case COUNT -> finishCounts(query);
       case EVIDENCE -> {
         CountedShard shard =
             Objects.requireNonNull(counted, "the evidence query must follow a count query");
@@ -96,6 +108,34 @@ public final class ShardAnalysis {
         yield shard.collectEvidence(EvidenceQuery.readFrom(reader), sflowMessages, collectPorts());
       }
     };
+  }
+
+  private byte[] finishCounts(byte[] query) {
+    setModel(query);
+    IncrementalScan finished = Objects.requireNonNull(scan);
+    CountScan counts = finished.countRemainingMessages(sflowMessages);
+    CountSummary summary = counts.createSummary();
+    PartialCounts taken = partial;
+    scan = null;
+    partial = null;
+    counted =
+        new CountedShard(
+            taken != null && taken.scan.equals(finished)
+                ? List.of(taken.summary, summary)
+                : List.of(summary),
+            finished,
+            counts.getDeficitSample());
+    if (taken == null || taken.scan.equals(finished)) {
+      return summary.encode();
+    }
+    // The messages were counted again, so the partial summary is withdrawn.
+    BinaryWriter writer = new BinaryWriter();
+    DetectorSummaries.merge(
+        Stream.of(summary, taken.summary.negateRows())
+            .map(part -> new BinaryReader(part.encode()))
+            .toList(),
+        writer);
+    return writer.toByteArray();
   }
 
   private PortCollector collectPorts() {

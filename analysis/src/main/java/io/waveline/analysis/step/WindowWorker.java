@@ -9,6 +9,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Analyzes the messages of some exporters in one window, and answers the localizer's queries. With
@@ -87,6 +88,21 @@ public final class WindowWorker {
       deduplicator.addMessage(messages.getMessage(index, new FlowMessage()));
     }
     analysis = new ShardAnalysis(context, deduplicator.messages, pool);
+  }
+
+  /**
+   * Returns most of the first round's answer ahead of the query, if anything is counted yet. The
+   * caller must add it to the answers of that round, unless the topology or the settings change.
+   */
+  public Optional<byte[]> takePartialSummary() {
+    return analysis
+        .takePartialSummary()
+        .map(
+            summary ->
+                new BinaryWriter(1 + summary.length)
+                    .writeBoolean(false)
+                    .writeRaw(summary)
+                    .getBuffer());
   }
 
   /** Answers the queries of {@link Localizer#getQuery}, in their order or again from the first. */

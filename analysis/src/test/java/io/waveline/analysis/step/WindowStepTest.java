@@ -24,6 +24,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WindowStepTest {
   private static final int EXPORTER_COUNT = 6;
@@ -88,6 +90,35 @@ class WindowStepTest {
     byte[] expected = new WindowWorker(context, List.of(decoded)).answer(localizer.getQuery());
     assertThat(worker.answer(localizer.getQuery())).isEqualTo(expected);
     assertThat(worker.answer(localizer.getQuery())).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 10})
+  void addsPartialSummaryToThatOfALaterMessageOrOfAReplacement(int laterSequence) {
+    byte[] checkpoint =
+        WindowAnalyzer.analyze(
+                FABRIC.createContext(0),
+                NO_CHECKPOINT,
+                List.of(createMessage(ExportProtocol.IPFIX, 0, 0, START_MS, 4, 3, 0)))
+            .checkpoint();
+    WindowContext context = FABRIC.createContext(1);
+    List<byte[]> messages =
+        List.of(
+            createMessage(
+                ExportProtocol.IPFIX, 0, 0, context.startMs(), 7, 3, laterSequence == 7 ? 100 : 0),
+            createMessage(ExportProtocol.IPFIX, 0, 0, context.startMs(), laterSequence, 5, 0));
+    Localizer localizer = new Localizer(context, checkpoint);
+    WindowWorker worker = new WindowWorker(context, new CounterPool());
+    worker.setModel(localizer.getModel());
+    worker.addBatch(messages.getFirst());
+    byte[] partial = worker.takePartialSummary().orElseThrow();
+    worker.addBatch(messages.getLast());
+    byte[] rest = worker.answer(localizer.getQuery());
+    byte[] expected = new WindowWorker(context, messages).answer(localizer.getQuery());
+    byte[] empty = new WindowWorker(context, List.of()).answer(localizer.getQuery());
+    assertThat(Summaries.merge(List.of(partial, rest)))
+        .isEqualTo(Summaries.merge(List.of(empty, expected)))
+        .isNotEqualTo(Summaries.merge(List.of(empty, rest)));
   }
 
   @Test

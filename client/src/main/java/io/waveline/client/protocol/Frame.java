@@ -36,6 +36,7 @@ public sealed interface Frame {
    *
    * @param requestId unique per sender; a repeated id has the same messages
    * @param attempt the attempt of the placement that selected the owner
+   * @param isTimely whether the sender had the messages before its watermark passed their window
    * @param messages concatenated flow messages
    */
   record Batch(
@@ -44,6 +45,7 @@ public sealed interface Frame {
       long attempt,
       long windowStartMs,
       int shardIndex,
+      boolean isTimely,
       byte[] messages)
       implements Frame {}
 

@@ -31,6 +31,7 @@ public final class FrameCodec {
   private static final int HEARTBEAT = 4;
   private static final int ROUTES = 5;
   private static final int REGIONAL_ROUTES = 6;
+  private static final int TIMELY_BATCH = 7;
   private static final int STATUS = 65;
   private static final int PLACEMENT_REPLY = 66;
   private static final int RECEIPT = 67;
@@ -66,13 +67,14 @@ public final class FrameCodec {
           reader.getRemaining() < Long.BYTES ? new Ping() : new Frame.TimedPing(reader.readLong());
       case PONG -> new Frame.Pong(reader.readLong());
       case PLACEMENT_REQUEST -> new PlacementRequest();
-      case BATCH ->
+      case BATCH, TIMELY_BATCH ->
           new Batch(
               reader.readLong(),
               reader.readLong(),
               reader.readLong(),
               reader.readLong(),
               reader.readInt(),
+              type == TIMELY_BATCH,
               copyPayload(data, reader));
       case HEARTBEAT ->
           new Heartbeat(
@@ -109,7 +111,7 @@ public final class FrameCodec {
       case PlacementRequest _ -> header.writeByte(PLACEMENT_REQUEST);
       case Batch batch ->
           header
-              .writeByte(BATCH)
+              .writeByte(batch.isTimely() ? TIMELY_BATCH : BATCH)
               .writeLong(batch.requestId())
               .writeLong(batch.senderId())
               .writeLong(batch.attempt())

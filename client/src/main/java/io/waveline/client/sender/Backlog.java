@@ -5,18 +5,25 @@ import java.util.TreeMap;
 
 /** Counts, by window, the batches without an outcome and those of them without a receipt. */
 final class Backlog {
+  /**
+   * When messages were submitted.
+   *
+   * @param isTimely whether the watermark had not yet passed their window
+   */
+  record Submission(long monotonicMs, boolean isTimely) {}
+
   /** A batch from its submission to its outcome. */
   static final class Request {
     final long id;
     final MessageBatch batch;
-    final long submittedMs;
+    final Submission submission;
     int overdueCheckCount;
     private boolean hasReceipt;
 
-    private Request(long id, MessageBatch batch, long submittedMs) {
+    private Request(long id, MessageBatch batch, Submission submission) {
       this.id = id;
       this.batch = batch;
-      this.submittedMs = submittedMs;
+      this.submission = submission;
     }
 
     long getWindowStartMs() {
@@ -33,11 +40,11 @@ final class Backlog {
     return nextRequestId++;
   }
 
-  Request add(MessageBatch batch, long submittedMs) {
+  Request add(MessageBatch batch, Submission submission) {
     byteCount += batch.messages().length;
     adjustCount(unresolvedCounts, batch.windowStartMs(), 1);
     adjustCount(undeliveredCounts, batch.windowStartMs(), 1);
-    return new Request(allocateRequestId(), batch, submittedMs);
+    return new Request(allocateRequestId(), batch, submission);
   }
 
   void setReceipt(Request request, boolean hasReceipt) {

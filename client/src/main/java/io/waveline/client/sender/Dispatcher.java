@@ -39,17 +39,17 @@ final class Dispatcher {
     this.listener = listener;
   }
 
-  void submit(MessageBatch batch, long submittedMs) {
+  void submit(MessageBatch batch, Backlog.Submission submission) {
     Placement current = placement;
     if (current == null) {
-      unplacedRequests.add(backlog.add(batch, submittedMs));
+      unplacedRequests.add(backlog.add(batch, submission));
     } else if (isShardUnchanged(batch, current)) {
       int ownerIndex = current.getShards().get(batch.shardIndex()).ownerIndex();
       NodeSession session = sessions.acquire(current.getNodes().get(ownerIndex));
-      session.getQueue().add(backlog.add(batch, submittedMs));
+      session.getQueue().add(backlog.add(batch, submission));
       sendBatches(session);
     } else {
-      BatchBuilder builder = new BatchBuilder(current, part -> submit(part, submittedMs));
+      BatchBuilder builder = new BatchBuilder(current, part -> submit(part, submission));
       FlowMessage.forEach(batch.messages(), builder::add);
       builder.flushAll();
     }
@@ -87,7 +87,7 @@ final class Dispatcher {
                   batch.messageCount(),
                   batch.recordCount())
               : batch,
-          request.submittedMs);
+          request.submission);
     }
     sessions.getSessions().forEach(this::sendBatches);
   }
@@ -109,6 +109,7 @@ final class Dispatcher {
               status.attempt(),
               batch.windowStartMs(),
               batch.shardIndex(),
+              request.submission.isTimely() && batch.windowStartMs() < status.committedMs(),
               batch.messages()));
     }
   }
@@ -137,9 +138,9 @@ final class Dispatcher {
     backlog.remove(request);
     MessageBatch unknownPart = parts.remove(Outcome.RETRY);
     if (unknownPart != null) {
-      session.getQueue().defer(backlog.add(unknownPart, request.submittedMs));
+      session.getQueue().defer(backlog.add(unknownPart, request.submission));
     }
-    long latencyMs = loop.getMonotonicMs() - request.submittedMs;
+    long latencyMs = loop.getMonotonicMs() - request.submission.monotonicMs();
     parts.forEach((outcome, part) -> listener.onOutcome(part, outcome, latencyMs));
   }
 

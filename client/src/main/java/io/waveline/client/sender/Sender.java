@@ -208,7 +208,8 @@ public final class Sender {
         && (firstWindowMs == NO_TIME || batch.windowStartMs() < firstWindowMs)) {
       firstWindowMs = batch.windowStartMs();
     }
-    dispatcher.submit(batch, loop.getMonotonicMs());
+    dispatcher.submit(
+        batch, new Backlog.Submission(loop.getMonotonicMs(), batch.windowStartMs() >= watermarkMs));
   }
 
   private void tick() {

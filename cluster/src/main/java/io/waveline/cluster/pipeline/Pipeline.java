@@ -20,6 +20,7 @@ import io.waveline.cluster.pipeline.protocol.Attempt;
 import io.waveline.cluster.pipeline.protocol.AttemptReport;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
+import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.cluster.pipeline.protocol.StepFailure;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.LocalAnalyses;
@@ -284,7 +285,9 @@ public final class Pipeline {
       }
     } else if (request.attempt() == loggedAttempt && participant != null) {
       if (request.type() == TreeRequest.Type.PROBE) {
-        leader.setSenderDelays(new BinaryReader(request.query()).readList(SenderDelay::readFrom));
+        BinaryReader reader = new BinaryReader(request.query());
+        leader.acceptProbe(
+            reader.readList(SenderDelay::readFrom), reader.readList(ShardLoad::readFrom));
       }
       participant.executeRequest(request, responder);
     } else {

@@ -15,14 +15,15 @@ import java.util.function.Function;
 /**
  * Restores lost copies. Periodically each node offers the segments that it holds to the live
  * members on which they belong, and those fetch what they lack, one at a time, newest first. While
- * windows are overdue they fetch one a second at most: the failure that lost the copies also leaves
- * fewer nodes with a backlog.
+ * windows are overdue they fetch one a second at most, and a busy node fewer: the failure that lost
+ * the copies also leaves fewer nodes with a backlog.
  *
  * <p>Without a change of the live members, a missing copy is nearly always on a faster node
  * instead. A busy node does not fetch those.
  */
 final class SegmentRepair {
   private static final long THROTTLE_DELAY_MS = 1_000;
+  private static final long BUSY_THROTTLE_DELAY_MS = 5_000;
 
   /** Origins avoid a slow node, and it must not fetch those copies at full speed instead. */
   private static final long SLOW_FETCH_MS = 150;
@@ -163,8 +164,10 @@ final class SegmentRepair {
     if (!keepsOffer) {
       offers.remove(peerId);
     }
+    long nowMs = loop.getMonotonicMs();
+    long delayMs = throttled && nowMs < busyUntilMs ? BUSY_THROTTLE_DELAY_MS : THROTTLE_DELAY_MS;
     loop.schedule(
-        throttled || loop.getMonotonicMs() - fetchStartMs > SLOW_FETCH_MS ? THROTTLE_DELAY_MS : 0,
+        throttled || nowMs - fetchStartMs > SLOW_FETCH_MS ? delayMs : 0,
         () -> {
           fetching = false;
           fetchNextCopy();

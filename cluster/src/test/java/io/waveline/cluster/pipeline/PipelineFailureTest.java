@@ -134,6 +134,32 @@ class PipelineFailureTest {
   }
 
   @Test
+  void acknowledgesOnlyTimelyBatchesWithoutAnyCopyOfTheirIndex() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    TestSender sender = cluster.startSender("relay", 0, RACK_COUNT);
+    TestSender slower = cluster.startSender("slower", 0, 0);
+    slower.advanceWatermark(1);
+    sender.sendWindows(0, 2);
+    cluster.simulation.runFor(5_000);
+    IntStream.range(0, 7).forEach(id -> blockHosts(cluster, PipelineCluster.getHost(id), "relay"));
+    slower.advanceWatermark(2);
+    cluster.simulation.runFor(1_000);
+    IntStream.range(0, 3).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.getNetwork().heal();
+    cluster.waitUntil(sender::isResolved);
+    cluster.assertOfflineDigests(6, 2);
+
+    IntStream.range(0, RACK_COUNT).forEach(rack -> sender.addMessage(rack, 1, 5));
+    sender.advanceWatermark(2);
+    cluster.simulation.runFor(10_000);
+    assertThat(sender.isResolved()).isFalse();
+    cluster.startNode(0);
+    cluster.waitUntil(sender::isResolved);
+    assertThat(sender.getOutcomeCounts())
+        .isEqualTo(Map.of(ACKED, 2 * RACK_COUNT, LATE, RACK_COUNT));
+  }
+
+  @Test
   void replacesDedicatedLocalizerWhoseCoresHang() {
     PipelineCluster cluster = new PipelineCluster(16);
     TestSender sender = cluster.startSender();

@@ -37,6 +37,16 @@ public record CountSummary(
     return writer.toByteArray();
   }
 
+  /** Returns the summary that cancels this one's rows in a merge. */
+  public CountSummary negateRows() {
+    return new CountSummary(
+        new CounterMap(),
+        new GroupHistograms(),
+        LinkRows.negateRows(exactRows),
+        LinkRows.negateRows(weightedRows),
+        LinkRows.negateRows(squaredRows));
+  }
+
   /** Adds the deferred columns of the sorted {@code links} to {@code target}. */
   public void addDeferredCounts(int[] links, CounterMap target) {
     addDeferredCounts(exactRows, false, links, target);

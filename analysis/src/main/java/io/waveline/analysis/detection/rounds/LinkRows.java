@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -99,6 +100,17 @@ public final class LinkRows {
       merged.moveBlock(blocks.getFirstRow(), blocks.values, blocks.masks);
     }
     RowBlocks.writeEnd(writer);
+  }
+
+  /** Returns the encoding whose sum with {@code rows} is zero, modulo 2^64. */
+  static byte[] negateRows(byte[] rows) {
+    LinkRows negated = new LinkRows();
+    RowBlocks blocks = new RowBlocks(List.of(new BinaryReader(rows)));
+    while (blocks.readBlock()) {
+      Arrays.setAll(blocks.values, index -> -blocks.values[index]);
+      negated.moveBlock(blocks.getFirstRow(), blocks.values, blocks.masks);
+    }
+    return negated.toByteArray();
   }
 
   /** Appends and clears a block in the layout of {@link RowBlocks#values} and its masks. */

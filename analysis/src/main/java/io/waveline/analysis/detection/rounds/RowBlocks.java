@@ -158,7 +158,8 @@ final class RowBlocks {
    */
   static int moveColumn(
       long[] block, int offset, long mask, long rowMask, byte[] target, int position) {
-    long usedBits = 0;
+    // Counts and their negation add up to zeros, which still need a width.
+    long usedBits = 1;
     for (long rows = mask; rows != 0; rows &= rows - 1) {
       usedBits |= block[offset + Long.numberOfTrailingZeros(rows)];
     }

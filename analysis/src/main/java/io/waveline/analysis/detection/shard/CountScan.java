@@ -18,6 +18,7 @@ import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
+import io.waveline.analysis.detection.scoring.GroupHistograms;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.FlowBatch;
@@ -104,6 +105,12 @@ public final class CountScan {
 
   void extendRoutes(RoutingView routing) {
     traced.tracer.extendView(routing);
+  }
+
+  /** Returns the links' counts so far, which {@link #createSummary} then leaves out. */
+  CountSummary takeLinkCounts() {
+    chunks.flushChunk();
+    return counters.createSummary(new CounterMap(), new GroupHistograms(), traced.tracer);
   }
 
   /** Ends the scan. */

@@ -154,6 +154,7 @@ final class HopCounters {
     pool.returnTables(new CounterPool.Tables(words, rareCounts));
   }
 
+  /** Moves the counts to a summary, and leaves them at zero. */
   CountSummary createSummary(CounterMap statistics, GroupHistograms histograms, Tracer tracer) {
     return new CountSummary(
         statistics,
@@ -179,7 +180,7 @@ final class HopCounters {
     long[] row = new long[LinkRows.STRIDE];
     for (int hop = 0; hop < directedLinkCount; hop++) {
       if ((words[hop * WORD_COUNT + DATA_WORD] | getAckWord(hop)) != 0) {
-        unpackRow(hop, row);
+        takeRow(hop, row);
         rows.moveRow(hop, row, 0);
       }
     }
@@ -195,7 +196,7 @@ final class HopCounters {
     long[] table = new long[(directedLinkCount - firstCoreLink) * LinkRows.STRIDE];
     long[] row = new long[LinkRows.STRIDE];
     for (int hop = directedLinkCount; hop < directedLinkCount + tracer.getBundleCount(); hop++) {
-      unpackRow(hop, row);
+      takeRow(hop, row);
       LinkBundle bundle = tracer.getBundle(hop);
       for (int member = 0; member < bundle.directedLinks().length; member++) {
         int offset = (bundle.directedLinks()[member] - firstCoreLink) * LinkRows.STRIDE;
@@ -228,7 +229,7 @@ final class HopCounters {
     return hop < firstCoreLink ? 0 : words[hop * WORD_COUNT + ACK_WORD];
   }
 
-  private void unpackRow(int hop, long[] row) {
+  private void takeRow(int hop, long[] row) {
     long dataWord = words[hop * WORD_COUNT + DATA_WORD];
     long ackWord = getAckWord(hop);
     long unscored = words[hop * WORD_COUNT + UNSCORED_WORD] & LOW_HALF;
@@ -248,6 +249,12 @@ final class HopCounters {
       int index = hop * RARE_COUNT + band - 1;
       row[LinkRows.OUTLIERS + band] = rareCounts[index];
       row[LinkRows.ACK_OUTLIERS + band] = rareCounts[index + RARE_BAND_COUNT];
+      rareCounts[index] = 0;
+      rareCounts[index + RARE_BAND_COUNT] = 0;
+    }
+    long profile = words[hop * WORD_COUNT + ACK_WORD] - ackWord;
+    for (int word = 0; word < WORD_COUNT; word++) {
+      words[hop * WORD_COUNT + word] = word == ACK_WORD ? profile : 0;
     }
   }
 }

@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.shard;
 import io.waveline.analysis.MessageList;
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.rounds.CountQuery;
+import io.waveline.analysis.detection.rounds.CountSummary;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.flow.ExportProtocol;
@@ -67,6 +68,11 @@ public final class IncrementalScan {
             .add(nextIndex);
       }
     }
+  }
+
+  /** See {@link CountScan#takeLinkCounts}. */
+  public CountSummary takeLinkCounts() {
+    return scan.takeLinkCounts();
   }
 
   /** Completes the scan of a frozen window whose routes are all known, and returns it. */

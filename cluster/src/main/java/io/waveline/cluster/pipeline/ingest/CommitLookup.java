@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers batches of committed windows from the windows' indexes. A message is late only if every
- * index that lists its exporter was read and lacks it. Up to a few windows are loaded at a time.
+ * index that lists its exporter was read and lacks it. A timely batch of a complete sender needs no
+ * index, so any majority can answer it. Up to a few windows are loaded at a time.
  */
 public final class CommitLookup {
   private static final int MAX_LOADED_WINDOWS = 4;
@@ -113,8 +114,10 @@ public final class CommitLookup {
     while (!lookup.batches.isEmpty()) {
       HeldBatch batch = lookup.batches.getFirst();
       List<Part> parts = findParts(manifest, batch);
+      boolean isCounted =
+          batch.isTimely && manifest.completeSenderIds().contains(batch.getSenderId());
       for (Part part : parts) {
-        if (!lookup.indexes.containsKey(part.index().id())) {
+        if (!isCounted && !lookup.indexes.containsKey(part.index().id())) {
           services
               .segments()
               .fetch(part.index(), result -> addIndex(lookup, manifest, part, result));
@@ -122,7 +125,10 @@ public final class CommitLookup {
         }
       }
       lookup.batches.removeFirst();
-      byte[] outcomes = computeOutcomes(batch, parts, lookup.indexes);
+      byte[] outcomes =
+          isCounted
+              ? repeatOutcome(batch, Outcome.ACKED)
+              : computeOutcomes(batch, parts, lookup.indexes);
       if (parts.stream().allMatch(Part::wasStoredAtCommit)
           || IntStream.range(0, outcomes.length)
               .noneMatch(index -> outcomes[index] == Outcome.ACKED.getCode())) {
@@ -157,9 +163,7 @@ public final class CommitLookup {
 
   private void answerAll(WindowLookup lookup, Outcome outcome) {
     for (HeldBatch batch : lookup.batches) {
-      byte[] outcomes = new byte[batch.messageCount];
-      Arrays.fill(outcomes, outcome.getCode());
-      answerBatch(batch, outcomes);
+      answerBatch(batch, repeatOutcome(batch, outcome));
     }
     lookup.batches.clear();
     finishLookup(lookup);
@@ -183,6 +187,12 @@ public final class CommitLookup {
       lookups.values().remove(idle.getFirst());
     }
     startLookups();
+  }
+
+  private static byte[] repeatOutcome(HeldBatch batch, Outcome outcome) {
+    byte[] outcomes = new byte[batch.messageCount];
+    Arrays.fill(outcomes, outcome.getCode());
+    return outcomes;
   }
 
   private static boolean isIdle(WindowLookup lookup) {

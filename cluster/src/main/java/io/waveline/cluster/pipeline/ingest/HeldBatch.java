@@ -22,6 +22,7 @@ public final class HeldBatch {
   public final int shardIndex;
   public final byte[] messages;
   final int messageCount;
+  final boolean isTimely;
 
   /** Answers go to all: a repeat on an abandoned connection can arrive after one on the newest. */
   private final List<Connection> connections = new ArrayList<>(1);
@@ -34,6 +35,7 @@ public final class HeldBatch {
     this.shardIndex = batch.shardIndex();
     this.messages = messages;
     this.messageCount = messageCount;
+    this.isTimely = batch.isTimely();
   }
 
   void addConnection(Connection connection) {

@@ -1,13 +1,13 @@
 package io.waveline.cluster.pipeline.ingest;
 
 import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.segment.SegmentContent;
 import io.waveline.cluster.segment.SegmentKind;
 import io.waveline.cluster.segment.SegmentReplication;
 import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.cluster.state.CommittedWindow;
-import io.waveline.common.BinaryWriter;
 import io.waveline.runtime.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
@@ -139,13 +139,13 @@ final class OpenWindow {
 
   /**
    * Fixes the set of messages that {@code attempt} counts. {@code callback} gets the encoded {@link
-   * WindowManifest.Part}, or no bytes if the set is empty, once at least its index is stored.
+   * FrozenMessages} once at least their index is stored.
    */
   void freeze(long attempt, Consumer<byte[]> callback) {
     sealSegment();
     frozenAttempt = attempt;
     if (segments.isEmpty()) {
-      callback.accept(new byte[0]);
+      callback.accept(encodeAnswer(List.of()));
     } else {
       freeze = new Freeze(callback);
     }
@@ -158,7 +158,7 @@ final class OpenWindow {
         && (segments.stream().allMatch(SealedSegment::isStored)
             || (pending.hasCopyTimedOut && mayDeferCopies.getAsBoolean()))) {
       cancelFreeze();
-      pending.callback.accept(createPart(pending.index).writeTo(new BinaryWriter()).toByteArray());
+      pending.callback.accept(encodeAnswer(List.of(createPart(pending.index))));
     }
   }
 
@@ -243,6 +243,12 @@ final class OpenWindow {
       heapBytes -= batch.getHeapBytes();
     }
     return removed;
+  }
+
+  private byte[] encodeAnswer(List<WindowManifest.Part> parts) {
+    return new FrozenMessages(
+            parts, batches.values().stream().anyMatch(batch -> batch.messages.length == 0))
+        .encode();
   }
 
   private WindowManifest.Part createPart(StoredSegment index) {

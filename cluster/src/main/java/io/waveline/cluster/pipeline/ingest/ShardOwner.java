@@ -27,8 +27,17 @@ import org.slf4j.LoggerFactory;
 public final class ShardOwner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
 
-  /** Covers live traffic: a window in analysis, one awaiting late messages and one filling. */
+  /** Lets the other senders go on while a window waits for one of them. */
   private static final int NEAR_WINDOW_COUNT = 4;
+
+  /**
+   * Applies during the oldest window's step. In a backlog, receiving and copying each further
+   * window would delay that step by most of a window's cost.
+   */
+  private static final int STEP_WINDOW_COUNT = 2;
+
+  /** Live traffic explains a commit that is this many windows behind the routes. */
+  private static final int MAX_LIVE_WINDOW_COUNT = 3;
 
   /** A backlog of small windows is accepted further ahead, so that their latencies overlap. */
   private static final int FAR_WINDOW_COUNT = 32;
@@ -50,6 +59,7 @@ public final class ShardOwner {
   private Runnable onCapacityAvailable = () -> {};
   private long maxBytes;
   private long heapBytes;
+  private long lastCommittedBytes;
   private long lastCountedWindowMs = Long.MIN_VALUE;
 
   /** Until this window is frozen or committed, senders resend nothing else. */
@@ -76,7 +86,10 @@ public final class ShardOwner {
 
   /** Returns whether more windows await their commit than live traffic explains. */
   public boolean hasBacklog() {
-    return windows.size() + committedWindows.size() >= NEAR_WINDOW_COUNT
+    return windows.size() + committedWindows.size() > MAX_LIVE_WINDOW_COUNT
+        || (hasLargeWindows()
+            && getOldestWindowMs() + MAX_LIVE_WINDOW_COUNT * Windows.LENGTH_MS
+                < state.getRoutingWatermarkMs())
         || heapBytes >= maxBytes / 2;
   }
 
@@ -89,10 +102,14 @@ public final class ShardOwner {
     int windowCount = 1;
     if (oldestMs == urgentWindowMs) {
       return oldestMs + Windows.LENGTH_MS;
-    } else if (heapBytes < Math.min(MAX_FAR_BYTES, maxBytes / 4)) {
+    } else if (!hasLargeWindows()) {
       windowCount = FAR_WINDOW_COUNT;
     } else if (heapBytes < maxBytes && heapBytes - getWindowBytes(oldestMs) < maxBytes / 2) {
-      windowCount = NEAR_WINDOW_COUNT + (lastCountedWindowMs >= oldestMs ? 1 : 0);
+      OpenWindow oldest = windows.get(oldestMs);
+      windowCount =
+          oldest != null && oldest.isFrozen()
+              ? STEP_WINDOW_COUNT + (lastCountedWindowMs >= oldestMs ? 1 : 0)
+              : NEAR_WINDOW_COUNT;
     }
     return oldestMs + windowCount * Windows.LENGTH_MS;
   }
@@ -176,10 +193,7 @@ public final class ShardOwner {
   /** Keeps the batches whose shards have stayed here; their senders resend the others. */
   public void startAttempt(Attempt attempt, long newMaxBytes, IntPredicate isHolderIntact) {
     maxBytes = newMaxBytes;
-    urgentWindowMs =
-        hasBacklog() && heapBytes >= Math.min(MAX_FAR_BYTES, maxBytes / 4)
-            ? state.getNextWindowStartMs()
-            : ClusterState.NO_WINDOW;
+    urgentWindowMs = hasLargeWindows() ? state.getNextWindowStartMs() : ClusterState.NO_WINDOW;
     for (OpenWindow window : windows.values()) {
       window.reopen();
       window.retainBatchesAndCopies(
@@ -198,7 +212,8 @@ public final class ShardOwner {
     while (!windows.isEmpty() && windows.firstKey() < state.getNextWindowStartMs()) {
       long startMs = windows.firstKey();
       OpenWindow window = windows.pollFirstEntry().getValue();
-      heapBytes -= window.getHeapBytes();
+      lastCommittedBytes = window.getHeapBytes();
+      heapBytes -= lastCommittedBytes;
       for (HeldBatch batch : window.removeUncountedBatches(state.getRecentWindow(startMs))) {
         if (batch.messages.length == 0 || !lookup.submitBatch(batch)) {
           batch.sendRetry();
@@ -219,6 +234,10 @@ public final class ShardOwner {
     committedWindows.values().removeIf(OpenWindow::isEmpty);
     windows.values().forEach(OpenWindow::answerFreeze);
     startSegments();
+  }
+
+  private boolean hasLargeWindows() {
+    return Math.max(heapBytes, lastCommittedBytes) >= Math.min(MAX_FAR_BYTES, maxBytes / 4);
   }
 
   private boolean mayDeferCopies(long startMs) {

@@ -48,7 +48,7 @@ public final class AttemptLeader {
   /** A new attempt repeats the work on open windows, which a small gain repays only under load. */
   private static final double MIN_REBALANCE_GAIN = 1.3;
 
-  private static final double MIN_BUSY_REBALANCE_GAIN = 1.1;
+  private static final double MIN_BUSY_REBALANCE_GAIN = 1.2;
 
   /**
    * In a backlog that the owners do not cause, a move gains little, and several windows of each
@@ -65,7 +65,8 @@ public final class AttemptLeader {
   /** Above this load per owner and window, a move takes longer than a short count round. */
   private static final long MAX_CHEAP_MOVE_BYTES = 32 << 20;
 
-  private static final long SHORT_COUNT_ROUND_MS = 2_000;
+  /** A step is discarded only for an owner that would take longer than a new attempt. */
+  private static final double MIN_INTERRUPTING_GAIN = 1.8;
 
   private final NodeServices services;
   private final ClusterState state;
@@ -78,6 +79,7 @@ public final class AttemptLeader {
   private @Nullable ContentHash requestedTopologyHash;
   private @Nullable String restartReason;
   private List<ShardLoad> shardLoads = List.of();
+  private List<ShardLoad> plannedLoads = List.of();
   private List<SenderDelay> senderDelays = List.of();
   private StepFailures stepFailures = StepFailures.NONE;
   private boolean proposing;
@@ -102,11 +104,19 @@ public final class AttemptLeader {
     assignment = newAssignment;
     senderDelays = newAssignment.senderDelays();
     stepFailures = newAssignment.stepFailures();
+    shardLoads = List.of();
+    countRoundMs = 0;
     resetObservations();
   }
 
-  public void setSenderDelays(List<SenderDelay> newDelays) {
+  /**
+   * Keeps what this node needs if it becomes the leader. {@code newLoads} is empty if unchanged.
+   */
+  public void acceptProbe(List<SenderDelay> newDelays, List<ShardLoad> newLoads) {
     senderDelays = newDelays;
+    if (!newLoads.isEmpty()) {
+      shardLoads = newLoads;
+    }
   }
 
   public void acceptUnreachableZones(int reporterId, List<String> unreachableZones) {
@@ -188,10 +198,15 @@ public final class AttemptLeader {
     }
     rebalanceAgeMs += elapsedMs;
 
-    if (restartReason == null && !(followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS)) {
+    boolean isRebalanceDue = followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS;
+    if (restartReason != null || isRebalanceDue) {
+      rebalanceAgeMs = 0;
+    } else if (countRoundMs < AttemptReport.SHORT_COUNT_ROUND_MS
+        || shardLoads.isEmpty()
+        || shardLoads.equals(plannedLoads)) {
       return;
     }
-    rebalanceAgeMs = 0;
+    plannedLoads = shardLoads;
 
     recordLoads(currentPlanner, live);
     Set<Integer> excludedIds = new HashSet<>(otherVersionIds);
@@ -201,7 +216,9 @@ public final class AttemptLeader {
             state.getNextAttempt(), assignment, live, excludedIds, services.localId());
     if (restartReason != null) {
       proposeAttempt(plan.assignment(), restartReason);
-    } else if (plan.previousCost() > getMinRebalanceGain(currentPlanner) * plan.cost()) {
+    } else if (plan.previousCost()
+        > (isRebalanceDue ? getMinRebalanceGain(currentPlanner) : MIN_INTERRUPTING_GAIN)
+            * plan.cost()) {
       proposeAttempt(
           plan.assignment(),
           "reducing the cost of the placement from %.2f to %.2f"
@@ -212,11 +229,11 @@ public final class AttemptLeader {
   private double getMinRebalanceGain(AttemptPlanner currentPlanner) {
     long windowBytes = shardLoads.stream().mapToLong(ShardLoad::byteCount).sum();
     if (assignment != null
-        && countRoundMs < SHORT_COUNT_ROUND_MS
+        && countRoundMs < AttemptReport.SHORT_COUNT_ROUND_MS
         && windowBytes > MAX_CHEAP_MOVE_BYTES * assignment.listParticipants().size()) {
       return Double.POSITIVE_INFINITY;
     }
-    if (hasBacklog && countRoundMs < SHORT_COUNT_ROUND_MS) {
+    if (hasBacklog && countRoundMs < AttemptReport.SHORT_COUNT_ROUND_MS) {
       return MIN_BACKLOG_REBALANCE_GAIN;
     }
     return currentPlanner.hasBusyOwner() ? MIN_BUSY_REBALANCE_GAIN : MIN_REBALANCE_GAIN;
@@ -305,7 +322,7 @@ public final class AttemptLeader {
     if (assignment == null || !assignment.topologyHash().equals(currentPlanner.getTopologyHash())) {
       return;
     }
-    currentPlanner.recordSpeedsAndZones(assignment, shardLoads, live);
+    currentPlanner.recordSpeedsAndZones(assignment, shardLoads, live, restartReason != null);
     List<Long> shardBytes = shardLoads.stream().map(ShardLoad::byteCount).toList();
     if (shardBytes.stream().mapToLong(Long::longValue).sum()
         >= MIN_MEASURED_BYTES * assignment.listParticipants().size()) {
@@ -356,7 +373,6 @@ public final class AttemptLeader {
   private void resetObservations() {
     suspicionsByReporter.clear();
     restartReason = null;
-    shardLoads = List.of();
     suspicionAgeMs = 0;
     joinAgeMs = 0;
     rebalanceAgeMs = 0;

@@ -96,8 +96,9 @@ final class AttemptPlanner {
   }
 
   /** Records the speed of the owners and the zones of the shards' senders. */
-  void recordSpeedsAndZones(Assignment assignment, List<ShardLoad> loads, List<LiveMember> live) {
-    speeds.recordLoads(assignment, loads, live);
+  void recordSpeedsAndZones(
+      Assignment assignment, List<ShardLoad> loads, List<LiveMember> live, boolean isRestarting) {
+    speeds.recordLoads(assignment, loads, live, isRestarting);
     Map<Integer, String> zoneById = new HashMap<>();
     live.forEach(node -> zoneById.put(node.member().id(), node.member().zone()));
     for (int shard = 0; shard < loads.size(); shard++) {
@@ -220,7 +221,7 @@ final class AttemptPlanner {
 
   /**
    * Prefers a follower, then one that is not slow, then the present localizer, whose code is
-   * compiled, then more cores.
+   * compiled, then more or faster cores.
    */
   private int selectLocalizer(
       @Nullable Assignment previous,
@@ -231,7 +232,8 @@ final class AttemptPlanner {
         Comparator.<LiveMember, Boolean>comparing(node -> node.member().id() != leaderId)
             .thenComparing(node -> speeds.getSpeed(toNode(node)) >= MIN_LOCALIZER_SPEED)
             .thenComparing(node -> previous != null && previous.getLocalizer().equals(toNode(node)))
-            .thenComparingInt(LiveMember::coreCount);
+            .thenComparingInt(LiveMember::coreCount)
+            .thenComparingDouble(node -> speeds.getSpeed(toNode(node)));
     return IntStream.range(0, live.size())
         .filter(index -> !excludedIds.contains(live.get(index).member().id()))
         .boxed()

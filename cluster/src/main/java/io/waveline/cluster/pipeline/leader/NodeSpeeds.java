@@ -5,27 +5,36 @@ import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.Assignment.Node;
 import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.common.Windows;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.ToDoubleFunction;
 
-/**
- * The measured speed of each process's cores, relative to the median owner's. Faster ones count as
- * 1, so that only slow owners give up shards.
- */
+/** The measured speed of each process's cores, relative to the median owner's. */
 final class NodeSpeeds {
   /** Moving shards costs a resend, so smaller changes count as noise. */
   private static final double MIN_CHANGE_FACTOR = 1.4;
 
-  /** For an owner that needs half of its cores, and so may hold windows back. */
-  private static final double MIN_BUSY_CHANGE_FACTOR = 1.2;
+  /**
+   * An owner's network threads preempt its workers, so its cost of a byte falls with its load. The
+   * speed is therefore a weighted geometric mean of the measured rate and the present load.
+   */
+  private static final double RATE_WEIGHT = 0.8;
 
   /** Shorter work for each core and window delays nothing, and is mostly fixed cost. */
   private static final double MIN_WORK_US = 250_000;
 
   private static final double MIN_SPEED = 0.2;
+  private static final double MAX_SPEED = 1.4;
+
+  /** One owner's load and work in a window, for each of its cores. */
+  private record Measurement(Node node, double byteCount, double workUs) {
+    double computeRate() {
+      return byteCount / workUs;
+    }
+  }
 
   private final Map<Node, Double> speeds = new HashMap<>();
 
@@ -40,7 +49,9 @@ final class NodeSpeeds {
     return speeds.getOrDefault(node, 1.0);
   }
 
-  void recordLoads(Assignment assignment, List<ShardLoad> loads, List<LiveMember> live) {
+  /** With {@code isRestarting}, shards move anyway, so small changes count too. */
+  void recordLoads(
+      Assignment assignment, List<ShardLoad> loads, List<LiveMember> live, boolean isRestarting) {
     double[] byteCounts = new double[assignment.nodes().size()];
     double[] workTimesUs = new double[byteCounts.length];
     for (int shard = 0; shard < loads.size(); shard++) {
@@ -48,30 +59,51 @@ final class NodeSpeeds {
       byteCounts[owner] += (double) loads.get(shard).byteCount();
       workTimesUs[owner] += (double) loads.get(shard).workUs();
     }
-    double[] rates =
-        IntStream.range(0, byteCounts.length)
-            .filter(owner -> workTimesUs[owner] > 0)
-            .mapToDouble(owner -> byteCounts[owner] / workTimesUs[owner])
-            .sorted()
-            .toArray();
-    speeds.keySet().retainAll(new HashSet<>(assignment.nodes()));
-    hasBusyOwner = false;
+    List<Measurement> measurements = new ArrayList<>();
     for (LiveMember member : live) {
       Node node = AttemptPlanner.toNode(member);
       int owner = assignment.nodes().indexOf(node);
       if (owner >= 0 && workTimesUs[owner] > 0) {
-        boolean isBusy = workTimesUs[owner] >= 500.0 * Windows.LENGTH_MS * member.coreCount();
-        hasBusyOwner |= isBusy;
-        double speed =
-            Math.clamp(
-                byteCounts[owner] / workTimesUs[owner] / rates[rates.length / 2], MIN_SPEED, 1);
-        double change = speed / getSpeed(node);
-        boolean hasRecovered = change > 1 && getSpeed(node) < 1;
-        if (Math.max(change, 1 / change) >= (isBusy ? MIN_BUSY_CHANGE_FACTOR : MIN_CHANGE_FACTOR)
-            && (hasRecovered || workTimesUs[owner] >= MIN_WORK_US * member.coreCount())) {
-          speeds.put(node, speed);
-        }
+        measurements.add(
+            new Measurement(
+                node,
+                byteCounts[owner] / member.coreCount(),
+                workTimesUs[owner] / member.coreCount()));
       }
     }
+    speeds.keySet().retainAll(new HashSet<>(assignment.nodes()));
+    hasBusyOwner =
+        measurements.stream().anyMatch(owner -> owner.workUs >= 500.0 * Windows.LENGTH_MS);
+    double medianRate = findMedian(measurements, Measurement::computeRate);
+    double medianBytes = findMedian(measurements, Measurement::byteCount);
+    for (Measurement owner : measurements) {
+      if (owner.workUs < MIN_WORK_US) {
+        // An owner that was relieved takes back as much as keeps its work short.
+        speeds.computeIfPresent(
+            owner.node,
+            (_, speed) -> Math.max(speed, Math.min(1, speed * MIN_WORK_US / owner.workUs)));
+        continue;
+      }
+      double speed =
+          Math.clamp(
+              StrictMath.pow(owner.computeRate() / medianRate, RATE_WEIGHT)
+                  * StrictMath.pow(owner.byteCount / medianBytes, 1 - RATE_WEIGHT),
+              MIN_SPEED,
+              MAX_SPEED);
+      double change = speed / getSpeed(owner.node);
+      if (isRestarting || hasBusyOwner || Math.max(change, 1 / change) >= MIN_CHANGE_FACTOR) {
+        speeds.put(owner.node, speed);
+      }
+    }
+  }
+
+  private static double findMedian(
+      List<Measurement> measurements, ToDoubleFunction<Measurement> figure) {
+    return measurements.stream()
+        .mapToDouble(figure)
+        .sorted()
+        .skip(measurements.size() / 2)
+        .findFirst()
+        .orElse(0);
   }
 }

@@ -1,13 +1,19 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.cluster.pipeline.protocol.Assignment;
+import io.waveline.cluster.pipeline.protocol.AttemptReport;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
 import io.waveline.cluster.pipeline.protocol.ShardLoad;
+import io.waveline.cluster.pipeline.protocol.TreeRequest;
+import io.waveline.cluster.pipeline.tree.TreeNode;
+import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.BinaryReader;
+import io.waveline.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Averages the owners' loads over the latest windows of one attempt. */
+/** Collects and averages the owners' loads over the latest windows of one attempt. */
 final class LoadTracker {
   /** Loads are averaged over about this many windows, and reported after as many. */
   private static final int WINDOW_COUNT = 2;
@@ -15,6 +21,9 @@ final class LoadTracker {
   /** A pause only lengthens the work, so the cheapest of this many windows shows the speed. */
   private static final int COST_WINDOW_COUNT = 3;
 
+  private final EventLoop loop;
+  private final TreeNode root;
+  private final long attempt;
   private final long[] byteCounts;
 
   /** For each shard and recent window, the work for each byte. */
@@ -23,14 +32,63 @@ final class LoadTracker {
   private final long[] mainSenderIds;
   private int windowCount;
 
-  LoadTracker(int shardCount) {
+  private long queriedAtMs;
+  private long countRoundMs;
+  private boolean isCounting;
+
+  /** Whether the latest loads were collected because their count round took long. */
+  private boolean isDelayed;
+
+  private long unmeasuredWindowMs = ClusterState.NO_WINDOW;
+
+  LoadTracker(EventLoop loop, TreeNode root, Assignment assignment) {
+    this.loop = loop;
+    this.root = root;
+    attempt = assignment.attempt();
+    int shardCount = assignment.shards().size();
     byteCounts = new long[shardCount];
     byteCostsUs = new double[shardCount][COST_WINDOW_COUNT];
     mainSenderIds = new long[shardCount];
   }
 
+  void startCountRound(long windowStartMs) {
+    queriedAtMs = loop.getMonotonicMs();
+    unmeasuredWindowMs = windowStartMs;
+    isCounting = true;
+  }
+
+  void finishCountRound() {
+    countRoundMs = loop.getMonotonicMs() - queriedAtMs;
+    isCounting = false;
+    requestLoads(false);
+  }
+
+  /** Measures the owners without waiting for a slow one's answer. */
+  void onTick() {
+    if (isCounting && loop.getMonotonicMs() - queriedAtMs >= AttemptReport.SHORT_COUNT_ROUND_MS) {
+      countRoundMs = loop.getMonotonicMs() - queriedAtMs;
+      requestLoads(true);
+    }
+  }
+
+  long getCountRoundMs() {
+    return countRoundMs;
+  }
+
+  private void requestLoads(boolean isRoundDelayed) {
+    if (unmeasuredWindowMs != ClusterState.NO_WINDOW) {
+      root.executeRequest(
+          TreeRequest.withoutQuery(TreeRequest.Type.LOAD, attempt, unmeasuredWindowMs),
+          answer -> {
+            isDelayed = isRoundDelayed;
+            answer.ifPresent(this::addWindow);
+          });
+      unmeasuredWindowMs = ClusterState.NO_WINDOW;
+    }
+  }
+
   /** Adds the concatenated {@link OwnerLoad}s of one window. */
-  void addWindow(byte[] encodedLoads) {
+  private void addWindow(byte[] encodedLoads) {
     int weight = Math.min(++windowCount, WINDOW_COUNT);
     Arrays.setAll(byteCounts, shard -> byteCounts[shard] - byteCounts[shard] / weight);
 
@@ -58,8 +116,11 @@ final class LoadTracker {
   }
 
   private long estimateWorkUs(int shard) {
-    return (long)
-        ((double) byteCounts[shard]
-            * Arrays.stream(byteCostsUs[shard]).filter(costUs -> costUs > 0).min().orElse(0));
+    double latestCostUs = byteCostsUs[shard][windowCount % COST_WINDOW_COUNT];
+    double costUs =
+        isDelayed && latestCostUs > 0
+            ? latestCostUs
+            : Arrays.stream(byteCostsUs[shard]).filter(cost -> cost > 0).min().orElse(0);
+    return (long) ((double) byteCounts[shard] * costUs);
   }
 }

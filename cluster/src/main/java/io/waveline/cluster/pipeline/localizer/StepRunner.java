@@ -31,10 +31,18 @@ import org.jspecify.annotations.Nullable;
 final class StepRunner {
   private static final long RETRY_DELAY_MS = 500;
 
+  /** Fewer participants' counts arrive in less time than encoding them twice takes. */
+  private static final int MIN_PARTIAL_COUNT_PARTICIPANTS = 5;
+
+  /** A step that has decoded its checkpoint and has all routes. */
+  private record PreparedStep(Localizer localizer, CountRound countRound) {}
+
   private final NodeServices services;
   private final TreeNode root;
   private final long attempt;
   private final StepFailures failures;
+  private final LoadTracker loads;
+  private final boolean requestsPartialCounts;
   private final BooleanSupplier mayWorkAhead;
   private final Deque<WindowCommit> queue = new ArrayDeque<>();
 
@@ -47,7 +55,7 @@ final class StepRunner {
   private boolean hasFirstWindow = true;
 
   /** The next step, once it has decoded its checkpoint. That does not wait for the freeze. */
-  private @Nullable Localizer preparedStep;
+  private @Nullable PreparedStep preparedStep;
 
   private InputCheckpoint nextInput;
 
@@ -55,19 +63,25 @@ final class StepRunner {
   private long announcedWindowMs = ClusterState.NO_WINDOW;
 
   private int roundCount;
-  private long queriedAtMs;
-  private long countRoundMs;
+
   private boolean stepRunning;
   private boolean awaitingSummary;
 
   private boolean closed;
 
   StepRunner(
-      NodeServices services, TreeNode root, Assignment assignment, BooleanSupplier mayWorkAhead) {
+      NodeServices services,
+      TreeNode root,
+      Assignment assignment,
+      LoadTracker loads,
+      BooleanSupplier mayWorkAhead) {
     this.mayWorkAhead = mayWorkAhead;
     this.nextInput = new InputCheckpoint(services.segments());
     this.services = services;
     this.root = root;
+    this.loads = loads;
+    this.requestsPartialCounts =
+        assignment.listParticipants().size() >= MIN_PARTIAL_COUNT_PARTICIPANTS;
     this.attempt = assignment.attempt();
     this.failures = assignment.stepFailures();
   }
@@ -97,10 +111,6 @@ final class StepRunner {
   /** Returns whether a frozen window is waiting for this node's own work. */
   boolean isWorkingLocally() {
     return (stepRunning || !queue.isEmpty()) && !(awaitingSummary && root.isAwaitingChildAnswer());
-  }
-
-  long getCountRoundMs() {
-    return countRoundMs;
   }
 
   void addWindow(WindowCommit window) {
@@ -203,7 +213,14 @@ final class StepRunner {
   /** Gives the step the rest of its window's routes. */
   private void completeStep(Localizer step, WindowContext context) {
     if (context.hasAllRoutes()) {
-      preparedStep = step;
+      preparedStep = new PreparedStep(step, new CountRound(root, attempt, context.startMs()));
+      // In a backlog the routes are far ahead, and most messages are still to come.
+      if (requestsPartialCounts
+          && queue.isEmpty()
+          && announcedWindowMs >= context.startMs()
+          && !services.state().isWindowRouted(context.getEndMs())) {
+        preparedStep.countRound.requestPartialCounts();
+      }
       startNextStep();
       return;
     }
@@ -222,7 +239,7 @@ final class StepRunner {
   }
 
   private void startNextStep() {
-    Localizer step = preparedStep;
+    PreparedStep step = preparedStep;
     if (step == null || queue.isEmpty()) {
       return;
     }
@@ -235,25 +252,29 @@ final class StepRunner {
     loadNextContext(window.getStartMs() + Windows.LENGTH_MS);
   }
 
-  private void runRound(WindowCommit window, Localizer step) {
+  private void runRound(WindowCommit window, PreparedStep prepared) {
+    Localizer step = prepared.localizer;
     if (step.isDone()) {
       finishStep(window, step.getResult());
       return;
     }
     if (isSkipped(window)) {
-      acceptSummaries(window, step, List.of());
+      acceptSummaries(window, prepared, List.of());
       return;
     }
     awaitingSummary = true;
-    queriedAtMs = services.loop().getMonotonicMs();
 
     window.logProgress("query", step.getQuery().length);
-    root.gatherResults(
-        new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery()),
-        answer -> answer.ifPresent(summaries -> acceptSummaries(window, step, summaries)));
-    // The copies delay nothing while this node waits for the longest round.
+    TreeRequest query =
+        new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery());
+    Consumer<List<byte[]>> onSummaries = summaries -> acceptSummaries(window, prepared, summaries);
     if (++roundCount == Localizer.LONGEST_ROUND) {
+      loads.startCountRound(window.getStartMs());
+      prepared.countRound.sendQuery(query, onSummaries.andThen(_ -> loads.finishCountRound()));
+      // The copies delay nothing while this node waits for the longest round.
       handOverCheckpoint(window);
+    } else {
+      root.gatherResults(query, answer -> answer.ifPresent(onSummaries));
     }
   }
 
@@ -263,16 +284,14 @@ final class StepRunner {
     nextInput = new InputCheckpoint(services.segments());
   }
 
-  private void acceptSummaries(WindowCommit window, Localizer step, List<byte[]> summaries) {
+  private void acceptSummaries(WindowCommit window, PreparedStep step, List<byte[]> summaries) {
     awaitingSummary = false;
-    if (roundCount == Localizer.LONGEST_ROUND) {
-      countRoundMs = services.loop().getMonotonicMs() - queriedAtMs;
-    }
+
     window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
     offload(
         window.getStartMs(),
         () -> {
-          step.accept(summaries);
+          step.localizer.accept(summaries);
           return step;
         },
         _ -> runRound(window, step));

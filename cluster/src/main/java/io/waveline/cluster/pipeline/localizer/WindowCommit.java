@@ -5,6 +5,7 @@ import io.waveline.analysis.verdict.Verdict;
 import io.waveline.cluster.blob.BlobStore;
 import io.waveline.cluster.control.Lease;
 import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
 import io.waveline.cluster.segment.SegmentContent;
@@ -58,6 +59,7 @@ final class WindowCommit {
   private final long startMs;
   private final long frozenAtMs;
   private @Nullable List<Part> parts;
+  private List<Long> completeSenderIds = List.of();
   private @Nullable InputCheckpoint inputCheckpoint;
   private @Nullable Output output;
   private @Nullable EncodedBlob manifest;
@@ -126,9 +128,11 @@ final class WindowCommit {
         "window {}: {} ({} bytes) {} ms after freezing", startMs, stage, byteCount, getAgeMs());
   }
 
-  void setParts(List<Part> storedParts) {
-    logProgress("segments", storedParts.stream().mapToLong(Part::computeMessageBytes).sum());
-    parts = storedParts;
+  /** The watermarks of {@code deliveredSenderIds} had passed the window when it was frozen. */
+  void setMessages(FrozenMessages messages, List<Long> deliveredSenderIds) {
+    parts = messages.parts();
+    completeSenderIds = messages.hasShedBatches() ? List.of() : deliveredSenderIds;
+    logProgress("segments", parts.stream().mapToLong(Part::computeMessageBytes).sum());
     advance();
   }
 
@@ -168,7 +172,7 @@ final class WindowCommit {
     }
     StoredSegment storedInput = getStoredInput();
     if (manifest == null && parts != null && storedInput != null) {
-      manifest = EncodedBlob.of(new WindowManifest(storedInput, parts).encode());
+      manifest = EncodedBlob.of(new WindowManifest(storedInput, parts, completeSenderIds).encode());
     }
     checkpointUpload.startIfNeeded(
         (onSuccess, onFailure) ->

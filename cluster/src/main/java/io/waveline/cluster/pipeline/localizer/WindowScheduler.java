@@ -9,16 +9,15 @@ import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
+import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
-import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
 import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommittedWindow;
-import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import java.util.ArrayDeque;
@@ -49,6 +48,7 @@ public final class WindowScheduler {
   private final Set<String> proposedSenderIds = new HashSet<>();
   private final LoadTracker loads;
   private StepRunner steps;
+  private List<ShardLoad> probedLoads = List.of();
 
   /** The first window that is not frozen, or {@code NO_WINDOW} before the cluster's first. */
   private long openWindowMs;
@@ -73,14 +73,15 @@ public final class WindowScheduler {
     this.assignment = assignment;
     this.senders =
         new SenderTracker(assignment.attempt(), state.getSenders(), assignment.senderDelays());
-    this.steps = new StepRunner(services, root, assignment, () -> !followsFailedAttempt());
+    this.loads = new LoadTracker(services.loop(), root, assignment);
+    this.steps = new StepRunner(services, root, assignment, loads, () -> !followsFailedAttempt());
     this.gaps =
         new GapPublisher(
             services,
             root,
             assignment.attempt(),
             () -> services.loop().execute(this::onStateChanged));
-    this.loads = new LoadTracker(assignment.shards().size());
+
     this.openWindowMs = state.getNextWindowStartMs();
     steps.start();
     // Opens the connections of the first commit while senders still resend.
@@ -101,10 +102,7 @@ public final class WindowScheduler {
       committed.close();
       counters.localizedWindowCount++;
       counters.publicationTimeMs += committed.getAgeMs();
-      root.executeRequest(
-          TreeRequest.withoutQuery(
-              TreeRequest.Type.LOAD, assignment.attempt(), committed.getStartMs()),
-          answer -> answer.ifPresent(loads::addWindow));
+
       if (frozenWindows.isEmpty()) {
         steps.onIdle(committed.getStartMs() + Windows.LENGTH_MS);
       }
@@ -127,6 +125,7 @@ public final class WindowScheduler {
         senders.expireSenders(startMs + Windows.LENGTH_MS);
       }
     }
+    loads.onTick();
     probeOwners();
     logSenderChanges();
     freezeDeliveredWindows();
@@ -161,7 +160,7 @@ public final class WindowScheduler {
   }
 
   public long getCountRoundMs() {
-    return steps.getCountRoundMs();
+    return loads.getCountRoundMs();
   }
 
   public int getFrozenWindowCount() {
@@ -185,7 +184,7 @@ public final class WindowScheduler {
       // The prepared step is that of a gap's first window.
       openWindowMs = state.getNextWindowStartMs();
       steps.close();
-      steps = new StepRunner(services, root, assignment, () -> !followsFailedAttempt());
+      steps = new StepRunner(services, root, assignment, loads, () -> !followsFailedAttempt());
       steps.start();
     }
     for (long startMs = findOpenWindowMs(); canFreeze(startMs); startMs = openWindowMs) {
@@ -199,13 +198,15 @@ public final class WindowScheduler {
       WindowCommit window = new WindowCommit(services, assignment.attempt(), startMs);
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE) {
+        List<Long> deliveredIds = senders.listDeliveredIds(openWindowMs);
         root.executeRequest(
             TreeRequest.withoutQuery(TreeRequest.Type.FREEZE, assignment.attempt(), startMs),
             answer ->
                 answer.ifPresent(
-                    encoded -> window.setParts(Part.readAll(new BinaryReader(encoded)))));
+                    encoded ->
+                        window.setMessages(FrozenMessages.decodeAll(encoded), deliveredIds)));
       } else {
-        window.setParts(List.of());
+        window.setMessages(new FrozenMessages(List.of(), false), List.of());
       }
       steps.addWindow(window);
     }
@@ -231,18 +232,25 @@ public final class WindowScheduler {
   }
 
   /**
-   * A probe carries the senders' delays, which so outlast the loss of both localizer and leader.
+   * A probe carries the senders' delays and any new loads, which so outlast the loss of both
+   * localizer and leader.
    */
   private void probeOwners() {
     ownersAnswered = false;
     if (!probing) {
       probing = true;
+      List<ShardLoad> shardLoads = listShardLoads();
+      List<ShardLoad> newLoads = shardLoads.equals(probedLoads) ? List.of() : shardLoads;
+      probedLoads = shardLoads;
       root.executeRequest(
           new TreeRequest(
               TreeRequest.Type.PROBE,
               assignment.attempt(),
               state.getNextWindowStartMs(),
-              new BinaryWriter().writeList(listSenderDelays(), SenderDelay::writeTo).toByteArray()),
+              new BinaryWriter()
+                  .writeList(listSenderDelays(), SenderDelay::writeTo)
+                  .writeList(newLoads, ShardLoad::writeTo)
+                  .toByteArray()),
           answer -> {
             probing = false;
             ownersAnswered = answer.isPresent();

@@ -8,7 +8,7 @@ import java.util.List;
  * What a participant tells the leader on each tick: the localizer always, others after a failure.
  *
  * @param nextWindowMs with {@code routingWatermarkMs}, shows how far the reporter applied the log
- * @param countRoundMs how long the last step waited for the owners' counts
+ * @param countRoundMs how long the latest step has waited for the owners' counts
  * @param shardLoads one for each shard, or none until they are measured
  */
 public record AttemptReport(
@@ -20,6 +20,9 @@ public record AttemptReport(
     List<Suspicion> suspicions,
     List<ShardLoad> shardLoads,
     List<SenderDelay> senderDelays) {
+  /** In a longer count round, some owner was behind with its work. */
+  public static final long SHORT_COUNT_ROUND_MS = 2_000;
+
   /** Why a member keeps an attempt from making progress. The order defines the codes. */
   public enum Cause {
     /** A request to it failed, which a single connection reset explains as well. */

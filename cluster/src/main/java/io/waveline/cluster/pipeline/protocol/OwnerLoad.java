@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * What one window cost an owner.
  *
- * @param workMs the time that its workers ran, summed over its cores
+ * @param workMs the time that its workers need at their present speed, summed over its cores, or 0
+ *     if unknown
  */
 public record OwnerLoad(int memberId, long workMs, List<Shard> shards) {
   /** The size of a shard's messages, and the sender of most of them. */

@@ -10,11 +10,11 @@ import io.waveline.common.BinaryWriter;
  * @param nearestNodeIndex a node of the assignment in its main sender's site, or {@code NO_NODE}
  */
 public record ShardLoad(long byteCount, long workUs, int nearestNodeIndex) {
-  void writeTo(BinaryWriter writer) {
+  public void writeTo(BinaryWriter writer) {
     writer.writeVarLong(byteCount).writeVarLong(workUs).writeSignedVarLong(nearestNodeIndex);
   }
 
-  static ShardLoad readFrom(BinaryReader reader) {
+  public static ShardLoad readFrom(BinaryReader reader) {
     return new ShardLoad(
         reader.readVarLong(), reader.readVarLong(), (int) reader.readSignedVarLong());
   }

@@ -16,10 +16,12 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
     QUERY,
     /** Answered by each owner with the first window from this one on in which it has a batch. */
     FIND_MESSAGES,
-    /** Answered by each owner with the {@link OwnerLoad} of the last window that it finished. */
+    /** Answered by each owner with the {@link OwnerLoad} of the window. */
     LOAD,
     /** Carries the model with which owners work on a window before its freeze. */
-    MODEL
+    MODEL,
+    /** Answered with what owners have counted before the freeze. The first query gets the rest. */
+    PARTIAL_COUNTS
   }
 
   public static TreeRequest withoutQuery(Type type, long attempt, long windowStartMs) {

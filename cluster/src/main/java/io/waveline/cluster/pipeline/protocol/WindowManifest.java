@@ -18,9 +18,15 @@ import java.util.TreeMap;
  *
  * @param checkpoint the compressed checkpoint that the window's step started from
  * @param parts one for each owner that had messages
+ * @param completeSenderIds the senders of which every {@link Frame.Batch#isTimely timely} batch was
+ *     counted
  */
-public record WindowManifest(StoredSegment checkpoint, List<Part> parts) {
-  private static final int VERSION = 1;
+public record WindowManifest(
+    StoredSegment checkpoint, List<Part> parts, List<Long> completeSenderIds) {
+  private static final int VERSION = 2;
+
+  /** Has no complete senders. */
+  private static final int OLDEST_VERSION = 1;
 
   /**
    * One owner's frozen messages.
@@ -102,14 +108,20 @@ public record WindowManifest(StoredSegment checkpoint, List<Part> parts) {
 
   public byte[] encode() {
     BinaryWriter writer = new BinaryWriter().writeByte(VERSION);
+    writer.writeList(completeSenderIds, (id, _) -> writer.writeLong(id));
     checkpoint.writeTo(writer);
     parts.forEach(part -> part.writeTo(writer));
     return writer.toByteArray();
   }
 
   public static WindowManifest decode(byte[] encoded) {
-    BinaryReader reader = new BinaryReader(encoded).requireVersion("manifest", VERSION);
-    return new WindowManifest(StoredSegment.readFrom(reader), Part.readAll(reader));
+    BinaryReader reader = new BinaryReader(encoded);
+    List<Long> completeSenderIds =
+        reader.readVersion("manifest", OLDEST_VERSION, VERSION) == OLDEST_VERSION
+            ? List.of()
+            : reader.readList(BinaryReader::readLong);
+    return new WindowManifest(
+        StoredSegment.readFrom(reader), Part.readAll(reader), completeSenderIds);
   }
 
   public static LongSet decodeIndex(byte[] content) {

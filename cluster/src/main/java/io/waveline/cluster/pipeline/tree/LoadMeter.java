@@ -9,13 +9,12 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Measures what one window costs this owner. */
+/** Counts the bytes of one window by shard and sender. */
 final class LoadMeter {
   /** Redundant senders send about as much, and must not take turns as a shard's main one. */
   private static final double MAIN_SENDER_SHARE = 0.8;
 
   private final Map<Integer, SortedMap<Long, Long>> senderBytesByShard = new TreeMap<>();
-  private long workMs;
 
   void addBatch(HeldBatch batch) {
     senderBytesByShard
@@ -23,11 +22,14 @@ final class LoadMeter {
         .merge(batch.getSenderId(), (long) batch.messages.length, Long::sum);
   }
 
-  void addWork(long durationMs) {
-    workMs += durationMs;
+  long countBytes() {
+    return senderBytesByShard.values().stream()
+        .flatMap(bytesBySender -> bytesBySender.values().stream())
+        .mapToLong(Long::longValue)
+        .sum();
   }
 
-  OwnerLoad computeLoad(int memberId) {
+  OwnerLoad computeLoad(int memberId, long workMs) {
     List<OwnerLoad.Shard> shards = new ArrayList<>();
     senderBytesByShard.forEach(
         (index, bytesBySender) -> {

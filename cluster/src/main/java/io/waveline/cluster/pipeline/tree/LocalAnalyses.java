@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,11 +16,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 
 /**
- * An owner's analyses of the uncommitted windows . They outlast an attempt that takes no shard
- * away.
+ * An owner's analyses of the uncommitted windows. They outlast an attempt that takes no shard away.
  */
 public final class LocalAnalyses {
   private static final long MIN_WORKER_BYTES = 512 << 10;
@@ -34,13 +34,13 @@ public final class LocalAnalyses {
 
   private final NavigableMap<Long, LocalAnalysis> analyses = new TreeMap<>();
 
+  private final CostMeter costs = new CostMeter();
   private long attempt;
   private List<Assignment.Shard> shards = List.of();
 
   /** By descending load. */
   private List<Integer> ownedShards = List.of();
 
-  private @Nullable OwnerLoad unreportedLoad;
   private long lastWindowBytes;
   private boolean paused;
 
@@ -54,7 +54,7 @@ public final class LocalAnalyses {
   public void startAttempt(Assignment assignment) {
     attempt = assignment.attempt();
     shards = assignment.shards();
-    unreportedLoad = null;
+
     ownedShards =
         IntStream.range(0, assignment.shards().size())
             .filter(
@@ -85,6 +85,11 @@ public final class LocalAnalyses {
     }
   }
 
+  /** See {@link LocalAnalysis#takePartialSummary}. */
+  void takePartialSummary(long startMs, Consumer<byte[]> onSummary) {
+    analyses.computeIfAbsent(startMs, this::createAnalysis).takePartialSummary(onSummary);
+  }
+
   /** Requires that the window is frozen. */
   void answerQuery(long startMs, byte[] query, Consumer<byte[]> onSummary) {
     releaseWindowsBefore(startMs);
@@ -100,18 +105,17 @@ public final class LocalAnalyses {
   void releaseWindowsBefore(long startMs) {
     while (!analyses.isEmpty() && analyses.firstKey() < startMs) {
       LocalAnalysis analysis = analyses.pollFirstEntry().getValue();
-      OwnerLoad load = analysis.computeLoad();
-      unreportedLoad = load;
-      lastWindowBytes = load.shards().stream().mapToLong(OwnerLoad.Shard::byteCount).sum();
+      lastWindowBytes = analysis.countBytes();
       analysis.close();
     }
   }
 
-  /** Returns the encoded load of the last released window, once. */
-  byte[] takeLoad() {
-    OwnerLoad load = unreportedLoad;
-    unreportedLoad = null;
-    return load == null ? new byte[0] : load.writeTo(new BinaryWriter()).toByteArray();
+  /** Returns the encoded {@link OwnerLoad} of a window that has had a query, or no bytes. */
+  byte[] encodeLoad(long startMs) {
+    LocalAnalysis analysis = analyses.get(startMs);
+    return analysis == null
+        ? new byte[0]
+        : analysis.computeLoad().writeTo(new BinaryWriter()).toByteArray();
   }
 
   private void addBatch(HeldBatch batch) {
@@ -122,14 +126,22 @@ public final class LocalAnalyses {
   }
 
   private LocalAnalysis createAnalysis(long startMs) {
-    List<HeldBatch> batches = owner.listCountedBatches(startMs);
-    long expectedBytes =
-        Math.max(lastWindowBytes, batches.stream().mapToLong(batch -> batch.messages.length).sum());
     LocalAnalysis analysis =
-        new LocalAnalysis(services, attempt, startMs, assignWorkers(expectedBytes));
+        new LocalAnalysis(
+            services, attempt, startMs, costs, () -> assignWorkers(estimateBytes(startMs)));
     analysis.setPaused(paused);
-    batches.forEach(analysis::addBatch);
+    owner.listCountedBatches(startMs).forEach(analysis::addBatch);
     return analysis;
+  }
+
+  private long estimateBytes(long startMs) {
+    return LongStream.of(startMs - Windows.LENGTH_MS, startMs)
+        .map(
+            windowMs ->
+                owner.listCountedBatches(windowMs).stream()
+                    .mapToLong(batch -> batch.messages.length)
+                    .sum())
+        .reduce(lastWindowBytes, Math::max);
   }
 
   /** Gives each shard, largest first, to the worker with the least load. */

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline.tree;
 
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.step.Summaries;
+import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
@@ -10,12 +11,15 @@ import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +35,9 @@ final class LocalAnalysis {
   private final NodeServices services;
 
   private final long windowStartMs;
-  private final Map<Integer, Integer> workerIndexByShard;
+  private final Supplier<Map<Integer, Integer>> assignWorkers;
+  private final CostMeter costs;
+  private final Map<Integer, Integer> workerIndexByShard = new HashMap<>();
   private final Set<HeldBatch> batches = new HashSet<>();
   private final Map<Integer, WorkerQueue> workers = new TreeMap<>();
   private final LoadMeter meter = new LoadMeter();
@@ -46,11 +52,21 @@ final class LocalAnalysis {
   private boolean paused;
   private Runnable onAllRoutes = () -> {};
 
+  /** What the workers leave out of their first answers. */
+  private final List<byte[]> partialSummaries = new ArrayList<>();
+
+  /** The attempt whose localizer gets {@link #partialSummaries} apart from the next answer. */
+  private long partialAttempt;
+
+  /** Answers a request for the partial summary that still waits for routes. */
+  private Runnable cancelPartialRequest = () -> {};
+
   LocalAnalysis(
       NodeServices services,
       long attempt,
       long windowStartMs,
-      Map<Integer, Integer> workerIndexByShard) {
+      CostMeter costs,
+      Supplier<Map<Integer, Integer>> assignWorkers) {
     this.services = services;
     this.attempt = attempt;
     this.windowStartMs = windowStartMs;
@@ -59,7 +75,8 @@ final class LocalAnalysis {
         state.getAttempt() == attempt && !state.isAttemptFenced()
             ? listInputVersions(state, windowStartMs)
             : List.of();
-    this.workerIndexByShard = workerIndexByShard;
+    this.costs = costs;
+    this.assignWorkers = assignWorkers;
   }
 
   /** Without this call, the workers start with the first query. */
@@ -87,6 +104,7 @@ final class LocalAnalysis {
     ownedShards.forEach(
         shard -> workerIndexByShard.putIfAbsent(shard, workerIndexByShard.size() % workerCount));
     // A request of the previous attempt gets no answer.
+    onAllRoutes = () -> {};
     context = null;
     loadContextAfter(windowStartMs);
     countedBatches.stream().filter(batch -> !batches.contains(batch)).forEach(this::addBatch);
@@ -96,6 +114,7 @@ final class LocalAnalysis {
   void addBatch(HeldBatch batch) {
     batches.add(batch);
     if (workers.isEmpty()) {
+      workerIndexByShard.putAll(assignWorkers.get());
       loadContextAfter(windowStartMs);
     }
     meter.addBatch(batch);
@@ -105,12 +124,42 @@ final class LocalAnalysis {
   }
 
   OwnerLoad computeLoad() {
-    return meter.computeLoad(services.localId());
+    long workMs = costs.takeEstimateMs(countBytes());
+    LOG.debug("window {}: {} bytes take {} ms of work", windowStartMs, countBytes(), workMs);
+    return meter.computeLoad(services.localId(), workMs);
+  }
+
+  long countBytes() {
+    return meter.countBytes();
+  }
+
+  /**
+   * Passes the counts so far to {@code onSummary} once all routes are there, or no bytes if the
+   * query comes first.
+   */
+  void takePartialSummary(Consumer<byte[]> onSummary) {
+    if (workers.isEmpty() || queried) {
+      onSummary.accept(new byte[0]);
+    } else if (context == null || !context.hasAllRoutes()) {
+      onAllRoutes = () -> takePartialSummary(onSummary);
+      cancelPartialRequest = () -> onSummary.accept(new byte[0]);
+    } else {
+      cancelPartialRequest = () -> {};
+      partialAttempt = attempt;
+      requestFromWorkers(
+          worker -> worker.takePartialSummary().orElse(new byte[0]),
+          answers -> {
+            answers.stream().filter(answer -> answer.length > 0).forEach(partialSummaries::add);
+            mergeSummaries(List.copyOf(partialSummaries), onSummary);
+          });
+    }
   }
 
   /** Passes the workers' merged answers to {@code onSummary}, or no bytes if there are none. */
   void answerQuery(byte[] query, Consumer<byte[]> onSummary) {
     queried = true;
+    cancelPartialRequest.run();
+    cancelPartialRequest = () -> {};
     if (workers.isEmpty()) {
       onSummary.accept(new byte[0]);
       return;
@@ -130,20 +179,40 @@ final class LocalAnalysis {
               services.loop().getMonotonicMs() - startMs);
           onSummary.accept(summary);
         };
+    requestFromWorkers(
+        worker -> worker.answer(query),
+        answers -> {
+          if (partialAttempt != attempt) {
+            answers.addAll(partialSummaries);
+          }
+          partialSummaries.clear();
+          mergeSummaries(answers, onMerged);
+        });
+  }
+
+  private void requestFromWorkers(
+      Function<WindowWorker, byte[]> function, Consumer<List<byte[]>> onAnswers) {
     List<byte[]> answers = new ArrayList<>();
+    int workerCount = workers.size();
     for (WorkerQueue worker : workers.values()) {
-      worker.answerQuery(
-          query,
+      worker.submitRequest(
+          function,
           answer -> {
             answers.add(answer);
-            if (workers.size() == 1) {
-              onMerged.accept(answer);
-            } else if (answers.size() == workers.size()) {
-              services
-                  .stepExecutor()
-                  .offload(attempt, windowStartMs, () -> Summaries.merge(answers), onMerged);
+            if (answers.size() == workerCount) {
+              onAnswers.accept(answers);
             }
           });
+    }
+  }
+
+  private void mergeSummaries(List<byte[]> summaries, Consumer<byte[]> onMerged) {
+    if (summaries.size() > 1) {
+      services
+          .stepExecutor()
+          .offload(attempt, windowStartMs, () -> Summaries.merge(summaries), onMerged);
+    } else {
+      onMerged.accept(summaries.isEmpty() ? new byte[0] : summaries.getFirst());
     }
   }
 
@@ -184,7 +253,7 @@ final class LocalAnalysis {
   }
 
   private WorkerQueue createWorker() {
-    WorkerQueue worker = new WorkerQueue(services, () -> attempt, meter::addWork);
+    WorkerQueue worker = new WorkerQueue(services, () -> attempt, costs);
     worker.setPaused(paused);
     if (model != null) {
       worker.setModel(model);

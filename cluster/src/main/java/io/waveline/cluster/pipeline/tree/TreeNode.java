@@ -10,7 +10,6 @@ import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -142,7 +141,9 @@ public final class TreeNode {
       TreeRequest request, List<byte[]> results, Consumer<Optional<byte[]>> responder) {
     if (results.size() == 1) {
       responder.accept(Optional.of(results.getFirst()));
-    } else if (request.type() == TreeRequest.Type.QUERY && !results.isEmpty()) {
+    } else if ((request.type() == TreeRequest.Type.QUERY
+            || request.type() == TreeRequest.Type.PARTIAL_COUNTS)
+        && !results.isEmpty()) {
       services
           .stepExecutor()
           .offload(
@@ -182,6 +183,7 @@ public final class TreeNode {
         analyses.setModel(request.windowStartMs(), request.query());
         onResult.accept(new byte[0]);
       }
+      case PARTIAL_COUNTS -> analyses.takePartialSummary(request.windowStartMs(), onResult);
       case FREEZE -> {
         frozenWindows.add(request.windowStartMs());
         owner.freezeWindow(
@@ -195,10 +197,7 @@ public final class TreeNode {
           answerQuery(request, onResult);
         }
       }
-      case LOAD -> {
-        analyses.releaseWindowsBefore(request.windowStartMs() + Windows.LENGTH_MS);
-        onResult.accept(analyses.takeLoad());
-      }
+      case LOAD -> onResult.accept(analyses.encodeLoad(request.windowStartMs()));
       case FIND_MESSAGES ->
           onResult.accept(
               new BinaryWriter()

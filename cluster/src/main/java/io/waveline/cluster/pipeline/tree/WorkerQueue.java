@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +17,15 @@ final class WorkerQueue {
   /** About 20 ms of work, so that a query of an earlier window does not wait long for a core. */
   private static final int MAX_TASK_BYTES = 1 << 20;
 
+  private record Request(Function<WindowWorker, byte[]> function, Consumer<byte[]> callback) {}
+
   private final NodeServices services;
   private final LongSupplier attempt;
-  private final LongConsumer onWorkMs;
+  private final CostMeter costs;
   private final Deque<byte[]> batches = new ArrayDeque<>();
   private final List<Consumer<WindowWorker>> updates = new ArrayList<>();
+  private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable WindowContext firstContext;
-  private byte[] query = {};
-  private @Nullable Consumer<byte[]> onAnswer;
   private boolean running;
   private boolean paused;
   private boolean closed;
@@ -32,10 +33,10 @@ final class WorkerQueue {
   /** Created and used on the compute pool. */
   private @Nullable WindowWorker worker;
 
-  WorkerQueue(NodeServices services, LongSupplier attempt, LongConsumer onWorkMs) {
+  WorkerQueue(NodeServices services, LongSupplier attempt, CostMeter costs) {
     this.services = services;
     this.attempt = attempt;
-    this.onWorkMs = onWorkMs;
+    this.costs = costs;
   }
 
   void addBatch(byte[] batch) {
@@ -57,14 +58,13 @@ final class WorkerQueue {
     startTask();
   }
 
-  /** Requires the complete context, and that no batch follows. */
-  void answerQuery(byte[] newQuery, Consumer<byte[]> callback) {
-    query = newQuery;
-    onAnswer = callback;
+  /** Applies {@code function} after all queued batches and earlier requests. */
+  void submitRequest(Function<WindowWorker, byte[]> function, Consumer<byte[]> callback) {
+    requests.add(new Request(function, callback));
     startTask();
   }
 
-  /** A paused worker runs only for a query. */
+  /** A paused worker runs only for a request. */
   void setPaused(boolean isPaused) {
     paused = isPaused;
     startTask();
@@ -79,20 +79,13 @@ final class WorkerQueue {
     if (running
         || closed
         || context == null
-        || (onAnswer == null && (paused || (batches.isEmpty() && updates.isEmpty())))) {
+        || (requests.isEmpty() && (paused || (batches.isEmpty() && updates.isEmpty())))) {
       return;
     }
-    Consumer<byte[]> callback = onAnswer;
-    onAnswer = null;
-    for (long byteCount = 0;
-        !batches.isEmpty() && (callback != null || byteCount < MAX_TASK_BYTES); ) {
-      byte[] batch = batches.remove();
-      byteCount += batch.length;
-      updates.add(target -> target.addBatch(batch));
-    }
+    long byteCount = moveBatchesToUpdates();
+    Request request = batches.isEmpty() ? requests.poll() : null;
     List<Consumer<WindowWorker>> taskUpdates = List.copyOf(updates);
     updates.clear();
-    byte[] taskQuery = query;
     running = true;
     long startMs = services.loop().getMonotonicMs();
     services
@@ -107,15 +100,26 @@ final class WorkerQueue {
                       : services.stepFactory().createWorker(context, services.counterPool());
               worker = target;
               taskUpdates.forEach(update -> update.accept(target));
-              return callback == null ? new byte[0] : target.answer(taskQuery);
+              return request == null ? new byte[0] : request.function.apply(target);
             },
             answer -> {
               running = false;
-              onWorkMs.accept(services.loop().getMonotonicMs() - startMs);
-              if (callback != null) {
-                callback.accept(answer);
+              costs.addTask(byteCount, services.loop().getMonotonicMs() - startMs);
+              if (request != null) {
+                request.callback.accept(answer);
               }
               startTask();
             });
+  }
+
+  /** Selects the batches of one task, and returns their size. */
+  private long moveBatchesToUpdates() {
+    long byteCount = 0;
+    while (!batches.isEmpty() && byteCount < MAX_TASK_BYTES) {
+      byte[] batch = batches.remove();
+      byteCount += batch.length;
+      updates.add(target -> target.addBatch(batch));
+    }
+    return byteCount;
   }
 }
