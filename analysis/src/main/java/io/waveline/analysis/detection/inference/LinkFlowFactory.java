@@ -8,7 +8,6 @@ import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.rounds.SampleRequest;
 import io.waveline.analysis.detection.rounds.TraceSample;
-import io.waveline.analysis.detection.scoring.GroupKey;
 import io.waveline.analysis.detection.scoring.Severity;
 import java.util.Comparator;
 import java.util.List;
@@ -70,8 +69,7 @@ record LinkFlowFactory(
         || (request.includesOutlier(record.hash(), record.level())
             && (flow.hasTrait(LinkFlow.UNANSWERED)
                 || flow.durationMs()
-                    >= new HealthyDuration(
-                            flow, observation.peers().findDistribution(flow.groupKey()))
+                    >= new HealthyDuration(flow, observation.peers()::findDistribution)
                         .findTailMs()));
   }
 
@@ -99,15 +97,10 @@ record LinkFlowFactory(
         observation.context().startMs() + record.endOffsetMs() - (long) record.durationMs(),
         record.durationMs(),
         Math.max(1, record.resolutionUs()) / 1000f,
-        // In its size class, a long record is ranked by its duration alone.
-        (traits & LinkFlow.CENSORED) != 0
-            ? Math.scalb(2f, GroupKey.getSizeClass(record.groupKey()))
-            : octets,
+        octets,
         dataPackets,
         isAckOnly ? dataPackets * SEGMENT_OCTETS : octets,
-        (traits & LinkFlow.SLICE) != 0
-            ? GroupKey.withSizeClass(record.groupKey(), GroupKey.LONG_RECORD_CLASS)
-            : record.groupKey(),
+        record.groupKey(),
         record.correction(),
         traits,
         record.servicePort(),

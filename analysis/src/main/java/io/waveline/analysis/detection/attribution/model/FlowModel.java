@@ -85,10 +85,7 @@ public final class FlowModel {
     this.unansweredRate = (float) unansweredRate;
     columns =
         new DurationColumns(
-            flows,
-            flows.stream()
-                .map(flow -> new HealthyDuration(flow, distributions.apply(flow.groupKey())))
-                .toList());
+            flows, flows.stream().map(flow -> new HealthyDuration(flow, distributions)).toList());
     handshakeTimedOut = columns.createHandshakeTimedOut();
     isUnanswered = new boolean[flows.size()];
     isReused = new boolean[flows.size()];

@@ -1,8 +1,10 @@
 package io.waveline.analysis.detection.attribution.model;
 
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.scoring.GroupKey;
 import io.waveline.analysis.detection.scoring.LogThroughput;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
+import java.util.function.LongFunction;
 
 /**
  * The distribution of the time that one flow would have taken on a healthy path. Peer groups hold
@@ -13,14 +15,34 @@ public final class HealthyDuration {
   /** Flows beyond this quantile are nearly all outliers of the medium band or a higher one. */
   private static final float TAIL_SHARE = 1f / 256;
 
+  /** A size class has streams if this share of its records is at least half as long as a slice. */
+  private static final float MIN_STREAM_SHARE = 0.25f;
+
   private final ThroughputDistribution distribution;
   private final float octetsPerSecondMs;
   private final float resolutionMs;
   private final int correction;
 
-  public HealthyDuration(LinkFlow flow, ThroughputDistribution distribution) {
-    this.distribution = distribution;
-    octetsPerSecondMs = 1000 * flow.rankedOctets();
+  /**
+   * In its size class, a long record is ranked by its duration alone. Where such durations are
+   * usual, a slice belongs to a stream, and is ranked by its throughput among other slices.
+   */
+  public HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions) {
+    ThroughputDistribution sizeClass = distributions.apply(flow.groupKey());
+    float classOctets = Math.scalb(2f, GroupKey.getSizeClass(flow.groupKey()));
+    boolean isStream =
+        flow.hasTrait(LinkFlow.SLICE)
+            && sizeClass.getShareBelow(
+                    LogThroughput.encode(2000 * classOctets / flow.durationMs())
+                        + flow.correction())
+                >= MIN_STREAM_SHARE;
+    distribution =
+        isStream
+            ? distributions.apply(
+                GroupKey.withSizeClass(flow.groupKey(), GroupKey.LONG_RECORD_CLASS))
+            : sizeClass;
+    boolean isRankedByDuration = !isStream && flow.hasTrait(LinkFlow.SLICE | LinkFlow.CENSORED);
+    octetsPerSecondMs = 1000 * (isRankedByDuration ? classOctets : flow.rankedOctets());
     resolutionMs = flow.resolutionMs();
     correction = flow.correction();
   }
