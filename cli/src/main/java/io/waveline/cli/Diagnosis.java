@@ -143,10 +143,14 @@ final class Diagnosis {
     }
   }
 
-  /** Only a complete window has diagnostics of its records. */
-  void checkRecords(Diagnostics diagnostics) {
+  /** {@code windows} has the diagnostics of the recent complete windows, latest first. */
+  void checkRecords(List<Diagnostics> windows) {
+    if (windows.isEmpty()) {
+      return;
+    }
+    Diagnostics diagnostics = windows.getFirst();
     Diagnostics.RecordCounts counts = diagnostics.records();
-    double total = Math.max(1, counts.scored() + counts.unscorable() + counts.unknownHost());
+    double total = countRecords(counts);
     addShare(
         "unknown_hosts",
         counts.unknownHost() / total,
@@ -157,9 +161,14 @@ final class Diagnosis {
         counts.untraceable() / total,
         "have no route to their destination, or start before the routing history",
         GapCause.UNTRACEABLE.getRemedy());
+    // One route change affects a large share of a small fabric's records, but only briefly.
     addShare(
         "ambiguous",
-        counts.ambiguous() / total,
+        windows.stream()
+            .map(Diagnostics::records)
+            .mapToDouble(records -> records.ambiguous() / countRecords(records))
+            .average()
+            .orElseThrow(),
         "overlap a route change on their path",
         GapCause.AMBIGUOUS.getRemedy());
     addShare(
@@ -195,6 +204,10 @@ final class Diagnosis {
               + " of the records yield a throughput",
           GapCause.SCORABLE_RECORDS.getRemedy());
     }
+  }
+
+  private static double countRecords(Diagnostics.RecordCounts counts) {
+    return Math.max(1, counts.scored() + counts.unscorable() + counts.unknownHost());
   }
 
   void addProblem(String check, String summary, String remedy) {

@@ -3,6 +3,7 @@ package io.waveline.cli;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.offline.DatasetAnalysis;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
+import io.waveline.analysis.verdict.Diagnostics;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.client.ClusterClient;
@@ -18,8 +19,10 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,8 @@ final class DoctorCommand implements Callable<Integer> {
 
   /** How far back to look for a complete window. */
   private static final long LOOKBACK_MS = 120 * Windows.LENGTH_MS;
+
+  private static final int EXAMINED_WINDOW_COUNT = 12;
 
   @Spec private CommandSpec spec;
   @Mixin private OutputOptions output;
@@ -93,21 +98,25 @@ final class DoctorCommand implements Callable<Integer> {
       }
       long lastStartMs = status.lastWindow().startMs();
       diagnosis.checkExporters(client.getJson("/api/v1/windows/" + lastStartMs, Verdict.class));
-      for (WindowLine window :
+      List<WindowLine> windows =
           client
               .getJsonLines(
                   "/api/v1/windows?from_ms=" + Math.max(0, lastStartMs - LOOKBACK_MS),
                   WindowLine.class)
-              .reversed()) {
-        if (window.status() == WindowLine.Status.COMPLETE) {
-          diagnosis.checkRecords(
-              client
-                  .getJson("/api/v1/windows/" + window.startMs(), Verdict.class)
-                  .details()
-                  .diagnostics());
-          return;
-        }
+              .reversed()
+              .stream()
+              .filter(window -> window.status() == WindowLine.Status.COMPLETE)
+              .limit(EXAMINED_WINDOW_COUNT)
+              .toList();
+      List<Diagnostics> recentDiagnostics = new ArrayList<>();
+      for (WindowLine window : windows) {
+        recentDiagnostics.add(
+            client
+                .getJson("/api/v1/windows/" + window.startMs(), Verdict.class)
+                .details()
+                .diagnostics());
       }
+      diagnosis.checkRecords(recentDiagnostics);
     }
   }
 
@@ -123,13 +132,17 @@ final class DoctorCommand implements Callable<Integer> {
                 warnings::add);
         StatusLine status = new StatusLine(spec.commandLine().getErr())) {
       Verdict latest = null;
-      Verdict latestComplete = null;
+      Deque<Diagnostics> recentDiagnostics = new ArrayDeque<>();
       Verdict examined = null;
       for (AnalyzedWindow window; (window = analysis.analyzeNextWindow()) != null; ) {
         // A capture ends inside its last window, so the one before it is examined.
         examined = latest == null ? window.verdict() : latest;
-        latestComplete =
-            examined.window().status() == WindowLine.Status.COMPLETE ? examined : latestComplete;
+        if (examined.window().status() == WindowLine.Status.COMPLETE) {
+          recentDiagnostics.addFirst(examined.details().diagnostics());
+        }
+        if (recentDiagnostics.size() > EXAMINED_WINDOW_COUNT) {
+          recentDiagnostics.removeLast();
+        }
         latest = window.verdict();
         status.update("analyzed up to " + Instant.ofEpochMilli(latest.window().endMs()));
       }
@@ -144,9 +157,7 @@ final class DoctorCommand implements Callable<Integer> {
         diagnosis.checkExporters(examined);
         monitoring = Monitoring.ofVerdict(examined, 0);
       }
-      if (latestComplete != null) {
-        diagnosis.checkRecords(latestComplete.details().diagnostics());
-      }
+      diagnosis.checkRecords(List.copyOf(recentDiagnostics));
     }
   }
 

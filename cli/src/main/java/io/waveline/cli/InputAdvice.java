@@ -37,9 +37,19 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "Correct sampling_interval in devices.csv, or the interval that the switch exports. Until then congestion cannot be ruled out on their links.");
       case IMPOSSIBLE_COUNTERS ->
           new InputAdvice(
-              "%,d switches export impossible octet or packet counters, which are ignored",
-              "%s in %3$.2g%% of records",
+              "%,d switches export impossible counters or sampling intervals, which are ignored",
+              "%s in %3$.3g%% of records",
               "Find the records with 'waveline decode', and check the switch's templates and firmware.");
+      case MISSING_FIELDS ->
+          new InputAdvice(
+              "%,d switches export records without octets, start and end times, a protocol or ports",
+              "%s in %3$.0f%% of records",
+              "Find the missing field with 'waveline decode', and add it to the switch's flow record: elements 1, 152 and 153, 4, or 7 and 11. Until then congestion cannot be ruled out on their links.");
+      case FLOW_TIMES ->
+          new InputAdvice(
+              "%,d switches export records that end after their export, or over 2 minutes before it; these count only as load",
+              "%s in %3$.0f%% of records",
+              "Compare end_us with export_time_ms in 'waveline decode'. Synchronize the line cards' clocks, lower the inactive timeout to a few seconds, or export elements 152 and 153.");
       case OUTBOUND_FLOWS ->
           new InputAdvice(
               "%,d switches export none of the flows that leave their rack",
@@ -47,7 +57,7 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "Meter the ingress of their host ports or the egress of their uplinks. Until then congestion cannot be ruled out on their links.");
       case SPEED_UNITS ->
           new InputAdvice(
-              "%,d links have a speed_gbps that is read as Mbit/s",
+              "%,d links have a speed_gbps that is read as Mbit/s, kbit/s or bit/s",
               "%s with %.0f",
               "State speed_gbps in Gbit/s in links.csv, such as 25 instead of 25000.");
       case OVERLOADED_LINKS ->
@@ -75,6 +85,11 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d exporters never change their sequence number, so coverage may omit their lost datagrams",
               "%s",
               "Update their firmware or select another export protocol. Until then compare their export counters with the relay's.");
+      case IRREGULAR_SEQUENCE_NUMBERS ->
+          new InputAdvice(
+              "%,d exporters send no two consecutive sequence numbers, so their coverage is uncertain",
+              "%s",
+              "If a load balancer spreads their datagrams, send all of them to Waveline. Otherwise update their firmware or select another export protocol.");
       case DROPPED_SAMPLES ->
           new InputAdvice(
               "%,d sFlow agents report dropped samples in their drops counter",

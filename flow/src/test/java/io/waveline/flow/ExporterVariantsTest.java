@@ -213,6 +213,19 @@ class ExporterVariantsTest {
     assertThat(sink.warnings).hasSize(isStandard ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, 1_000_000_000, 1L << 32})
+  void readsUnixTimeInTheNtpElements(long unitsPerSecond) {
+    long end = NOW_SECONDS * unitsPerSecond;
+    sendPayload(
+        buildIpfix(
+            buildIpfixTemplate(256, 156, 8, 157, 8),
+            buildSet(256, encode(8, end - unitsPerSecond / 4, end))));
+    assertThat(sink.records)
+        .extracting("startUs", "endUs")
+        .containsExactly(tuple(NOW_SECONDS * 1_000_000L - 250_000, NOW_SECONDS * 1_000_000L));
+  }
+
   @Test
   void marksAnSflowSampleOfItsOutputInterfaceAsEgress() {
     sendPayload(

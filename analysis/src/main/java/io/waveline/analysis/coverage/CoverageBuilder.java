@@ -66,7 +66,7 @@ final class CoverageBuilder {
       unknown.add(entry);
     } else {
       seenDevices.set(device);
-      constantSequenceSwitches.set(device, observation.hasConstantSequence);
+      constantSequenceSwitches.set(device, observation.hidesLoss());
       recordCountByDevice[device] = (float) observation.recordCount;
       missingRecordsByDevice[device] =
           (float) Math.max(0, lostRecords + (double) observation.droppedSampleCount);
@@ -75,7 +75,7 @@ final class CoverageBuilder {
 
   private void addProblems(IpAddress address, ExporterObservation observation) {
     long droppedCount = observation.droppedSampleCount;
-    if (droppedCount == 0 && !observation.hasConstantSequence) {
+    if (droppedCount == 0 && !observation.hidesLoss()) {
       return;
     }
     String name =
@@ -84,6 +84,9 @@ final class CoverageBuilder {
             : topology.getDeviceName(observation.device);
     if (observation.hasConstantSequence) {
       problems.addSubject(InputProblem.Kind.SEQUENCE_NUMBERS, name, 0);
+    }
+    if (observation.hasIrregularSequence) {
+      problems.addSubject(InputProblem.Kind.IRREGULAR_SEQUENCE_NUMBERS, name, 0);
     }
     if (droppedCount > 0) {
       problems.addSubject(

@@ -80,8 +80,10 @@ public final class CoverageEstimator {
     double lostMessages = 0;
     double emittedMessages = 1;
     for (ExporterObservation observation : observations) {
-      lostMessages += observation.lostMessages;
-      emittedMessages += observation.lostMessages + observation.messageCount;
+      if (!observation.hidesLoss()) {
+        lostMessages += observation.lostMessages;
+        emittedMessages += observation.lostMessages + observation.messageCount;
+      }
     }
     for (int index = 0; index < exporters.size(); index++) {
       ExporterObservation observation = observations.get(index);
@@ -89,8 +91,13 @@ public final class CoverageEstimator {
       observation.correctForLoss(
           Math.min(
               MAX_LOSS_RATE,
-              (observation.lostMessages + PRIOR_MESSAGE_COUNT * lostMessages / emittedMessages)
-                  / (observation.lostMessages + observation.messageCount + PRIOR_MESSAGE_COUNT)));
+              observation.hidesLoss()
+                  ? lostMessages / emittedMessages
+                  : (observation.lostMessages
+                          + PRIOR_MESSAGE_COUNT * lostMessages / emittedMessages)
+                      / (observation.lostMessages
+                          + observation.messageCount
+                          + PRIOR_MESSAGE_COUNT)));
     }
 
     long windowSecond = context.startMs() / 1000;
@@ -124,33 +131,29 @@ public final class CoverageEstimator {
   }
 
   private Map<IpAddress, ExporterObservation> observeStreams(List<StreamTally> tallies) {
-    Map<StreamKey, DomainStreams> domains = LinkedHashMap.newLinkedHashMap(streams.size());
+    Map<StreamKey, ExporterStreams> groups = LinkedHashMap.newLinkedHashMap(streams.size());
     for (StreamModel stream : streams) {
       stream.advanceWindow();
-      domains
-          .computeIfAbsent(stream.key.withSourcePort(0), _ -> new DomainStreams())
+      groups
+          .computeIfAbsent(stream.key.toProtocolKey(), _ -> new ExporterStreams())
           .models
           .add(stream);
     }
 
     Map<IpAddress, ExporterObservation> observations = HashMap.newHashMap(exporters.size());
     for (int start = 0, end = 0; start < tallies.size(); start = end) {
-      StreamKey key = tallies.get(start).key.withSourcePort(0);
-      boolean isActive = false;
-      while (end < tallies.size() && tallies.get(end).key.withSourcePort(0).equals(key)) {
-        isActive |= tallies.get(end++).activeMessageCount > 0;
+      StreamKey key = tallies.get(start).key.toProtocolKey();
+      while (end < tallies.size() && tallies.get(end).key.toProtocolKey().equals(key)) {
+        end++;
       }
-      // Counter samples advance a stream's numbers, but say nothing about flow export.
-      ExporterObservation observation =
-          isActive
-              ? observations.computeIfAbsent(key.exporter(), _ -> new ExporterObservation())
-              : new ExporterObservation();
-      domains
-          .computeIfAbsent(key, _ -> new DomainStreams())
-          .observe(tallies.subList(start, end), observation);
+      groups
+          .computeIfAbsent(key, _ -> new ExporterStreams())
+          .observeTallies(
+              tallies.subList(start, end),
+              () -> observations.computeIfAbsent(key.exporter(), _ -> new ExporterObservation()));
     }
     streams.clear();
-    domains.values().forEach(domain -> streams.addAll(domain.models));
+    groups.values().forEach(group -> streams.addAll(group.models));
     return observations;
   }
 

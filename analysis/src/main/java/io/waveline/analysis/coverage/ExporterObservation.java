@@ -24,6 +24,9 @@ final class ExporterObservation {
   /** Whether a stream never changes its sequence number, so that its loss cannot be measured. */
   boolean hasConstantSequence;
 
+  /** Whether the numbers of a stream have never followed a {@link SequenceRule}. */
+  boolean hasIrregularSequence;
+
   /** The result of {@link HiddenLoss}. It is signed, so that its noise cancels over exporters. */
   double hiddenLossRecords;
 
@@ -69,6 +72,11 @@ final class ExporterObservation {
         iteration++) {
       messageRate = deliveredRate * (1 - StrictMath.pow(lossRate, messageRate)) / (1 - lossRate);
     }
+  }
+
+  /** Returns whether a datagram can be lost without leaving a gap that counts. */
+  boolean hidesLoss() {
+    return hasConstantSequence || hasIrregularSequence;
   }
 
   /** Returns the records emitted in an active second. */

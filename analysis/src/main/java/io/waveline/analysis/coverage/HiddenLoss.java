@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 
 /**
- * Estimates the loss of exporters with a constant sequence number from their usual volume.
+ * Estimates the loss of exporters with a constant sequence number from the others' loss and from
+ * their usual volume.
  *
- * <p>Null model: such an exporter misses its forecast by no more than the others do in the window.
- * A shortfall is loss if it is significant by itself, or if the sum over all such exporters is.
+ * <p>Null model: such an exporter loses datagrams at the others' rate, and misses its forecast by
+ * no more than they do in the window. A further shortfall is loss if it is significant by itself,
+ * or if the sum over all such exporters is.
  */
 final class HiddenLoss {
   /** Volumes have heavier tails than a normal distribution. */
@@ -21,40 +23,47 @@ final class HiddenLoss {
   /** The standard deviation of a normal distribution over its median absolute deviation. */
   private static final double DEVIATION_FACTOR = 1.48;
 
-  /** While the other exporters lose this share, a total shortfall needs no significance. */
-  private static final double MIN_SHARED_LOSS_RATE = 0.03;
-
   private record Shortfall(ExporterObservation observation, double records, double variance) {}
 
   private HiddenLoss() {}
 
-  /** Sets {@link ExporterObservation#hiddenLossRecords}, given each expected volume. */
+  /**
+   * Adds the loss of the null model, and sets {@link ExporterObservation#hiddenLossRecords}, given
+   * each expected volume.
+   */
   static void estimateAll(
       List<ActivityModel> exporters, List<ExporterObservation> observations, long windowSecond) {
-    if (observations.stream().noneMatch(observation -> observation.hasConstantSequence)) {
+    if (observations.stream().noneMatch(ExporterObservation::hidesLoss)) {
       return;
     }
     DoubleArrayList measuredScores = new DoubleArrayList();
     DoubleArrayList constantScores = new DoubleArrayList();
-    double measuredExcessLoss = 0;
+
     List<Shortfall> shortfalls = new ArrayList<>();
     double totalRecords = 0;
     double totalVariance = 0;
     for (int index = 0; index < exporters.size(); index++) {
       ExporterObservation observation = observations.get(index);
+      if (observation.hidesLoss()) {
+        // TailEstimate has the datagrams after the last one that arrived.
+        observation.missingRecords +=
+            observation.recordCount
+                * observation.lossRate
+                / (1 - observation.lossRate)
+                * observation.messageCount
+                / (observation.messageCount + 1);
+      }
       double expected = exporters.get(index).predictRecords(observation, windowSecond);
       if (expected > 0) {
         double records = expected - (double) observation.recordCount - observation.missingRecords;
         double variance =
             expected * (1 + expected * MIN_RELATIVE_DEVIATION * MIN_RELATIVE_DEVIATION);
-        (observation.hasConstantSequence ? constantScores : measuredScores)
+        (observation.hidesLoss() ? constantScores : measuredScores)
             .add(records / Math.sqrt(variance));
-        if (observation.hasConstantSequence) {
+        if (observation.hidesLoss()) {
           shortfalls.add(new Shortfall(observation, records, variance));
           totalRecords += records;
           totalVariance += variance;
-        } else {
-          measuredExcessLoss += observation.missingRecords - MIN_SHARED_LOSS_RATE * expected;
         }
       }
     }
@@ -62,8 +71,7 @@ final class HiddenLoss {
         findMedian(
             DoubleStream.concat(listDeviations(measuredScores), listDeviations(constantScores)));
     double minScore = MIN_STANDARD_SCORE * Math.max(1, DEVIATION_FACTOR * spread);
-    boolean isWidespread =
-        totalRecords > (measuredExcessLoss > 0 ? 0 : minScore * Math.sqrt(totalVariance));
+    boolean isWidespread = totalRecords > minScore * Math.sqrt(totalVariance);
     for (Shortfall shortfall : shortfalls) {
       if (isWidespread || shortfall.records > minScore * Math.sqrt(shortfall.variance)) {
         shortfall.observation.hiddenLossRecords = shortfall.records;

@@ -14,6 +14,11 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
     return new StreamKey(exporter, protocol, domain, port);
   }
 
+  /** Returns the key that all streams of this exporter and protocol share. */
+  StreamKey toProtocolKey() {
+    return new StreamKey(exporter, protocol, 0, 0);
+  }
+
   static StreamKey readFrom(BinaryReader reader) {
     return new StreamKey(
         readAddress(reader), reader.readByte(), reader.readVarLong(), reader.readVarInt());

@@ -22,11 +22,23 @@ final class StreamModel {
 
   private static final int MAX_REORDER_SECONDS = 5;
 
+  /** Gaps of an irregular stream up to this size may be messages that a load balancer diverted. */
+  private static final int MAX_BALANCED_GAP_MESSAGES = 8;
+
+  // The irregularity rises by 1 with each pair of adjacent messages, and falls if a rule fits it.
+  private static final int MATCH_WEIGHT = 10;
+  private static final int MIN_REPORTED_IRREGULARITY = 10;
+  private static final int MAX_IRREGULARITY = 50;
+
+  /** A stream that reaches this value keeps it, so that heavy loss is still measured. */
+  private static final int MIN_IRREGULARITY = -100;
+
   StreamKey key;
 
   /** The recent {@link StreamTally#matchCounts}, with the pairs that span two windows. */
   private final int[] matchCounts = new int[SequenceRule.COUNT];
 
+  private int irregularity;
   private int lastSequence;
   private int lastSize;
 
@@ -54,6 +66,7 @@ final class StreamModel {
     for (SequenceRun run : runs) {
       receivedUnits += Integer.toUnsignedLong(run.endSequence() - run.startSequence());
     }
+    boolean isIrregular = irregularity >= MIN_REPORTED_IRREGULARITY;
     boolean countsRecords = rule != SequenceRule.MESSAGES;
     double undecodedRecords = tally.estimateUndecodedRecords();
     double recordsPerMessage = tally.estimateRecordsPerMessage();
@@ -66,6 +79,8 @@ final class StreamModel {
     double partialSecond =
         0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
 
+    boolean countsGaps =
+        !isIrregular || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage);
     double missingUnits = 0;
     double randomMissingUnits = 0;
     boolean hasPredecessor = unitsPerSecond > 0;
@@ -88,6 +103,7 @@ final class StreamModel {
       // Small negative gaps cancel positive ones while the rule is being learned. A higher number
       // with an earlier time was sent before a reset.
       if (hasPredecessor
+          && countsGaps
           && elapsedSeconds >= 0
           && gap >= -4 * unitsPerMessage
           && gap <= maxRate * (elapsedSeconds + 1.0)) {
@@ -125,6 +141,7 @@ final class StreamModel {
     observation.messageCount += tally.activeMessageCount;
     observation.droppedSampleCount += tally.droppedSampleCount;
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
+    observation.hasIrregularSequence |= isIrregular;
     observation.recordCount += tally.recordCount;
     observation.activeSeconds |= tally.activeSeconds;
     for (int second = 0; second < WINDOW_SECONDS; second++) {
@@ -145,20 +162,41 @@ final class StreamModel {
     }
   }
 
+  private static boolean hasSmallGaps(List<SequenceRun> runs, double maxMeanGap) {
+    double sum = 0;
+    for (int index = 1; index < runs.size(); index++) {
+      sum +=
+          (double)
+              Integer.toUnsignedLong(
+                  runs.get(index).startSequence() - runs.get(index - 1).endSequence());
+    }
+    return sum < maxMeanGap * (runs.size() - 1);
+  }
+
   private SequenceRule learnRule(StreamTally tally) {
     MessageRun run = tally.runs.getFirst();
+    int[] windowCounts = tally.matchCounts.clone();
+    int pairCount = tally.messageCount - 1;
     if (unitsPerSecond > 0) {
       SequenceRule.countMatches(
-          lastSequence, lastSize, run.firstSequence(), run.firstSize(), matchCounts);
+          lastSequence, lastSize, run.firstSequence(), run.firstSize(), windowCounts);
+      pairCount++;
     }
     int maxCount = 0;
     for (int code = 0; code < matchCounts.length; code++) {
-      matchCounts[code] += tally.matchCounts[code];
+      matchCounts[code] += windowCounts[code];
       maxCount = Math.max(maxCount, matchCounts[code]);
     }
     SequenceRule rule = tally.unit.standardRule.selectBest(matchCounts, 1);
     for (int code = 0; maxCount > MAX_MATCH_COUNT && code < matchCounts.length; code++) {
       matchCounts[code] /= Math.ceilDiv(maxCount, MAX_MATCH_COUNT);
+    }
+    if (irregularity > MIN_IRREGULARITY) {
+      irregularity =
+          Math.clamp(
+              (long) irregularity + pairCount - (long) MATCH_WEIGHT * windowCounts[rule.code],
+              MIN_IRREGULARITY,
+              MAX_IRREGULARITY);
     }
     return tally.restrictRule(rule);
   }
@@ -193,7 +231,8 @@ final class StreamModel {
         .writeFloat(unitsPerSecond)
         .writeList(latestRuns, SequenceRun::writeTo)
         .writeList(earlierRuns, SequenceRun::writeTo)
-        .writeVarLong(lastSize);
+        .writeVarLong(lastSize)
+        .writeSignedVarLong(irregularity);
     for (int count : matchCounts) {
       writer.writeByte(count);
     }
@@ -213,6 +252,7 @@ final class StreamModel {
       model.lastSize = 1;
     } else {
       model.lastSize = reader.readVarInt();
+      model.irregularity = (int) reader.readSignedVarLong();
       Arrays.setAll(model.matchCounts, _ -> reader.readByte());
     }
     return model;

@@ -32,16 +32,14 @@ final class VolumeForecast {
     double recentVolume = 1;
     // The volume of an exporter with a constant sequence number may lack lost records.
     boolean hasMeasuredPeers =
-        observations.stream()
-                .filter(peer -> peer.messageCount > 0 && !peer.hasConstantSequence)
-                .count()
+        observations.stream().filter(peer -> peer.messageCount > 0 && !peer.hidesLoss()).count()
             >= MIN_PEER_COUNT;
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
       if (observation.messageCount > 0
           && exporter.recordsPerActiveSecond > 0
-          && !(hasMeasuredPeers && observation.hasConstantSequence)) {
+          && !(hasMeasuredPeers && observation.hidesLoss())) {
         double volume = observation.getVolume();
         presentVolume += volume;
         recentVolume += exporter.recordsPerActiveSecond;

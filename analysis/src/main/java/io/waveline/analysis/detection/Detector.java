@@ -271,7 +271,8 @@ public final class Detector {
     }
     return new ExporterEstimates(
         new Capacities(topology, state.baselines(), exporters.findUnknownLoadSwitches(topology)),
-        exporters.estimateSliceLatencies(topology, coverage.constantSequenceSwitches()));
+        exporters.estimateSliceLatencies(
+            topology, coverage.constantSequenceSwitches(), coverage.coverage()));
   }
 
   private Detection concludeWindow(

@@ -17,6 +17,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,10 @@ final class LinkClassifier {
   private final BitSet distrustedSwitches;
   private final Positions positions;
   private final BitSet stoppedLinks;
+
+  /** The devices with a masked link, whose other links have many records without a score. */
+  private final BitSet maskedDevices = new BitSet();
+
   private final float[] expectedByGroup;
   private final float[] observedByGroup;
   private final double minExpectedCount;
@@ -63,6 +68,10 @@ final class LinkClassifier {
     stoppedLinks = state.stopped().directedLinks();
     context = observation.context();
     topology = context.topology();
+    observation.maskedLinks().stream()
+        .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
+        .map(topology::getSourceDevice)
+        .forEach(maskedDevices::set);
     expectedByGroup = new float[4 * topology.getSwitchCount()];
     observedByGroup = new float[4 * topology.getSwitchCount()];
     minExpectedCount = MIN_EXPECTED_COUNT * observation.counts().getTraceStride();
@@ -221,7 +230,13 @@ final class LinkClassifier {
   }
 
   private float getObservedCount(int directedLink) {
-    return observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.MILD);
+    boolean isNearMask =
+        maskedDevices.get(topology.getSourceDevice(directedLink))
+            || maskedDevices.get(topology.getTargetDevice(directedLink));
+    return observation
+        .counts()
+        .getExposure(
+            directedLink >> 1, directedLink & 1, isNearMask ? Severity.STALLED : Severity.MILD);
   }
 
   private float getMeanCount(int directedLink) {

@@ -22,6 +22,10 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     SAMPLING_INTERVALS,
     /** The value is the recent share of records. */
     IMPOSSIBLE_COUNTERS,
+    /** The value is the recent share of records. */
+    MISSING_FIELDS,
+    /** The value is the recent share of records. */
+    FLOW_TIMES,
     OUTBOUND_FLOWS,
     /** The value is the stated speed. */
     SPEED_UNITS,
@@ -33,6 +37,7 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     CONTRADICTED_PORTS,
     UNCONFIRMED_ECMP_ORDER,
     SEQUENCE_NUMBERS,
+    IRREGULAR_SEQUENCE_NUMBERS,
     /** The value is the window's share of samples. */
     DROPPED_SAMPLES;
 

@@ -125,6 +125,61 @@ class SequenceVariantsTest {
   }
 
   @Test
+  void assumesThatAConstantNumberHidesTheLossOfTheOthers() {
+    SplittableRandom random = new SplittableRandom(1);
+    while (windowIndex < 6) {
+      for (int exporter = 0; exporter < EXPORTER_COUNT; exporter++) {
+        for (int index = 0; index < 15; index++) {
+          if (random.nextDouble() >= 0.2) {
+            getTally(exporter, 0, SequenceUnit.DATAGRAMS)
+                .addMessage(exporter % 2 * (15 * windowIndex + index), 1, index / 3, 20, 0);
+          }
+        }
+      }
+      WindowCoverage coverage = advanceWindow(FABRIC);
+      if (windowIndex > 2) {
+        assertThat(coverage.coverage())
+            .isCloseTo((double) coverage.recordCount() / (EXPORTER_COUNT * 300), within(0.02));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0.5", "1400, 1", "16777216, 1"})
+  void reportsNumbersThatFollowNoRule(int step, double expectedCoverage) {
+    WindowCoverage coverage = null;
+    while (windowIndex < 3) {
+      for (int index = 0; index < 40; index++) {
+        getTally(0, 0, SequenceUnit.DATAGRAMS)
+            .addMessage(step * (40 * windowIndex + index), 1, index / 8, 20, 0);
+      }
+      coverage = advanceWindow(FABRIC);
+    }
+    assertThat(coverage.coverage()).isCloseTo(expectedCoverage, within(0.02));
+    assertThat(coverage.report().inputProblems())
+        .extracting(InputProblem::kind)
+        .containsExactly(InputProblem.Kind.IRREGULAR_SEQUENCE_NUMBERS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "true, 0.9", "false, 1", "false, 0.9"})
+  void measuresDomainsWithSharedOrSeparateCounters(boolean isShared, double expectedCoverage) {
+    while (windowIndex < 4) {
+      for (int index = 0; index < 30; index++) {
+        int sequence = 30 * windowIndex + index;
+        if (expectedCoverage == 1 || index % 10 != 4) {
+          tallies
+              .computeIfAbsent(
+                  new StreamKey(StarFabric.getExporter(0), 1, index % 3, 0),
+                  key -> new StreamTally(key, SequenceUnit.DATAGRAMS))
+              .addMessage(isShared ? sequence : sequence / 3, 1, index / 6, 20, 0);
+        }
+      }
+      assertThat(advanceWindow(FABRIC).coverage()).isCloseTo(expectedCoverage, within(0.01));
+    }
+  }
+
+  @Test
   void countsDroppedSamplesInFullOnlyForTheirOwnSwitch() {
     addRegularMessages(0, SequenceUnit.UNTIMED_DATAGRAMS);
     getTally(0, 0, SequenceUnit.UNTIMED_DATAGRAMS).addDroppedSamples(9900);

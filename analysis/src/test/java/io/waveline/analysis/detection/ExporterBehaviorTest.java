@@ -19,7 +19,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verdicts when some switches export differently from the others. */
@@ -49,6 +51,95 @@ class ExporterBehaviorTest {
         });
     assertCongestionRaisesNoAlarm();
     assertThat(getDiagnostics().records().redundant()).isZero();
+  }
+
+  @Test
+  void countsEgressRecordsOfOtherFlowsThanTheIngressRecords() {
+    changeRecords((_, record) -> record.flags = record.sourcePort % 2 * FlowRecord.EGRESS);
+    fabric.runWindows(5, HEALTHY);
+    assertThat(getDiagnostics().records().redundant()).isZero();
+  }
+
+  @Test
+  void doesNotTakeIngressAcksForTheOriginalsOfEgressData() {
+    fabric.rackExport =
+        (_, record, writer) -> {
+          record.flags = FlowRecord.EGRESS;
+          writer.addRecord(record);
+          long source = record.sourceLow;
+          int sourcePort = record.sourcePort;
+          record.sourceLow = record.destinationLow;
+          record.destinationLow = source;
+          record.sourcePort = record.destinationPort;
+          record.destinationPort = sourcePort;
+          record.octets = 52 * record.packets;
+          record.egressIfindex = 0;
+          record.flags = 0;
+          writer.addRecord(record);
+        };
+    fabric.runWindows(5, HEALTHY);
+    assertThat(getDiagnostics().records().redundant()).isZero();
+  }
+
+  static Stream<Arguments> listInvalidRecords() {
+    return Stream.of(
+        describeChange(Kind.MISSING_FIELDS, record -> record.octets = 0),
+        describeChange(Kind.MISSING_FIELDS, record -> record.protocol = 0),
+        describeChange(Kind.MISSING_FIELDS, record -> record.timeResolutionUs = 0),
+        describeChange(Kind.FLOW_TIMES, record -> shiftTimes(record, 3_600_000_000L)),
+        describeChange(Kind.FLOW_TIMES, record -> shiftTimes(record, -3_600_000_000L)),
+        describeChange(
+            Kind.IMPOSSIBLE_COUNTERS,
+            record ->
+                record.samplingInterval = record.sourcePort % 50 == 0 ? Integer.MAX_VALUE : 1));
+  }
+
+  private static Arguments describeChange(Kind kind, Consumer<FlowRecord> change) {
+    return Arguments.of(kind, change);
+  }
+
+  private static void shiftTimes(FlowRecord record, long offsetUs) {
+    record.startUs += offsetUs;
+    record.endUs += offsetUs;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidRecords")
+  void namesTheSwitchWithInvalidRecords(Kind kind, Consumer<FlowRecord> change) {
+    changeRecords(
+        (rack, record) -> {
+          if (rack == RACK) {
+            change.accept(record);
+          }
+        });
+    fabric.runWindows(3, HEALTHY);
+    assertThat(listSubjects(kind))
+        .extracting(InputProblem.Subject::name)
+        .containsExactly("rack" + RACK);
+    assertThat(getDiagnostics().contradictions()).isEmpty();
+    assertThat(getDiagnostics().records().untraceable()).isZero();
+  }
+
+  @Test
+  void doesNotTakeCorruptStartTimesForALongTimeout() {
+    changeRecords((_, record) -> record.startUs -= record.sourcePort % 100 == 0 ? 1000L << 32 : 0);
+    fabric.runWindows(4, HEALTHY);
+    assertThat(getDiagnostics().activeTimeoutSeconds()).isEqualTo(10);
+    assertThat(getDiagnostics().longTimeouts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 100, 1", "6, 100, 100000"})
+  void reportsAnIntervalThatManySwitchesMisstate(
+      int rackCount, int trueInterval, int statedInterval) {
+    changeRecords(
+        (rack, record) ->
+            record.samplingInterval = rack < rackCount ? statedInterval : trueInterval);
+    fabric.runWindows(4, HEALTHY);
+    assertThat(listSubjects(Kind.SAMPLING_INTERVALS))
+        .extracting(InputProblem.Subject::name)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, rackCount).mapToObj(rack -> "rack" + rack).toList());
   }
 
   @Test
@@ -83,10 +174,14 @@ class ExporterBehaviorTest {
         };
     assertThat(countWindowsUntilAlarm(fabric, addSlices))
         .isLessThanOrEqualTo(USUAL_ALARM_WINDOWS + 1);
-    Diagnostics diagnostics = fabric.verdicts.get(10).details().diagnostics();
-    assertThat(diagnostics.records().untraceable()).isZero();
-    assertThat(diagnostics.activeTimeoutSeconds()).isEqualTo(10);
-    assertThat(diagnostics.longTimeouts()).isEmpty();
+    assertThat(fabric.verdicts)
+        .map(verdict -> verdict.details().diagnostics())
+        .allSatisfy(
+            diagnostics -> {
+              assertThat(diagnostics.records().untraceable()).isZero();
+              assertThat(diagnostics.activeTimeoutSeconds()).isEqualTo(10);
+              assertThat(diagnostics.longTimeouts()).isEmpty();
+            });
   }
 
   @ParameterizedTest
@@ -129,7 +224,7 @@ class ExporterBehaviorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 10000", "100, 1"})
+  @CsvSource({"1, 10000", "100, 1", "100, 10"})
   void reportsAMistypedSamplingInterval(int trueInterval, int statedInterval) {
     changeRecords(
         (rack, record) -> record.samplingInterval = rack == 5 ? statedInterval : trueInterval);
@@ -145,11 +240,13 @@ class ExporterBehaviorTest {
             });
   }
 
-  @Test
-  void readsSpeedsInMegabitsPerSecond() {
-    fabric.speedFactor = 1000;
+  @ParameterizedTest
+  @ValueSource(doubles = {1e3, 1e9})
+  void readsSpeedsInOtherUnits(double factor) {
+    fabric.speedFactor = factor;
     assertCongestionRaisesNoAlarm();
-    assertThat(listSubjects(Kind.SPEED_UNITS)).contains(new InputProblem.Subject("host0", 10_000));
+    assertThat(listSubjects(Kind.SPEED_UNITS))
+        .contains(new InputProblem.Subject("host0", 10 * factor));
   }
 
   private void changeRecords(BiConsumer<Integer, FlowRecord> change) {

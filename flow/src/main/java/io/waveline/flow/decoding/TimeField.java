@@ -7,6 +7,8 @@ import io.waveline.flow.InformationElement;
 record TimeField(Encoding encoding, Field field) {
   static final TimeField ABSENT = new TimeField(Encoding.ABSENT, Field.ABSENT);
 
+  private static final long MAX_FLOW_AGE_US = 365 * 86_400_000_000L;
+
   /** The encodings in order of preference, with their start and end elements. */
   enum Encoding {
     NTP_NANOSECONDS(
@@ -81,7 +83,30 @@ record TimeField(Encoding encoding, Field field) {
     }
     return encoding == Encoding.SECONDS || value == 0
         ? value * 1_000_000
-        : convertNtp(value, set.hasNanosecondFractions);
+        : convertAbsoluteTime(value, set);
+  }
+
+  /** Some exporters write Unix time into the NTP elements. The export time tells the encoding. */
+  private static long convertAbsoluteTime(long value, DataSet set) {
+    long timeUs = convertNtp(value, set.hasNanosecondFractions);
+    return isPlausible(timeUs, set) ? timeUs : convertUnixTime(value, set, timeUs);
+  }
+
+  private static long convertUnixTime(long value, DataSet set, long defaultUs) {
+    long fixedPointUs =
+        convertNtp(
+            value + (InformationElement.NTP_EPOCH_OFFSET_SECONDS << 32),
+            set.hasNanosecondFractions);
+    if (isPlausible(fixedPointUs, set)) {
+      return fixedPointUs;
+    }
+    return isPlausible(value / 1000, set)
+        ? value / 1000
+        : isPlausible(value, set) ? value : defaultUs;
+  }
+
+  private static boolean isPlausible(long timeUs, DataSet set) {
+    return Math.abs(timeUs - set.exportTimeMs * 1000) < MAX_FLOW_AGE_US;
   }
 
   /** The unsigned 32-bit difference of the epochs also covers the NTP era that starts in 2036. */

@@ -30,8 +30,14 @@ final class ExporterModel {
 
   private static final double MIN_STILL_REPEATED_SHARE = 0.5;
   private static final double MIN_OUTBOUND_SHARE = 0.01;
-  private static final double MAX_IMPOSSIBLE_SHARE = 0.1;
+  static final double MAX_INVALID_SHARE = 0.1;
   private static final double MIN_SCALED_SHARE = 0.05;
+
+  /** Repetition is refuted by this many windows in which the two directions have other flows. */
+  private static final int MAX_MISMATCH_COUNT = 2;
+
+  /** The {@link #mismatchCount} after one flow was seen in both directions. */
+  private static final int CONFIRMED_MISMATCH_COUNT = -30;
 
   /** The counts of the latest window, which are not in the checkpoint. */
   long[] counts = new long[ExporterCounts.COLUMN_COUNT];
@@ -43,9 +49,14 @@ final class ExporterModel {
   float windowCount;
 
   float intervalFactor = 1;
+
+  /** Whether the outbound load is impossible by a factor near the sampling interval. */
+  boolean hasScaledLoad;
+
   private final SliceModel slices;
   private int flags;
   private int longestSeconds;
+  private int mismatchCount;
 
   ExporterModel() {
     slices = new SliceModel();
@@ -55,8 +66,10 @@ final class ExporterModel {
     slices = new SliceModel(reader);
     flags = reader.readByte();
     longestSeconds = reader.readVarInt();
+    mismatchCount = (int) reader.readSignedVarLong();
     windowCount = reader.readFloat();
     intervalFactor = reader.readFloat();
+    hasScaledLoad = reader.readBoolean();
     for (int columns = reader.readVarInt(); columns != 0; columns &= columns - 1) {
       sums[Integer.numberOfTrailingZeros(columns)] = reader.readFloat();
     }
@@ -64,8 +77,8 @@ final class ExporterModel {
 
   void writeTo(BinaryWriter writer) {
     slices.writeTo(writer);
-    writer.writeByte(flags).writeVarLong(longestSeconds);
-    writer.writeFloat(windowCount).writeFloat(intervalFactor);
+    writer.writeByte(flags).writeVarLong(longestSeconds).writeSignedVarLong(mismatchCount);
+    writer.writeFloat(windowCount).writeFloat(intervalFactor).writeBoolean(hasScaledLoad);
     int columns = 0;
     for (int column = 0; column < sums.length; column++) {
       columns |= sums[column] == 0 ? 0 : 1 << column;
@@ -75,7 +88,7 @@ final class ExporterModel {
     }
   }
 
-  void learnWindow(long[] windowCounts, long endSecond) {
+  void learnWindow(long[] windowCounts, long endSecond, boolean isPacketSampled) {
     counts = windowCounts;
     windowCount = windowCount * RETENTION + 1;
     for (int column = 0; column < sums.length; column++) {
@@ -86,17 +99,52 @@ final class ExporterModel {
 
     SliceSample longest = SliceSample.decodeByDuration(counts[ExporterCounts.LONGEST_SLICE]);
     slices.addSample(longest);
-    slices.addSample(SliceSample.decodeByIdentity(counts[ExporterCounts.RANDOM_SLICE]));
+    SliceSample random = SliceSample.decodeByIdentity(counts[ExporterCounts.RANDOM_SLICE]);
+    slices.addSample(random);
     slices.expireSamples(endSecond);
     int retainedSeconds =
-        hasOverlongRecords() ? longestSeconds : Math.min(longestSeconds, REQUIRED_TIMEOUT_SECONDS);
-    longestSeconds = Math.max(retainedSeconds, longest.durationSeconds());
+        hasOverlongRecords() || windowCount <= 2
+            ? longestSeconds
+            : Math.min(longestSeconds, REQUIRED_TIMEOUT_SECONDS);
+    longestSeconds =
+        Math.max(retainedSeconds, Math.max(getSliceSeconds(longest), getSliceSeconds(random)));
 
+    compareDirections(isPacketSampled);
+    int ownFlowFlags =
+        ExporterCorrection.MAY_REPEAT_OWN_FLOWS
+            | (mismatchCount < MAX_MISMATCH_COUNT ? ExporterCorrection.REPEATS_OWN_FLOWS : 0);
     flags =
-        testRepetition(0, ExporterCorrection.REPEATS_OWN_FLOWS)
+        testRepetition(0, ownFlowFlags)
             | testRepetition(ExporterCounts.OTHER_SOURCE, ExporterCorrection.REPEATS_OTHER_FLOWS)
             | (scalesCounters() ? ExporterCorrection.SCALES_COUNTERS : 0)
             | (omitsOutboundFlows() ? ExporterCorrection.OMITS_OUTBOUND_FLOWS : 0);
+  }
+
+  /** A saturated duration is that of a repeated or a corrupt start time, not of a slice. */
+  private static int getSliceSeconds(SliceSample sample) {
+    return sample.durationSeconds() < SliceSample.FIELD_MASK ? sample.durationSeconds() : 0;
+  }
+
+  /**
+   * Two sets of flows have the same maximum hash with the probability of their Jaccard index.
+   * Packet samplers select different flows, so only their counts are compared.
+   */
+  private void compareDirections(boolean isPacketSampled) {
+    long ingressCount = counts[ExporterCounts.OWN_DATA_RECORDS];
+    long egressCount = counts[ExporterCounts.OWN_DATA_RECORDS + ExporterCounts.EGRESS];
+    if (ingressCount + egressCount == 0) {
+      return;
+    }
+    boolean isRepeated =
+        isPacketSampled
+            ? ingressCount > MIN_STILL_REPEATED_SHARE * egressCount
+            : counts[ExporterCounts.MAX_FLOW_HASH]
+                == counts[ExporterCounts.MAX_FLOW_HASH + ExporterCounts.EGRESS];
+    // Egress records without data are the ACKs of the ingress records.
+    mismatchCount =
+        isRepeated || egressCount == 0
+            ? CONFIRMED_MISMATCH_COUNT
+            : Math.min(MAX_MISMATCH_COUNT, mismatchCount + 1);
   }
 
   /**
@@ -124,7 +172,9 @@ final class ExporterModel {
 
   boolean scalesCounters() {
     return sums[ExporterCounts.OVERSPEED_RECORDS]
-        >= Math.max(MIN_RECORD_COUNT, MIN_SCALED_SHARE * sumDirectionClasses(0));
+        >= (hasScaledLoad
+            ? 1
+            : Math.max(MIN_RECORD_COUNT, MIN_SCALED_SHARE * sumDirectionClasses(0)));
   }
 
   boolean exportsOtherFlows() {
@@ -139,9 +189,11 @@ final class ExporterModel {
     return sum;
   }
 
+  /** Before its third window, a switch cannot have repeated a start time. */
   private boolean hasOverlongRecords() {
-    return sums[ExporterCounts.OVERLONG_RECORDS]
-        > MAX_OVERLONG_SHARE * sums[ExporterCounts.LONG_RECORDS];
+    return windowCount > 2
+        && sums[ExporterCounts.OVERLONG_RECORDS]
+            > MAX_OVERLONG_SHARE * sums[ExporterCounts.LONG_RECORDS];
   }
 
   /** Returns the active timeout, or 0 if the switch has exported no record long enough to tell. */
@@ -157,19 +209,24 @@ final class ExporterModel {
    * Returns the length of the longest slice if it exceeds the required timeout, and otherwise 0.
    */
   int getOverlongSeconds() {
-    int seconds = slices.getSliceSeconds() > 0 ? slices.getSliceSeconds() : longestSeconds;
+    int seconds =
+        slices.getSliceSeconds() > 0 || !hasOverlongRecords()
+            ? slices.getSliceSeconds()
+            : longestSeconds;
     return seconds > ExporterCounts.MAX_CONFORMING_SECONDS ? seconds : 0;
   }
 
-  /** Returns the recent share of records whose counters were discarded as impossible. */
-  double getImpossibleShare() {
-    return Math.min(
-        1, sums[ExporterCounts.IMPOSSIBLE_RECORDS] / Math.max(1, sumDirectionClasses(0)));
+  /** Returns the recent share of the records that a column of {@link ExporterCounts} counts. */
+  double getRecordShare(int column) {
+    return Math.min(1, sums[column] / Math.max(1, sumDirectionClasses(0)));
   }
 
-  /** Returns whether the records give the load from the switch's hosts. */
-  boolean hasValidCounters() {
-    return intervalFactor == 1 && getImpossibleShare() <= MAX_IMPOSSIBLE_SHARE;
+  /** Returns whether the records give the load from the switch's hosts, and in time. */
+  boolean hasKnownLoad() {
+    return intervalFactor == 1
+        && getRecordShare(ExporterCounts.IMPOSSIBLE_RECORDS) <= MAX_INVALID_SHARE
+        && getRecordShare(ExporterCounts.INCOMPLETE_RECORDS) <= MAX_INVALID_SHARE
+        && getOverlongSeconds() <= MAX_TIMEOUT_SECONDS;
   }
 
   /** A switch without hosts has no outbound flows to omit. */

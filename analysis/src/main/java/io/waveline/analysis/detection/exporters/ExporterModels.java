@@ -24,6 +24,20 @@ import java.util.function.IntUnaryOperator;
 public final class ExporterModels {
   private static final double MIN_INBOUND_RACK_SHARE = 0.9;
 
+  /** Reports a switch if over {@code maxShare} of its records are in {@code column}. */
+  private record RecordCheck(Kind kind, int column, double maxShare) {}
+
+  /** Fragments have no ports, and idle flows may expire late, so a few such records are normal. */
+  private static final List<RecordCheck> RECORD_CHECKS =
+      List.of(
+          new RecordCheck(Kind.IMPOSSIBLE_COUNTERS, ExporterCounts.IMPOSSIBLE_RECORDS, 0),
+          new RecordCheck(
+              Kind.MISSING_FIELDS,
+              ExporterCounts.INCOMPLETE_RECORDS,
+              ExporterModel.MAX_INVALID_SHARE),
+          new RecordCheck(
+              Kind.FLOW_TIMES, ExporterCounts.MISDATED_RECORDS, ExporterModel.MAX_INVALID_SHARE));
+
   private final TreeMap<Integer, ExporterModel> models = new TreeMap<>();
 
   public static ExporterModels readFrom(BinaryReader reader) {
@@ -70,7 +84,9 @@ public final class ExporterModels {
     models.forEach(
         (device, model) ->
             model.learnWindow(
-                rows.getOrDefault((int) device, emptyRow), context.getEndMs() / 1000));
+                rows.getOrDefault((int) device, emptyRow),
+                context.getEndMs() / 1000,
+                layout.testPacketSampling(device) != 0));
     IntervalCheck.updateFactors(models, layout);
   }
 
@@ -104,19 +120,20 @@ public final class ExporterModels {
     return SliceLatencies.estimateFabricTimeoutSeconds(models);
   }
 
-  public SliceLatencies estimateSliceLatencies(Topology topology, BitSet constantSequenceSwitches) {
-    return new SliceLatencies(topology, models, constantSequenceSwitches);
+  public SliceLatencies estimateSliceLatencies(
+      Topology topology, BitSet constantSequenceSwitches, double coverage) {
+    return new SliceLatencies(topology, models, constantSequenceSwitches, coverage);
   }
 
   /** Returns the switches for which the load from their hosts is unknown or inferred. */
   public BitSet findUnknownLoadSwitches(Topology topology) {
     BitSet switches = findUnexportedRacks(topology);
     models.forEach(
-        (device, model) -> switches.set(device, switches.get(device) || !model.hasValidCounters()));
+        (device, model) -> switches.set(device, switches.get(device) || !model.hasKnownLoad()));
     return switches;
   }
 
-  /** Reports the causes behind {@link #findUnknownLoadSwitches}, and any impossible counters. */
+  /** Reports the causes behind {@link #findUnknownLoadSwitches}, and invalid records. */
   public void addProblems(Topology topology, InputProblem.Collector problems) {
     BitSet unexportedRacks = findUnexportedRacks(topology);
     models.forEach(
@@ -125,11 +142,11 @@ public final class ExporterModels {
             problems.addSubject(
                 Kind.SAMPLING_INTERVALS, topology.getDeviceName(device), 1 / model.intervalFactor);
           }
-          if (model.getImpossibleShare() > 0) {
-            problems.addSubject(
-                Kind.IMPOSSIBLE_COUNTERS,
-                topology.getDeviceName(device),
-                model.getImpossibleShare());
+          for (RecordCheck check : RECORD_CHECKS) {
+            double share = model.getRecordShare(check.column);
+            if (share > check.maxShare) {
+              problems.addSubject(check.kind, topology.getDeviceName(device), share);
+            }
           }
           if (unexportedRacks.get(device) && model.omitsOutboundFlows()) {
             problems.addSubject(Kind.OUTBOUND_FLOWS, topology.getDeviceName(device), 0);

@@ -15,9 +15,15 @@ import java.util.function.ToDoubleFunction;
  */
 final class IntervalCheck {
   private static final double MAX_UTILIZATION = 1.5;
+  private static final double ORDINARY_UTILIZATION = 0.3;
   private static final double MIN_OVERSTATED_FLOW_RATIO = 5;
-  private static final double MAX_UNDERSTATED_INTERVAL_RATIO = 1 / 50.0;
-  private static final double MAX_UNDERSTATED_FLOW_RATIO = 1 / 16.0;
+  private static final double MAX_UNDERSTATED_INTERVAL_RATIO = 1 / 8.0;
+
+  /** This utilization is a wrong interval even if every rack has it. */
+  private static final double MAX_COMMON_UTILIZATION = 15;
+
+  /** An understated rack has at most this multiple of the interval ratio's root as flow ratio. */
+  private static final double MAX_UNDERSTATED_FLOW_FACTOR = 0.6;
 
   /** A switch with an understated interval has at most this multiple of the median's records. */
   private static final double MAX_RECORD_RATIO = 8;
@@ -48,9 +54,26 @@ final class IntervalCheck {
       return;
     }
 
-    double interval = computeMedian(racks, Rack::interval);
-    double presentRate = computeMedian(racks, rack -> rack.present.flowRate);
-    double usualRate = computeMedian(racks, rack -> rack.usual.flowRate);
+    for (Rack rack : racks) {
+      rack.model.hasScaledLoad =
+          rack.usual.utilization
+              > Math.max(MAX_UTILIZATION, ORDINARY_UTILIZATION * Math.sqrt(rack.interval));
+    }
+    double utilization = computeMedian(racks, rack -> rack.usual.utilization);
+    if (utilization > MAX_COMMON_UTILIZATION) {
+      correctCommonError(racks, utilization);
+      return;
+    }
+
+    // An interval of 1 among sampling switches is often one that nobody entered.
+    List<Rack> samplingRacks =
+        racks.stream()
+            .filter(rack -> rack.interval >= 2 && rack.usual.utilization <= MAX_UTILIZATION)
+            .toList();
+    List<Rack> peers = samplingRacks.size() >= MIN_PEER_COUNT ? samplingRacks : racks;
+    double interval = computeMedian(peers, Rack::interval);
+    double presentRate = computeMedian(peers, rack -> rack.present.flowRate);
+    double usualRate = computeMedian(peers, rack -> rack.usual.flowRate);
     for (Rack rack : racks) {
       rack.model.intervalFactor =
           (float)
@@ -59,6 +82,19 @@ final class IntervalCheck {
                   rack.interval / interval,
                   rack.present.flowRate / presentRate,
                   rack.usual.flowRate / usualRate);
+    }
+  }
+
+  /** Divides the intervals by the power of ten that makes {@code medianUtilization} possible. */
+  private static void correctCommonError(List<Rack> racks, double medianUtilization) {
+    float factor = (float) StrictMath.pow(10, -Math.ceil(StrictMath.log10(medianUtilization)));
+    for (Rack rack : racks) {
+      if (rack.usual.utilization <= MAX_UTILIZATION) {
+        rack.model.intervalFactor = 1;
+      } else if (rack.model.intervalFactor >= 1) {
+        rack.model.intervalFactor =
+            rack.model.scalesCounters() ? (float) (1 / rack.interval) : factor;
+      }
     }
   }
 
@@ -109,7 +145,10 @@ final class IntervalCheck {
 
   private static boolean isUnderstated(double intervalRatio, double flowRatio) {
     return intervalRatio <= MAX_UNDERSTATED_INTERVAL_RATIO
-        && flowRatio <= Math.min(MAX_UNDERSTATED_FLOW_RATIO, MAX_RECORD_RATIO * intervalRatio);
+        && flowRatio
+            <= Math.min(
+                MAX_UNDERSTATED_FLOW_FACTOR * Math.sqrt(intervalRatio),
+                MAX_RECORD_RATIO * intervalRatio);
   }
 
   private static double computeMedian(List<Rack> racks, ToDoubleFunction<Rack> getValue) {

@@ -30,6 +30,9 @@ public final class SliceLatencies {
   /** The slices to wait for from a switch that can lose a datagram without a sign. */
   private static final int UNRELIABLE_SLICE_COUNT = 6;
 
+  /** Far from such a switch, enough slices are waited for that all are lost this rarely. */
+  private static final double MAX_MISS_PROBABILITY = 0.02;
+
   private final Topology topology;
 
   private final int fabricLatencyMs;
@@ -40,10 +43,14 @@ public final class SliceLatencies {
   /** By switch: the latency of the slowest exporter at or below it. */
   private final int[] maxSubtreeLatenciesMs;
 
-  private final int maxFabricLatencyMs;
+  /** The latency of the second slowest rack. One rack fills its uplink before a downward link. */
+  private final int downwardLatencyMs;
 
   SliceLatencies(
-      Topology topology, Map<Integer, ExporterModel> models, BitSet constantSequenceSwitches) {
+      Topology topology,
+      Map<Integer, ExporterModel> models,
+      BitSet constantSequenceSwitches,
+      double coverage) {
     this.topology = topology;
     int fabricTimeoutSeconds = estimateFabricTimeoutSeconds(models);
     IntArrayList delaysMs = new IntArrayList();
@@ -58,20 +65,47 @@ public final class SliceLatencies {
             subtreeLatenciesMs[device] =
                 1000 * Math.max(fabricTimeoutSeconds, model.estimateTimeoutSeconds())
                     + Math.max(fabricDelayMs, estimateDelayMs(model)));
+    // The other exporters' loss rate stands for theirs, unless they are the majority.
+    int remoteSliceCount =
+        2 * constantSequenceSwitches.cardinality() > models.size()
+            ? UNRELIABLE_SLICE_COUNT
+            : countSlices(1 - coverage);
     maxSubtreeLatenciesMs = subtreeLatenciesMs.clone();
-    constantSequenceSwitches.stream()
-        .forEach(
-            device ->
-                maxSubtreeLatenciesMs[device] =
-                    Math.max(
-                        subtreeLatenciesMs[device],
-                        Math.min(
-                            1000 * MAX_TIMEOUT_SECONDS,
-                            UNRELIABLE_SLICE_COUNT * subtreeLatenciesMs[device])));
+    constantSequenceSwitches.stream().forEach(device -> extendLatency(device, remoteSliceCount));
     for (int device : FabricLayout.of(topology).getUpperSwitches()) {
       inheritLatency(device);
     }
-    maxFabricLatencyMs = Arrays.stream(maxSubtreeLatenciesMs).max().orElse(0);
+    downwardLatencyMs = findSecondSlowestRackMs();
+    constantSequenceSwitches.stream()
+        .filter(device -> topology.getTier(device) == 1)
+        .forEach(device -> extendLatency(device, UNRELIABLE_SLICE_COUNT));
+  }
+
+  private static int countSlices(double lossRate) {
+    int sliceCount = 1;
+    while (sliceCount < UNRELIABLE_SLICE_COUNT
+        && StrictMath.pow(lossRate, sliceCount) > MAX_MISS_PROBABILITY) {
+      sliceCount++;
+    }
+    return sliceCount;
+  }
+
+  private void extendLatency(int device, int sliceCount) {
+    maxSubtreeLatenciesMs[device] =
+        Math.max(
+            subtreeLatenciesMs[device],
+            Math.min(1000 * MAX_TIMEOUT_SECONDS, sliceCount * subtreeLatenciesMs[device]));
+  }
+
+  private int findSecondSlowestRackMs() {
+    int slowestMs = 0;
+    int secondSlowestMs = 0;
+    for (int device = 0; device < maxSubtreeLatenciesMs.length; device++) {
+      int latencyMs = topology.getTier(device) == 1 ? maxSubtreeLatenciesMs[device] : 0;
+      secondSlowestMs = Math.max(secondSlowestMs, Math.min(slowestMs, latencyMs));
+      slowestMs = Math.max(slowestMs, latencyMs);
+    }
+    return secondSlowestMs;
   }
 
   /** Returns the time after which a long flow on {@code link} has been exported. */
@@ -79,14 +113,14 @@ public final class SliceLatencies {
     return Math.max(fabricLatencyMs, subtreeLatenciesMs[getFirstSwitch(2 * link)]);
   }
 
-  /** Returns the latency of the slowest exporter whose flows can cross {@code directedLink}. */
+  /** Returns the latency of the slowest exporter whose flows can fill {@code directedLink}. */
   public long getMaxLatencyMs(int directedLink) {
     boolean isUpward =
         topology.isHostLink(directedLink >> 1)
             ? (directedLink & 1) == 0
             : topology.getTier(topology.getSourceDevice(directedLink))
                 <= topology.getTier(topology.getTargetDevice(directedLink));
-    return isUpward ? maxSubtreeLatenciesMs[getFirstSwitch(directedLink)] : maxFabricLatencyMs;
+    return isUpward ? maxSubtreeLatenciesMs[getFirstSwitch(directedLink)] : downwardLatencyMs;
   }
 
   private int getFirstSwitch(int directedLink) {

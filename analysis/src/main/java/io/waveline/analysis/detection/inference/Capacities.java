@@ -62,7 +62,7 @@ public final class Capacities {
   /** Reports the speeds that are in another unit, or that the usual loads contradict. */
   public void addProblems(InputProblem.Collector problems) {
     for (int link = 0; link < topology.getLinkCount(); link++) {
-      if (LinkSpeeds.isStatedInMbps(topology, link)) {
+      if (LinkSpeeds.hasOtherUnit(topology, link)) {
         problems.addSubject(
             Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
       }

@@ -26,10 +26,18 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
   /** So many records exceed the link speed that the counters are scaled rather than corrupt. */
   public static final int SCALES_COUNTERS = 8;
 
+  /** The counts suggest {@link #REPEATS_OWN_FLOWS}, so workers compare the flows themselves. */
+  public static final int MAY_REPEAT_OWN_FLOWS = 16;
+
   public static final ExporterCorrection NONE = new ExporterCorrection(0, 0, 1);
 
   public boolean hasFlag(int flag) {
     return (flags & flag) != 0;
+  }
+
+  /** Returns whether {@link #intervalFactor} multiplies the counters instead of the interval. */
+  public boolean rescalesCounters() {
+    return hasFlag(SCALES_COUNTERS) && intervalFactor < 1;
   }
 
   /** Returns an empty map by switch index, whose default value is {@link #NONE}. */

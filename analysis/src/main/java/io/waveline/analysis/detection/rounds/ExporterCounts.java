@@ -2,8 +2,8 @@ package io.waveline.analysis.detection.rounds;
 
 /**
  * The columns of the row that {@link Statistic#EXPORTER} has for each switch. The first {@link
- * #SUM_COUNT} are sums. The others are maxima, which survive addition only because one worker has
- * all records of an exporter.
+ * #SUM_COUNT} are sums that are kept across windows. Some others are maxima, which survive addition
+ * only because one worker has all records of an exporter.
  */
 public final class ExporterCounts {
   // Records with known hosts are counted in the column that combines these three bits.
@@ -33,26 +33,41 @@ public final class ExporterCounts {
   /** Records faster than any link of a rack, by a factor that a sampling interval could explain. */
   public static final int OVERSPEED_RECORDS = 13;
 
-  public static final int LONG_RECORDS = 14;
+  /** Records without octets, times, a protocol or ports. */
+  public static final int INCOMPLETE_RECORDS = 14;
+
+  /** Records that end after their export, or minutes before it. */
+  public static final int MISDATED_RECORDS = 15;
+
+  public static final int LONG_RECORDS = 16;
 
   /** Records longer than {@link #MAX_CONFORMING_SECONDS}. */
-  public static final int OVERLONG_RECORDS = 15;
+  public static final int OVERLONG_RECORDS = 17;
 
   /** The sum of the times from the end of a long record to its export. */
-  public static final int EXPORT_DELAY_MS = 16;
+  public static final int EXPORT_DELAY_MS = 18;
 
-  public static final int SUM_COUNT = 17;
+  public static final int SUM_COUNT = 19;
 
   /** The maximum of {@link SliceSample#encodeByDuration}. */
-  public static final int LONGEST_SLICE = 17;
+  public static final int LONGEST_SLICE = 19;
 
   /** The maximum of {@link SliceSample#encodeByIdentity}. */
-  public static final int RANDOM_SLICE = 18;
+  public static final int RANDOM_SLICE = 20;
 
   /** The bits of the {@link ExporterCorrection#intervalFactor} that was applied, or 0 for none. */
-  public static final int INTERVAL_FACTOR_BITS = 19;
+  public static final int INTERVAL_FACTOR_BITS = 21;
 
-  public static final int COLUMN_COUNT = 20;
+  /**
+   * With {@link ExporterCorrection#MAY_REPEAT_OWN_FLOWS}: the ingress records of data from the
+   * switch's hosts. Adding {@link #EGRESS} gives the column of the egress records.
+   */
+  public static final int OWN_DATA_RECORDS = 22;
+
+  /** The maximum flow hash of those records, in two columns too. */
+  public static final int MAX_FLOW_HASH = 24;
+
+  public static final int COLUMN_COUNT = 26;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

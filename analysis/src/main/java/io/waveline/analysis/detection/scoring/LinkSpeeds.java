@@ -3,33 +3,42 @@ package io.waveline.analysis.detection.scoring;
 import io.waveline.fabric.Topology;
 import java.util.Set;
 
-/** Recognizes values of {@code speed_gbps} that were written in Mbit/s. */
+/** Recognizes values of {@code speed_gbps} that were written in Mbit/s, kbit/s or bit/s. */
 public final class LinkSpeeds {
-  private static final double MBPS_PER_GBPS = 1000;
+  private static final double UNIT_RATIO = 1000;
+
+  private static final double MAX_BUNDLE_GBPS = 10_000;
 
   private static final Set<Double> ETHERNET_SPEEDS_GBPS =
       Set.of(10.0, 25.0, 40.0, 50.0, 100.0, 200.0, 400.0, 800.0, 1600.0);
 
   private LinkSpeeds() {}
 
-  /** Returns the speed of {@code link}, converted if the inventory states it in Mbit/s. */
+  /** Returns the speed of {@code link}, converted if the inventory has another unit. */
   public static double getSpeedGbps(Topology topology, int link) {
     double statedSpeed = topology.getSpeedGbps(link);
-    return isStatedInMbps(topology, link) ? statedSpeed / MBPS_PER_GBPS : statedSpeed;
+    if (!hasOtherUnit(topology, link)) {
+      return statedSpeed;
+    }
+    double speed = statedSpeed / UNIT_RATIO;
+    while (speed >= (topology.isHostLink(link) ? UNIT_RATIO : MAX_BUNDLE_GBPS)) {
+      speed /= UNIT_RATIO;
+    }
+    return speed;
   }
 
   /**
    * No host has a link of 1,000 Gbit/s. A core link may stand for a bundle that fast, so it is
    * converted only together with the host links, or if the result is an Ethernet speed.
    */
-  public static boolean isStatedInMbps(Topology topology, int link) {
+  public static boolean hasOtherUnit(Topology topology, int link) {
     double statedSpeed = topology.getSpeedGbps(link);
-    if (statedSpeed < MBPS_PER_GBPS) {
+    if (statedSpeed < UNIT_RATIO) {
       return false;
     }
     int hostCount = topology.getHostCount();
     return topology.isHostLink(link)
-        || (hostCount > 0 && isStatedInMbps(topology, 0) && isStatedInMbps(topology, hostCount - 1))
-        || ETHERNET_SPEEDS_GBPS.contains(statedSpeed / MBPS_PER_GBPS);
+        || (hostCount > 0 && hasOtherUnit(topology, 0) && hasOtherUnit(topology, hostCount - 1))
+        || ETHERNET_SPEEDS_GBPS.contains(statedSpeed / UNIT_RATIO);
   }
 }

@@ -74,6 +74,14 @@ final class ExportTally {
     getExporterRow(exporter)[ExporterCounts.IMPOSSIBLE_RECORDS]++;
   }
 
+  void addIncompleteRecord(int exporter) {
+    getExporterRow(exporter)[ExporterCounts.INCOMPLETE_RECORDS]++;
+  }
+
+  void addMisdatedRecord(int exporter) {
+    getExporterRow(exporter)[ExporterCounts.MISDATED_RECORDS]++;
+  }
+
   void addOverspeedRecord(int exporter) {
     getExporterRow(exporter)[ExporterCounts.OVERSPEED_RECORDS]++;
   }
@@ -131,6 +139,13 @@ final class ExportTally {
     float factor = corrections.get(device).intervalFactor();
     if (factor != 1 && row[ExporterCounts.OUTBOUND_RECORDS] > 0) {
       row[ExporterCounts.INTERVAL_FACTOR_BITS] = Float.floatToRawIntBits(factor);
+      if (corrections.get(device).rescalesCounters()) {
+        // The columns are defined for a factor on the interval.
+        row[ExporterCounts.OUTBOUND_OCTETS] =
+            (long) (row[ExporterCounts.OUTBOUND_OCTETS] / (double) factor);
+        row[ExporterCounts.OUTBOUND_INTERVALS] =
+            Math.max(1, Math.round(row[ExporterCounts.OUTBOUND_INTERVALS] * (double) factor));
+      }
     }
     for (int column = 0; column < row.length; column++) {
       statistics.add(Statistic.EXPORTER.getKey(device * row.length + column), row[column]);

@@ -65,7 +65,12 @@ final class MeteringPoints {
     selectLaterRows(rowCount);
     countLaterRows(tally);
     for (int firstRow = 0; firstRow < rowCount; ) {
-      firstRow = countExporterRows(firstRow, rowCount, tally.getExporterRow(exporters[firstRow]));
+      long[] counts = tally.getExporterRow(exporters[firstRow]);
+      int endRow = countExporterRows(firstRow, rowCount, counts);
+      if ((exporterFlags[exporters[firstRow] + 1] & ExporterCorrection.MAY_REPEAT_OWN_FLOWS) != 0) {
+        sketchOwnFlows(firstRow, endRow, counts);
+      }
+      firstRow = endRow;
     }
   }
 
@@ -160,6 +165,19 @@ final class MeteringPoints {
     counts[ExporterCounts.OUTBOUND_OCTETS] += octets;
     counts[ExporterCounts.OUTBOUND_INTERVALS] += intervals;
     return row;
+  }
+
+  private void sketchOwnFlows(int firstRow, int endRow, long[] counts) {
+    for (int row = firstRow; row < endRow; row++) {
+      if (isSourceSwitch(row)
+          && traits.hasTrait(row, KNOWN_HOSTS)
+          && !traits.hasTrait(row, ACK_ONLY)) {
+        int direction = isEgress(row) ? ExporterCounts.EGRESS : 0;
+        int hashColumn = ExporterCounts.MAX_FLOW_HASH + direction;
+        counts[ExporterCounts.OWN_DATA_RECORDS + direction]++;
+        counts[hashColumn] = Math.max(counts[hashColumn], traits.hashes[row] >>> Integer.SIZE);
+      }
+    }
   }
 
   /** Returns 1 if the source address is greater than the destination address, and otherwise 0. */

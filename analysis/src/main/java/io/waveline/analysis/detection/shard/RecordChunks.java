@@ -60,7 +60,7 @@ final class RecordChunks {
   }
 
   private void describeRows(int firstRow, FlowMessage message, int exporter, boolean isSampled) {
-    normalizer.normalizeRows(columns, firstRow, exporter);
+    normalizer.normalizeRows(columns, firstRow, message, exporter);
     Arrays.fill(exporters, firstRow, columns.size, exporter);
     Arrays.fill(exportTimesMs, firstRow, columns.size, message.getExportTimeMs());
     if (isSampled) {

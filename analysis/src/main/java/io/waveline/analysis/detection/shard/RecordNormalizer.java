@@ -4,6 +4,8 @@ import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.SliceSample;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -11,7 +13,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 
 /**
  * Rewrites decoded rows as a conforming switch would have exported them: it removes impossible
- * counters and applies the switch's {@link ExporterCorrection}. No message depends on another.
+ * counters and times, and applies the switch's {@link ExporterCorrection}. No message depends on
+ * another.
  */
 final class RecordNormalizer {
   private static final long SECOND_US = 1_000_000;
@@ -44,6 +47,15 @@ final class RecordNormalizer {
 
   private static final long SLICE_TOLERANCE_US = 250_000;
 
+  /** A record that ends earlier than this before its export, or lasts longer, is only load. */
+  private static final long MAX_AGE_US = 120 * SECOND_US;
+
+  /** Export times are whole seconds, and a line card's clock may be ahead of the exporter's. */
+  private static final long MAX_LEAD_US = 6 * SECOND_US;
+
+  private static final int MAX_SAMPLING_INTERVAL = 1 << 24;
+  private static final int UDP = 17;
+
   private final FabricLayout layout;
   private final Int2ObjectMap<ExporterCorrection> corrections;
   private final ExportTally tally;
@@ -63,17 +75,27 @@ final class RecordNormalizer {
   }
 
   /** Normalizes the rows from {@code firstRow} on, which are one message of {@code exporter}. */
-  void normalizeRows(RecordColumns columns, int firstRow, int exporter) {
+  void normalizeRows(RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
+    // A field is missing from a whole template, so the first record stands for the others.
+    if (firstRow < columns.size
+        && message.getProtocol() != ExportProtocol.SFLOW5
+        && isIncomplete(columns, firstRow)) {
+      markIncompleteRecords(columns, firstRow, exporter);
+    }
+
+    long exportUs = 1000 * message.getExportTimeMs();
     for (int row = firstRow; row < columns.size; row++) {
       long octets = columns.octets[row];
       long packets = columns.packets[row];
       long margins =
           (MIN_SLICE_US - (columns.endUs[row] - columns.startUs[row]))
+              | computeTimeMargins(columns.endUs[row], exportUs)
+              | (MAX_SAMPLING_INTERVAL - Integer.toUnsignedLong(columns.samplingInterval[row]))
               | (maxUncheckedOctets - octets)
               | (octets - packets)
               | (packets - (octets >> MAX_PACKET_OCTET_BITS));
       if (margins < 0) {
-        inspectRecord(columns, firstRow, row, exporter);
+        inspectRecord(columns, firstRow, row, exportUs, exporter);
       }
     }
 
@@ -82,21 +104,75 @@ final class RecordNormalizer {
       restoreSliceStart(columns, row, correction.sliceSeconds() * SECOND_US);
     }
     for (int row = firstRow; correction.intervalFactor() != 1 && row < columns.size; row++) {
-      int stated = columns.samplingInterval[row];
-      int interval = stated != 0 ? stated : layout.getSamplingInterval(exporter);
-      columns.samplingInterval[row] =
-          Math.max(1, Math.round(interval * correction.intervalFactor()));
+      if (correction.rescalesCounters()) {
+        scaleCounters(columns, row, correction.intervalFactor());
+      } else {
+        int stated = columns.samplingInterval[row];
+        int interval = stated != 0 ? stated : layout.getSamplingInterval(exporter);
+        columns.samplingInterval[row] =
+            Math.max(1, Math.round(interval * correction.intervalFactor()));
+      }
     }
   }
 
-  private void inspectRecord(RecordColumns columns, int firstRow, int row, int exporter) {
-    long durationUs = columns.endUs[row] - columns.startUs[row];
-    if (hasImpossibleCounters(columns, firstRow, row, exporter)) {
-      columns.octets[row] = 0;
-      columns.packets[row] = 0;
-      columns.flags[row] |= FlowRecord.MISSING_COUNTERS;
+  /** Returns a negative number if {@code endUs} is implausible. */
+  private static long computeTimeMargins(long endUs, long exportUs) {
+    return (exportUs + MAX_LEAD_US - endUs) | (endUs - exportUs + MAX_AGE_US);
+  }
+
+  private static boolean isIncomplete(RecordColumns columns, int row) {
+    return columns.octets[row] == 0
+        || columns.timeResolutionUs[row] == 0
+        || lacksFlowKey(columns, row);
+  }
+
+  /** Without its protocol and ports, a record would be traced along a wrong path. */
+  private static boolean lacksFlowKey(RecordColumns columns, int row) {
+    int protocol = columns.protocol[row];
+    return protocol == 0
+        || ((columns.sourcePort[row] | columns.destinationPort[row]) == 0
+            && (protocol == RecordTraits.TCP || protocol == UDP));
+  }
+
+  private void markIncompleteRecords(RecordColumns columns, int firstRow, int exporter) {
+    for (int row = firstRow; row < columns.size; row++) {
+      if (isIncomplete(columns, row)) {
+        tally.addIncompleteRecord(exporter);
+      }
+      if (lacksFlowKey(columns, row)) {
+        discardCounters(columns, row);
+        columns.ingressIfindex[row] = 0;
+        columns.egressIfindex[row] = 0;
+      }
+    }
+  }
+
+  private static void discardCounters(RecordColumns columns, int row) {
+    columns.octets[row] = 0;
+    columns.packets[row] = 0;
+    columns.flags[row] |= FlowRecord.MISSING_COUNTERS;
+  }
+
+  /** A counter that is not 0 remains at least 1. */
+  private static void scaleCounters(RecordColumns columns, int row, double factor) {
+    long octets = columns.octets[row];
+    long packets = columns.packets[row];
+    columns.octets[row] = Math.max(Long.signum(octets), Math.round(octets * factor));
+    columns.packets[row] = Math.max(Long.signum(packets), Math.round(packets * factor));
+  }
+
+  private void inspectRecord(
+      RecordColumns columns, int firstRow, int row, long exportUs, int exporter) {
+    if (Integer.toUnsignedLong(columns.samplingInterval[row]) > MAX_SAMPLING_INTERVAL) {
+      columns.samplingInterval[row] = 0;
+      discardCounters(columns, row);
+      tally.addImpossibleRecord(exporter);
+    } else if (hasImpossibleCounters(columns, firstRow, row, exporter)) {
+      discardCounters(columns, row);
       tally.addImpossibleRecord(exporter);
     }
+
+    long durationUs = columns.endUs[row] - columns.startUs[row];
     if (durationUs > MIN_SLICE_US) {
       long hash = HashCommon.mix(columns.startUs[row]) + columns.sourceLow[row];
       hash = HashCommon.mix(hash) + columns.destinationLow[row];
@@ -107,6 +183,18 @@ final class RecordNormalizer {
               (int) (HashCommon.murmurHash3(hash) >>> 33),
               (int) Math.min(SliceSample.FIELD_MASK, (durationUs + SECOND_US / 2) / SECOND_US),
               (int) (columns.endUs[row] / SECOND_US) & SliceSample.FIELD_MASK));
+    }
+    if (computeTimeMargins(columns.endUs[row], exportUs) < 0) {
+      columns.startUs[row] = exportUs - durationUs;
+      columns.endUs[row] = exportUs;
+      columns.timeResolutionUs[row] = 0;
+      tally.addMisdatedRecord(exporter);
+    }
+    if (durationUs > MAX_AGE_US && corrections.get(exporter).sliceSeconds() == 0) {
+      // No active timeout saturates a sample, so such a start is repeated or corrupt.
+      boolean isSlice = durationUs < SliceSample.FIELD_MASK * SECOND_US;
+      restoreSliceStart(columns, row, isSlice ? MAX_AGE_US : MIN_SLICE_US);
+      columns.timeResolutionUs[row] = 0;
     }
   }
 
@@ -153,9 +241,7 @@ final class RecordNormalizer {
     }
     columns.startUs[row] = columns.endUs[row] - sliceUs;
     if ((columns.flags[row] & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
-      double share = (double) sliceUs / ageUs;
-      columns.octets[row] = (long) Math.ceil(columns.octets[row] * share);
-      columns.packets[row] = (long) Math.ceil(columns.packets[row] * share);
+      scaleCounters(columns, row, (double) sliceUs / ageUs);
       columns.flags[row] &= ~FlowRecord.CUMULATIVE_COUNTERS;
       return;
     }
