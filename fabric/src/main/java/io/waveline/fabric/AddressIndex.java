@@ -22,11 +22,17 @@ import java.util.stream.IntStream;
 public final class AddressIndex {
   private static final int MAX_BLOCK_BITS = 16;
   private static final int MAX_PAGE_BITS = 8;
+
+  /** Addresses within a range of this many block bits get one page, which needs no hashing. */
+  private static final int MAX_SINGLE_PAGE_BITS = 18;
+
   private static final int FIELD_BITS = 20;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   /** Page 0 has no devices. It stands for every page that is absent. */
   private static final int EMPTY_PAGE = 0;
+
+  private static final int FIRST_PAGE = 1;
 
   private final int blockBits;
   private final int pageBits;
@@ -61,7 +67,7 @@ public final class AddressIndex {
                 : Long.compare(lows[a], lows[b]));
 
     // Element n counts the neighbors in address order whose highest differing bit is n or above.
-    int[] boundaryCounts = new int[MAX_BLOCK_BITS + MAX_PAGE_BITS + 1];
+    int[] boundaryCounts = new int[MAX_BLOCK_BITS + MAX_SINGLE_PAGE_BITS + 1];
     int widestBlockBits = MAX_BLOCK_BITS;
     for (int position = 1; position < count; position++) {
       int a = order[position - 1];
@@ -103,25 +109,35 @@ public final class AddressIndex {
   }
 
   public int findDevice(long high, long low) {
-    return findDeviceInBlock(findBlock(high, low), low);
+    return findDeviceInBlock(blocks[findBlock(high, low)], low);
   }
 
-  /** Looks up {@code count} addresses. Each table has a loop, so that cache misses overlap. */
-  public void findDevices(long[] highs, long[] lows, int count, int[] devices) {
+  /**
+   * Looks up {@code count} addresses, and overwrites {@code words}. Each table has a loop, so that
+   * cache misses overlap.
+   */
+  public void findDevices(long[] highs, long[] lows, int count, int[] devices, long[] words) {
     findBlocks(highs, lows, count, devices);
-    findDevicesInBlocks(lows, count, devices);
+    findDevicesInBlocks(lows, count, devices, words);
   }
 
   public void findBlocks(long[] highs, long[] lows, int count, int[] blocks) {
+    if (pageKeys.length == 2 * (FIRST_PAGE + 1)) {
+      findBlocksInFirstPage(highs, lows, count, blocks);
+      return;
+    }
     for (int row = 0; row < count; row++) {
       blocks[row] = findBlock(highs[row], lows[row]);
     }
   }
 
-  /** Replaces each element of {@code blocks} with the device. */
-  public void findDevicesInBlocks(long[] lows, int count, int[] blocks) {
+  /** Replaces each element of {@code blocks} with the device. {@code words} is overwritten. */
+  public void findDevicesInBlocks(long[] lows, int count, int[] blocks, long[] words) {
     for (int row = 0; row < count; row++) {
-      blocks[row] = findDeviceInBlock(blocks[row], lows[row]);
+      words[row] = this.blocks[blocks[row]];
+    }
+    for (int row = 0; row < count; row++) {
+      blocks[row] = findDeviceInBlock(words[row], lows[row]);
     }
   }
 
@@ -137,15 +153,33 @@ public final class AddressIndex {
     return page << pageBits | ((int) (low >>> blockBits) & ((1 << pageBits) - 1));
   }
 
-  private int findDeviceInBlock(int block, long low) {
-    long word = blocks[block];
+  /** Has no lookup and no branch, so that it is vectorized. */
+  private void findBlocksInFirstPage(long[] highs, long[] lows, int count, int[] blocks) {
+    long high = pageKeys[2 * FIRST_PAGE];
+    long key = pageKeys[2 * FIRST_PAGE + 1];
+    int keyShift = blockBits + pageBits;
+    long firstBlock = (long) FIRST_PAGE << pageBits;
+    for (int row = 0; row < count; row++) {
+      long difference = (highs[row] ^ high) | ((lows[row] >>> keyShift) ^ key);
+      long absentMask = (difference | -difference) >> 63;
+      blocks[row] =
+          (int) ((firstBlock & ~absentMask) | (lows[row] >>> blockBits & (firstBlock - 1)));
+    }
+  }
+
+  private int findDeviceInBlock(long word, long low) {
     int position = getOffset(low) - ((int) (word >>> FIELD_BITS) & FIELD_MASK);
-    return Integer.compareUnsigned(position, (int) word & FIELD_MASK) < 0
-        ? (int) (word >>> (2 * FIELD_BITS)) + position
-        : Topology.NONE;
+    // All bits set are Topology.NONE.
+    int absentMask = (position | ~(position - ((int) word & FIELD_MASK))) >> 31;
+    return ((int) (word >>> (2 * FIELD_BITS)) + position) | absentMask;
   }
 
   private static int choosePageBits(int[] boundaryCounts, int blockBits) {
+    for (int bits = 0; bits <= MAX_SINGLE_PAGE_BITS; bits++) {
+      if (boundaryCounts[blockBits + bits] == 0) {
+        return bits;
+      }
+    }
     long usedBlockCount = boundaryCounts[blockBits] + 1L;
     int bits = MAX_PAGE_BITS;
     while ((boundaryCounts[blockBits + bits] + 1L) << bits > 4 * usedBlockCount) {

@@ -108,38 +108,65 @@ final class RowReader {
    * Mantissas that a wrong exponent puts beyond {@code basesOffset} are read from that offset.
    */
   void readNumbers(int basesOffset) {
-    int octetsShift = getWidth(PORTS);
-    int octetsWidth = getWidth(OCTETS_EXPONENT);
-    int packetsWidth = getWidth(PACKETS_EXPONENT);
-    int width = octetsShift + octetsWidth + packetsWidth + getWidth(DURATION_EXPONENT);
-    int position = getPosition(PORTS);
-    int mantissaPosition = (rowCount * rowBits + 7) & ~7;
+    readPortsAndExponents();
+    int position = (rowCount * rowBits + 7) & ~7;
     int limit = (basesOffset - rowsOffset) * Byte.SIZE;
+    if (!readNarrowMantissas(position, limit)) {
+      readWideMantissas(position, limit);
+    }
+  }
+
+  /** Leaves the three exponents in the column of end times, one in each byte. */
+  private void readPortsAndExponents() {
+    int[] sourcePorts = columns.sourcePort;
+    int[] destinationPorts = columns.destinationPort;
+    long[] exponents = columns.endUs;
+    int portsWidth = getWidth(PORTS);
+    long exponentsMask =
+        keepLowBits(-1, getWidth(OCTETS_EXPONENT))
+            | keepLowBits(-1, getWidth(PACKETS_EXPONENT)) << 8
+            | keepLowBits(-1, getWidth(DURATION_EXPONENT)) << 16;
+    long mask = keepLowBits(-1, portsWidth) | exponentsMask << Integer.SIZE;
+    int position = getPosition(PORTS);
     for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
-      long fields = readBits(position, width);
-      int ports = (int) keepLowBits(fields, octetsShift);
-      columns.sourcePort[row] = ports & 0xffff;
-      columns.destinationPort[row] = ports >>> 16;
-      fields >>>= octetsShift;
-      int octetsExponent = (int) keepLowBits(fields, octetsWidth);
-      fields >>>= octetsWidth;
-      int packetsExponent = (int) keepLowBits(fields, packetsWidth);
-      int durationExponent = (int) (fields >>> packetsWidth);
-      int mantissaBits = octetsExponent + packetsExponent + durationExponent;
-      if (mantissaBits <= MAX_SINGLE_ACCESS_BITS && mantissaPosition + mantissaBits <= limit) {
-        long mantissas = readWord(mantissaPosition);
-        columns.octets[row] = expandNumber(mantissas, octetsExponent);
-        mantissas >>>= octetsExponent;
-        columns.packets[row] = expandNumber(mantissas, packetsExponent);
-        columns.startUs[row] = expandNumber(mantissas >>> packetsExponent, durationExponent);
-      } else {
-        int packetsPosition = mantissaPosition + octetsExponent;
-        columns.octets[row] = readNumber(Math.min(mantissaPosition, limit), octetsExponent);
-        columns.packets[row] = readNumber(Math.min(packetsPosition, limit), packetsExponent);
-        columns.startUs[row] =
-            readNumber(Math.min(packetsPosition + packetsExponent, limit), durationExponent);
+      long fields = Long.expand(readWord(position), mask);
+      sourcePorts[row] = (int) fields & 0xffff;
+      destinationPorts[row] = (int) fields >>> 16;
+      exponents[row] = fields >>> Integer.SIZE;
+    }
+  }
+
+  /** Takes each row's mantissas from one word, and returns false if that was not possible. */
+  private boolean readNarrowMantissas(int position, int limit) {
+    long[] octets = columns.octets;
+    long[] packets = columns.packets;
+    long[] durations = columns.startUs;
+    long[] allExponents = columns.endUs;
+    for (int row = columns.size, end = row + rowCount; row < end; row++) {
+      int exponents = (int) allExponents[row];
+      int width = (exponents * 0x010101) >>> 16 & 0xff;
+      if (((MAX_SINGLE_ACCESS_BITS - width) | (limit - position - width)) < 0) {
+        return false;
       }
-      mantissaPosition += mantissaBits;
+      // A shift uses only the low six bits of its distance.
+      long mantissas = readWord(position);
+      octets[row] = expandNumber(mantissas, exponents);
+      mantissas >>>= exponents;
+      packets[row] = expandNumber(mantissas, exponents >>> 8);
+      durations[row] = expandNumber(mantissas >>> (exponents >>> 8), exponents >>> 16);
+      position += width;
+    }
+    return true;
+  }
+
+  private void readWideMantissas(int position, int limit) {
+    long[][] targets = {columns.octets, columns.packets, columns.startUs};
+    for (int row = columns.size, end = row + rowCount; row < end; row++) {
+      for (int field = 0; field < targets.length; field++) {
+        int exponent = (int) columns.endUs[row] >>> (Byte.SIZE * field) & 0xff;
+        targets[field][row] = readNumber(Math.min(position, limit), exponent);
+        position += exponent;
+      }
     }
   }
 

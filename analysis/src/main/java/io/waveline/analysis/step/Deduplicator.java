@@ -7,6 +7,7 @@ import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.analysis.coverage.StreamTally;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the messages that count in a window as they arrive, and tallies them for coverage. */
 final class Deduplicator {
@@ -25,10 +27,15 @@ final class Deduplicator {
 
   private final WindowContext context;
   private final Map<Domain, DomainMessages> domains = new HashMap<>();
+
+  /** By switch: the domain of its latest message. */
+  private final @Nullable DomainMessages[] recentDomains;
+
   private ContentHash digest = new ContentHash(0, 0);
 
   Deduplicator(WindowContext context) {
     this.context = context;
+    recentDomains = new DomainMessages[context.topology().getSwitchCount()];
   }
 
   /** Returns whether {@code message} has replaced an earlier copy that has other records. */
@@ -38,7 +45,8 @@ final class Deduplicator {
           "a message exported at %d ms is not in the window at %d ms"
               .formatted(message.getExportTimeMs(), context.startMs()));
     }
-    int copyIndex = getDomain(message).addIfAbsent(message);
+    DomainMessages domain = getDomain(message);
+    int copyIndex = domain.addIfAbsent(message);
     if (copyIndex == DomainMessages.NO_COPY) {
       digest = addHash(digest, message, 1);
       return false;
@@ -48,7 +56,7 @@ final class Deduplicator {
       return false;
     }
     digest = addHash(addHash(digest, copy, -1), message, 1);
-    messages.replaceMessage(copyIndex, message);
+    domain.replaceMessage(copyIndex, message);
     return !message.hasSameRecords(copy);
   }
 
@@ -66,13 +74,14 @@ final class Deduplicator {
     MessageList repeatedMessages = new MessageList();
     for (DomainMessages domain : sortedDomains) {
       if (!domain.isSflow()) {
-        tallies.addAll(domain.finishTallies());
+        tallies.addAll(domain.computeTallies(_ -> true));
         continue;
       }
       IntPredicate wasCounted = counted.getPredicate(domain.key);
       tallies.addAll(
           domain.computeTallies(
-              message -> {
+              index -> {
+                FlowMessage message = messages.getMessage(index, new FlowMessage());
                 boolean isNew = !wasCounted.test((int) message.getSequence());
                 (isNew ? sflowMessages : repeatedMessages)
                     .addMessage(message, domain.exporterSwitch);
@@ -88,6 +97,19 @@ final class Deduplicator {
   }
 
   private DomainMessages getDomain(FlowMessage message) {
+    int device = context.topology().findSwitch(message.getExporterHigh(), message.getExporterLow());
+    if (device == Topology.NONE) {
+      return getOrCreateDomain(message);
+    }
+    DomainMessages domain = recentDomains[device];
+    if (domain == null || !domain.isDomainOf(message)) {
+      domain = getOrCreateDomain(message);
+      recentDomains[device] = domain;
+    }
+    return domain;
+  }
+
+  private DomainMessages getOrCreateDomain(FlowMessage message) {
     Domain key =
         new Domain(
             message.getExporterHigh(),

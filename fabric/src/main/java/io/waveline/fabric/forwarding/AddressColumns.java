@@ -6,6 +6,7 @@ import io.waveline.common.IpAddress;
 public final class AddressColumns {
   final long[] highs;
   final long[] lows;
+  final long[] blockWords;
   public final int[] hosts;
 
   /** See {@link DestinationClasses#getLocation}. */
@@ -17,6 +18,7 @@ public final class AddressColumns {
   public AddressColumns(int capacity) {
     highs = new long[capacity];
     lows = new long[capacity];
+    blockWords = new long[capacity];
     hosts = new int[capacity];
     locations = new long[capacity];
   }

@@ -78,7 +78,7 @@ public final class DestinationClasses {
     for (int row = 0; !isPerHost && row < count; row++) {
       columns.locations[row] = locations[hosts[row]];
     }
-    hostIndex.findDevicesInBlocks(columns.lows, count, hosts);
+    hostIndex.findDevicesInBlocks(columns.lows, count, hosts, columns.blockWords);
     for (int row = 0; isPerHost && row < count; row++) {
       columns.locations[row] = locations[Math.max(0, hosts[row] - firstHost)];
     }

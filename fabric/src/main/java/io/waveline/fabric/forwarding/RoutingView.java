@@ -101,11 +101,6 @@ public final class RoutingView {
         .toList();
   }
 
-  /** Fills {@code hosts} as {@link Topology#findHost} would for {@code count} addresses. */
-  public void findHosts(long[] addressHighs, long[] addressLows, int count, int[] hosts) {
-    topology.getHostIndex().findDevices(addressHighs, addressLows, count, hosts);
-  }
-
   public Forwarding getForwarding() {
     return forwarding;
   }

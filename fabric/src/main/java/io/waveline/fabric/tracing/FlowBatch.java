@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /** Reusable columns of flows to trace, and after {@link Tracer#trace} their hosts and paths. */
 public final class FlowBatch {
-  public static final int CAPACITY = 1024;
+  /** Each stage reuses its tables while they are cached, and the columns still fit beside them. */
+  public static final int CAPACITY = 4096;
 
   final AddressColumns sources = new AddressColumns(CAPACITY);
   final AddressColumns destinations = new AddressColumns(CAPACITY);

@@ -2,7 +2,8 @@ package io.waveline.fabric.tracing;
 
 import io.waveline.fabric.forwarding.FlatTables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * One direction's paths. A hop below the topology's directed link count is a directed link; any
@@ -13,20 +14,23 @@ public final class PathColumns {
   /** A longer path is taken to be a loop. */
   public static final int MAX_HOP_COUNT = 64;
 
+  /** {@link #copyHops} writes at least this many elements, so that its loop is predictable. */
+  public static final int COPIED_HOP_COUNT = 8;
+
   /** The padding keeps the hops of one flow out of the same cache set. */
   private static final int ROW_LENGTH = FlowBatch.CAPACITY + 16;
 
   private static final TraceStatus[] STATUSES = TraceStatus.values();
 
   /** Hop-major, so that only the rows of hops in use occupy the cache. */
-  private final int[] hops = new int[MAX_HOP_COUNT * ROW_LENGTH];
+  private int[] hops = new int[COPIED_HOP_COUNT * ROW_LENGTH];
 
   private final byte[] hopCounts = new byte[FlowBatch.CAPACITY];
   private final byte[] statuses = new byte[FlowBatch.CAPACITY];
 
-  /** The hops between switches of all paths, in the order of tracing: flow, then hop. */
-  private long[] steps = new long[4 * FlowBatch.CAPACITY];
-
+  // The hops between switches of all paths, in the order of tracing.
+  private int[] stepFlows = new int[4 * FlowBatch.CAPACITY];
+  private int[] stepHops = new int[4 * FlowBatch.CAPACITY];
   private int stepCount;
   private final IntArrayList abandonedFlows = new IntArrayList();
 
@@ -37,28 +41,37 @@ public final class PathColumns {
     return stepCount;
   }
 
-  public int getStepFlow(int step) {
-    return (int) (steps[step] >>> Integer.SIZE);
+  /** Returns the flow of each step. Callers do not modify the array. */
+  public int[] getStepFlows() {
+    return stepFlows;
   }
 
-  public int getStepHop(int step) {
-    return (int) steps[step];
+  /** Returns the hop of each step. Callers do not modify the array. */
+  public int[] getStepHops() {
+    return stepHops;
   }
 
-  void clearSteps() {
+  /** Gives each flow an exact path of one hop, which the caller sets. */
+  @SuppressWarnings("EnumOrdinal") // The ordinal never leaves this object.
+  void startPaths(int flowCount) {
+    Arrays.fill(statuses, 0, flowCount, (byte) TraceStatus.EXACT.ordinal());
+    Arrays.fill(hopCounts, 0, flowCount, (byte) 1);
     stepCount = 0;
     abandonedFlows.clear();
   }
 
   /** Sets hop {@code hopIndex} of the first {@code count} of {@code flows} from their members. */
   void addHops(int[] flows, long[] members, int count, int hopIndex) {
-    steps = LongArrays.grow(steps, stepCount + count);
-    long[] steps = this.steps;
+    // The last row is for the destinations' host links.
+    hops = IntArrays.grow(hops, (hopIndex + 2) * ROW_LENGTH);
+    stepFlows = IntArrays.grow(stepFlows, stepCount + count);
+    stepHops = IntArrays.grow(stepHops, stepCount + count);
+    System.arraycopy(flows, 0, stepFlows, stepCount, count);
     int firstStep = stepCount;
     for (int position = 0; position < count; position++) {
       int flow = flows[position];
       int hop = FlatTables.getHop(members[position]);
-      steps[firstStep + position] = (long) flow << Integer.SIZE | hop;
+      stepHops[firstStep + position] = hop;
       setHop(flow, hopIndex, hop);
       setHopCount(flow, hopIndex + 1);
     }
@@ -73,8 +86,9 @@ public final class PathColumns {
     abandonedFlows.forEach((int flow) -> setHopCount(flow, 1));
     int keptCount = 0;
     for (int step = 0; step < stepCount; step++) {
-      steps[keptCount] = steps[step];
-      keptCount += (1 - hopCounts[getStepFlow(step)]) >>> 31;
+      stepFlows[keptCount] = stepFlows[step];
+      stepHops[keptCount] = stepHops[step];
+      keptCount += (1 - hopCounts[stepFlows[step]]) >>> 31;
     }
     stepCount = keptCount;
   }
@@ -89,6 +103,22 @@ public final class PathColumns {
 
   public int getHop(int flow, int hopIndex) {
     return hops[hopIndex * ROW_LENGTH + flow];
+  }
+
+  /**
+   * Writes each hop of a path as 2 * hop + role from {@code start} on, and returns their end. Role
+   * 1 omits the host links.
+   */
+  public int copyHops(int flow, int role, int[] target, int start) {
+    int count = Math.max(0, hopCounts[flow] - 2 * role);
+    int source = role * ROW_LENGTH + flow;
+    for (int index = 0; index < COPIED_HOP_COUNT - 2 * role; index++) {
+      target[start + index] = 2 * hops[source + index * ROW_LENGTH] + role;
+    }
+    for (int index = COPIED_HOP_COUNT - 2 * role; index < count; index++) {
+      target[start + index] = 2 * getHop(flow, index + role) + role;
+    }
+    return start + count;
   }
 
   public boolean containsHop(int flow, int hop) {

@@ -10,6 +10,7 @@ import io.waveline.fabric.forwarding.FlatTables;
 import io.waveline.fabric.forwarding.GroupTimeline;
 import io.waveline.fabric.forwarding.HashKeys;
 import io.waveline.fabric.forwarding.RoutingView;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ final class PathWalker {
 
   /** Absent until a flow meets an opaque switch. */
   private @Nullable Frontiers frontiers;
+
+  private boolean hasEarlyFlow;
 
   // Indexed by flow.
   private final int[] destinationClasses = new int[CAPACITY];
@@ -72,15 +75,24 @@ final class PathWalker {
     AddressColumns sources = isAck ? batch.destinations : batch.sources;
     AddressColumns destinations = isAck ? batch.sources : batch.destinations;
     keys.setKeys(batch.size(), sources, destinations, batch.ports, isAck ? 16 : 0, batch.protocols);
-    paths.clearSteps();
-    int activeCount = startPaths(batch, paths, isAck, sources, destinations);
+
+    readDestinations(batch.size(), destinations);
+    readPinnedSwitches(batch, isAck);
+    markEarlyFlows(batch);
+    int activeCount = startPaths(batch, paths, sources, destinations);
     for (int hopIndex = 1; activeCount > 0 && hopIndex < END_HOP_INDEX; hopIndex++) {
       FlatTables flatTables = frontiers == null ? trustedTables : frontiers.getFlatTables();
       readHeaders(flatTables.headers(), activeCount);
-      readEntries(flatTables.rows(), flatTables.pages(), activeCount);
+      readEntries(flatTables, activeCount);
       keys.computeHashes(batch.size(), seeds, crc32Masks, hashes);
       readMembers(flatTables.members(), activeCount);
-      resolveExceptions(batch, paths, selectExceptions(batch, activeCount));
+      markExceptions(activeCount);
+      if (!isAck || hasEarlyFlow) {
+        markFlowExceptions(batch, activeCount);
+      }
+      if (hasException(activeCount)) {
+        resolveExceptions(batch, paths, selectExceptions(activeCount));
+      }
       paths.addHops(activeFlows, selectedMembers, activeCount, hopIndex);
       activeCount = removeArrivedFlows(activeCount);
     }
@@ -97,66 +109,91 @@ final class PathWalker {
     }
   }
 
-  private int startPaths(
-      FlowBatch batch,
-      PathColumns paths,
-      boolean isAck,
-      AddressColumns sources,
-      AddressColumns destinations) {
-    long latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
-    int activeCount = 0;
+  private void readDestinations(int flowCount, AddressColumns destinations) {
+    for (int flow = 0; flow < flowCount; flow++) {
+      long location = destinations.locations[flow];
+      destinationClasses[flow] = (int) (location >>> 32);
+      destinationSwitches[flow] = (int) location;
+    }
+  }
+
+  private void readPinnedSwitches(FlowBatch batch, boolean isAck) {
+    if (isAck) {
+      Arrays.fill(pinnedSwitches, 0, batch.size(), NO_SWITCH);
+      return;
+    }
     for (int flow = 0; flow < batch.size(); flow++) {
-      if ((sources.hosts[flow] | destinations.hosts[flow]) < 0) {
-        paths.setStatus(flow, TraceStatus.UNTRACEABLE);
-        paths.setHopCount(flow, 0);
-        continue;
-      }
-      paths.setHop(flow, 0, topology.getUplink(sources.hosts[flow]));
-      if (!view.coversSpan(batch.fromTimesMs[flow], batch.toTimesMs[flow])) {
-        paths.abandonPath(flow, TraceStatus.UNTRACEABLE);
-        continue;
-      }
-      paths.setStatus(flow, TraceStatus.EXACT);
-      paths.setHopCount(flow, 1);
-      long destination = destinations.locations[flow];
-      int sourceSwitch = (int) sources.locations[flow];
-      destinationClasses[flow] = (int) (destination >>> 32);
-      destinationSwitches[flow] = (int) destination;
-      int pinnedLink = isAck ? Topology.NONE : batch.pinnedLinks[flow];
+      int link = batch.pinnedLinks[flow];
       pinnedSwitches[flow] =
-          pinnedLink < 2 * topology.getHostCount()
-              ? NO_SWITCH
-              : topology.getSourceDevice(pinnedLink);
+          link < 2 * topology.getHostCount() ? NO_SWITCH : topology.getSourceDevice(link);
+    }
+  }
+
+  private void markEarlyFlows(FlowBatch batch) {
+    long latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
+    int bits = 0;
+    for (int flow = 0; flow < batch.size(); flow++) {
       earlyMasks[flow] = batch.fromTimesMs[flow] < latestFirstRouteMs ? -1 : 0;
+      bits |= earlyMasks[flow];
+    }
+    hasEarlyFlow = bits != 0;
+  }
+
+  private int startPaths(
+      FlowBatch batch, PathColumns paths, AddressColumns sources, AddressColumns destinations) {
+    int flowCount = batch.size();
+    paths.startPaths(flowCount);
+    int activeCount = 0;
+    int untraceableCount = 0;
+    for (int flow = 0; flow < flowCount; flow++) {
+      paths.setHop(flow, 0, topology.getUplink(sources.hosts[flow]));
+      if ((sources.hosts[flow] | destinations.hosts[flow]) < 0
+          || !view.coversSpan(batch.fromTimesMs[flow], batch.toTimesMs[flow])) {
+        exceptions[untraceableCount++] = flow;
+        continue;
+      }
+      int sourceSwitch = (int) sources.locations[flow];
+      int isUnderway = countIfDifferent(sourceSwitch, destinationSwitches[flow]);
       nodes[activeCount] = sourceSwitch;
       activeFlows[activeCount] = flow;
-      activeCount += countIfDifferent(sourceSwitch, (int) destination);
+      activeCount += isUnderway;
+    }
+    for (int index = 0; index < untraceableCount; index++) {
+      int flow = exceptions[index];
+      paths.setStatus(flow, TraceStatus.UNTRACEABLE);
+      paths.setHopCount(flow, (sources.hosts[flow] | destinations.hosts[flow]) < 0 ? 0 : 1);
     }
     return activeCount;
   }
 
   private void readHeaders(int[] headers, int activeCount) {
     for (int position = 0; position < activeCount; position++) {
-      int header = HEADER_LENGTH * nodes[position];
-      int rowOffset = headers[header + FlatTables.ROW_OFFSET];
-      memberIndexes[position] = headers[header + FlatTables.MEMBER_OFFSET];
-      entries[position] = rowOffset;
+      memberIndexes[position] = headers[HEADER_LENGTH * nodes[position] + FlatTables.MEMBER_OFFSET];
     }
-    for (int position = 0; position < activeCount; position++) {
-      int flow = activeFlows[position];
-      int header = HEADER_LENGTH * nodes[position];
-      int crc32Mask = headers[header + FlatTables.HASH_FUNCTION];
-      seeds[flow] = headers[header + FlatTables.SEED];
-      crc32Masks[flow] = crc32Mask;
+    if (view.getForwarding().hasCrc32Switch()) {
+      for (int position = 0; position < activeCount; position++) {
+        crc32Masks[activeFlows[position]] =
+            headers[HEADER_LENGTH * nodes[position] + FlatTables.HASH_FUNCTION];
+      }
     }
   }
 
-  /** Turns row offsets into entries. Switches share rows and pages, so those are in the cache. */
-  private void readEntries(int[] rows, int[] pages, int activeCount) {
+  /** The headers were just read, and switches share rows and pages, so all are in the cache. */
+  private void readEntries(FlatTables flatTables, int activeCount) {
+    int[] headers = flatTables.headers();
+    int[] rows = flatTables.rows();
+    int[] pages = flatTables.pages();
     for (int position = 0; position < activeCount; position++) {
-      int destinationClass = destinationClasses[activeFlows[position]];
-      int page = rows[entries[position] + (destinationClass >> FlatTables.PAGE_SHIFT)];
+      int flow = activeFlows[position];
+      int header = HEADER_LENGTH * nodes[position];
+      int destinationClass = destinationClasses[flow];
+      int seed = headers[header + FlatTables.SEED];
+      int page =
+          rows[
+              headers[header + FlatTables.ROW_OFFSET]
+                  + (destinationClass >> FlatTables.PAGE_SHIFT)];
       entries[position] = pages[page + (destinationClass & (FlatTables.PAGE_LENGTH - 1))];
+      seeds[flow] = seed;
     }
   }
 
@@ -170,23 +207,39 @@ final class PathWalker {
     }
   }
 
-  /** Lists the positions whose selected member may not be the flow's hop. */
-  private int selectExceptions(FlowBatch batch, int activeCount) {
-    int count = 0;
+  /**
+   * Each term is negative in an exception; the low half of a member has PROVISIONAL_FLAG on top.
+   */
+  private void markExceptions(int activeCount) {
+    for (int position = 0; position < activeCount; position++) {
+      int entry = entries[position];
+      exceptions[position] = entry | (entry - 1) | (int) selectedMembers[position];
+    }
+  }
+
+  private void markFlowExceptions(FlowBatch batch, int activeCount) {
     for (int position = 0; position < activeCount; position++) {
       int flow = activeFlows[position];
-      long member = selectedMembers[position];
-      // Each term is negative in an exception; the low half of a member has PROVISIONAL_FLAG on
-      // top.
-      int entry = entries[position];
-      int bits =
-          entry
-              | (entry - 1)
-              | (int) member
-              | earlyMasks[flow]
+      exceptions[position] |=
+          earlyMasks[flow]
               | (((pinnedSwitches[flow] ^ nodes[position]) - 1)
-                  & -(batch.pinnedLinks[flow] ^ FlatTables.getHop(member)));
-      if (bits < 0) {
+                  & -(batch.pinnedLinks[flow] ^ FlatTables.getHop(selectedMembers[position])));
+    }
+  }
+
+  private boolean hasException(int activeCount) {
+    int bits = 0;
+    for (int position = 0; position < activeCount; position++) {
+      bits |= exceptions[position];
+    }
+    return bits < 0;
+  }
+
+  /** Replaces the marks with the positions whose selected member may not be the flow's hop. */
+  private int selectExceptions(int activeCount) {
+    int count = 0;
+    for (int position = 0; position < activeCount; position++) {
+      if (exceptions[position] < 0) {
         exceptions[count++] = position;
       }
     }

@@ -11,6 +11,9 @@ import java.util.Arrays;
  * merge is one pass. Several threads may read the result of {@link #addFrom}.
  */
 public final class CounterMap {
+  /** From this size on, repeated keys are joined before the arrays grow. */
+  private static final int MIN_COMPACTION_SIZE = 1 << 18;
+
   private long[] keys = {};
   private long[] counts = {};
   private int size;
@@ -20,11 +23,10 @@ public final class CounterMap {
 
   public void add(long key, long increment) {
     if (increment != 0) {
-      isSorted &= size == 0 || keys[size - 1] < key;
       if (size == keys.length) {
-        keys = LongArrays.grow(keys, size + 1);
-        counts = Arrays.copyOf(counts, keys.length);
+        makeRoom();
       }
+      isSorted &= size == 0 || keys[size - 1] < key;
       keys[size] = key;
       counts[size++] = increment;
     }
@@ -34,6 +36,28 @@ public final class CounterMap {
     sortKeys();
     int index = Arrays.binarySearch(keys, 0, size, key);
     return index < 0 ? 0 : counts[index];
+  }
+
+  /** Returns the number of keys below {@code key}. Indexes are valid until the next addition. */
+  public int findCeilingIndex(long key) {
+    sortKeys();
+    int index = Arrays.binarySearch(keys, 0, size, key);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  public long getKeyAt(int index) {
+    return keys[index];
+  }
+
+  public long getCountAt(int index) {
+    return counts[index];
+  }
+
+  /** Returns a count and sets it to 0. */
+  public long takeCountAt(int index) {
+    long count = counts[index];
+    counts[index] = 0;
+    return count;
   }
 
   /** Visits the keys and counts in ascending order of key. */
@@ -80,6 +104,14 @@ public final class CounterMap {
           .writeVarLong(keys[index] - (index == 0 ? 0 : keys[index - 1]))
           .writeVarLong(counts[index]);
     }
+  }
+
+  private void makeRoom() {
+    if (size >= MIN_COMPACTION_SIZE) {
+      sortKeys();
+    }
+    keys = LongArrays.grow(keys, 2 * size + 1);
+    counts = LongArrays.ensureCapacity(counts, keys.length);
   }
 
   private void sortKeys() {

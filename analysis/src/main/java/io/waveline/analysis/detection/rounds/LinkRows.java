@@ -47,7 +47,7 @@ public final class LinkRows {
    */
   public static final int FULL_WEIGHT = 4096;
 
-  static final int BLOCK_ROWS = Long.SIZE;
+  public static final int BLOCK_ROWS = Long.SIZE;
 
   /**
    * The mask of the columns that only candidates need. They would be much of the count round's
@@ -83,6 +83,29 @@ public final class LinkRows {
       openBlock[column * BLOCK_ROWS + row] = value;
       openMasks[column] |= (-value >>> 63) << row;
       values[offset + column] = 0;
+    }
+  }
+
+  /**
+   * Appends the block that begins at {@code firstRow}, a multiple of {@link #BLOCK_ROWS}. An
+   * encoding uses either this method or {@link #moveRow}.
+   *
+   * @param columns by column, one value for each set bit of {@code rowMask}; they are cleared
+   */
+  public void addBlock(int firstRow, long rowMask, long[][] columns) {
+    int rowCount = Long.bitCount(rowMask);
+    int columnMask = 0;
+    int size = 0;
+    for (int column = 0; column < COLUMN_COUNT; column++) {
+      long mask = findNonzeroValues(columns[column], rowCount);
+      if (mask != 0) {
+        size =
+            RowBlocks.moveColumn(columns[column], 0, mask, -1L >>> -rowCount, packedColumns, size);
+        columnMask |= 1 << column;
+      }
+    }
+    if (columnMask != 0) {
+      writeBlock(firstRow, rowMask, columnMask, size);
     }
   }
 
@@ -133,6 +156,22 @@ public final class LinkRows {
         masks[column] = 0;
       }
     }
+    writeBlock(firstRow, rowMask, columnMask, size);
+  }
+
+  private static long findNonzeroValues(long[] values, int count) {
+    long usedBits = 0;
+    for (int index = 0; index < count; index++) {
+      usedBits |= values[index];
+    }
+    long mask = 0;
+    for (int index = usedBits == 0 ? -1 : count - 1; index >= 0; index--) {
+      mask = 2 * mask + (-values[index] >>> 63);
+    }
+    return mask;
+  }
+
+  private void writeBlock(int firstRow, long rowMask, int columnMask, int size) {
     writer
         .writeVarLong(firstRow / BLOCK_ROWS - previousBlock)
         .writeLong(rowMask)

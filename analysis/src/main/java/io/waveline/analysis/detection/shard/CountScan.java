@@ -22,7 +22,6 @@ import io.waveline.analysis.detection.scoring.GroupHistograms;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.FlowBatch;
-import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordColumns;
@@ -45,6 +44,7 @@ public final class CountScan {
   private final TracedRecords traced;
   private final FlowBatch batch;
   private final HopCounters counters;
+  private final HopEncoder encoder;
   private final ExportTally tally;
   private final RetainedRecords retained;
   private final MaskedFlows masked;
@@ -54,16 +54,19 @@ public final class CountScan {
   private final TrafficSample trafficSample = new TrafficSample();
 
   /** By row: what a record adds to its host links. All zero for one that does not count. */
-  private final HopCounters.Increments recordIncrements = new HopCounters.Increments();
+  private final HopIncrements recordIncrements = new HopIncrements();
 
   /** By flow: what a traced record adds to its core links. */
-  private final HopCounters.Increments flowIncrements = new HopCounters.Increments();
+  private final HopIncrements flowIncrements = new HopIncrements();
 
   /** By row: 1 if the record counts as load, and otherwise 0. */
   private final int[] loadCounts = new int[CAPACITY];
 
+  /** By row: 1 if the record counts on its links, scored or not, and otherwise 0. */
+  private final int[] evidenceCounts = new int[CAPACITY];
+
   private final int[] ackOnlyCounts = new int[CAPACITY];
-  private final int[] selection = new int[CAPACITY];
+  private final int[] longRows = new int[CAPACITY];
 
   private boolean isSummarized;
 
@@ -86,6 +89,7 @@ public final class CountScan {
         MaskedFlows.findNearbyHostLinks(context.topology(), query.maskedLinks());
     fullyTracedHosts.or(query.watchedLinks());
     counters = new HopCounters(context.topology(), query.hostOffsets(), fullyTracedHosts, pool);
+    encoder = new HopEncoder(context.topology(), counters, traced.tracer);
     retained = new RetainedRecords(context.topology(), traced.tracer, groups, pool);
     masked = new MaskedFlows(context.topology(), query.maskedLinks(), traits, scorer, traced);
     outliers =
@@ -110,7 +114,7 @@ public final class CountScan {
   /** Returns the links' counts so far, which {@link #createSummary} then leaves out. */
   CountSummary takeLinkCounts() {
     chunks.flushChunk();
-    return counters.createSummary(new CounterMap(), new GroupHistograms(), traced.tracer);
+    return encoder.createSummary(new CounterMap(), new GroupHistograms());
   }
 
   /** Ends the scan. */
@@ -118,11 +122,10 @@ public final class CountScan {
     chunks.flushChunk();
     CounterMap statistics = interfaces.addStatistics(tally.finishStatistics());
     trafficSample.addStatistics(statistics);
-    CountSummary summary =
-        counters.createSummary(statistics, retained.groups.createHistograms(), traced.tracer);
+    CountSummary summary = encoder.createSummary(statistics, retained.groups.createHistograms());
     isSummarized = true;
     if (!retained.outliers.hasOverflowed()) {
-      counters.releaseTables();
+      counters.releaseTable();
     }
     return summary;
   }
@@ -134,7 +137,7 @@ public final class CountScan {
         () -> {
           addMessages.run();
           chunks.flushChunk();
-          counters.releaseTables();
+          counters.releaseTable();
         });
   }
 
@@ -162,15 +165,17 @@ public final class CountScan {
       interfaces.scanChunk();
     }
     checkPaths(batch.size());
-    weighIncrements(batch.size());
+    packCounts(rowCount);
+    countLongRecords(selectLongRecords(rowCount));
     masked.maskFlows(counters);
-    outliers.recordOutliers(counters, flowIncrements, loadCounts);
+    outliers.recordOutliers(counters, recordIncrements, loadCounts);
+    weighIncrements(batch.size());
+    recordIncrements.packLoads(rowCount);
+    flowIncrements.packLoads(batch.size());
     counters.addRecords(traits.senderLinks, rowCount, recordIncrements);
     counters.addRecords(traits.receiverLinks, rowCount, recordIncrements);
     counters.addCoreHops(batch.getDataPaths(), 0, ackOnlyCounts, flowIncrements);
     counters.addCoreHops(batch.getAckPaths(), 1, ackOnlyCounts, flowIncrements);
-    countRareRecords(selectRareRecords(rowCount));
-    countRareFlows(selectRareFlows(batch.size()));
   }
 
   private void sketchFlows(int rowCount) {
@@ -178,11 +183,21 @@ public final class CountScan {
     int lonePacketCount = 0;
     for (int row = 0; row < rowCount; row++) {
       lonePacketCount += traits.testTrait(row, LONE_PACKET);
-      if (traits.getFlowHash(row) < hashLimit) {
-        sketchFlow(row);
-      }
+    }
+    for (int row = findHashBelow(hashLimit, 0);
+        row < rowCount;
+        row = findHashBelow(hashLimit, row + 1)) {
+      sketchFlow(row);
     }
     tally.lonePacketCount += lonePacketCount;
+  }
+
+  private int findHashBelow(int hashLimit, int firstRow) {
+    int row = firstRow;
+    while (row < columns.size && traits.getFlowHash(row) >= hashLimit) {
+      row++;
+    }
+    return row;
   }
 
   private void sketchFlow(int row) {
@@ -202,7 +217,7 @@ public final class CountScan {
       recordIncrements.loads[row] = (long) (bytes * 0x1p-10f + 0.5f);
       recordIncrements.variances[row] = (long) (bytes * bytes * 0x1p-40f * isSampled);
     }
-    Arrays.fill(recordIncrements.counts, 1);
+    Arrays.fill(evidenceCounts, 1);
     Arrays.fill(loadCounts, 1);
     if (traits.hasAnyTrait(PACKET_SAMPLED)) {
       divideVariances(rowCount);
@@ -223,7 +238,7 @@ public final class CountScan {
       int row = points.laterRows[position];
       if (!traits.hasTrait(row, KNOWN_HOSTS)) {
         tally.unknownHostCount++;
-        recordIncrements.counts[row] = 0;
+        evidenceCounts[row] = 0;
         removeLoad(row);
       } else if (points.isRepetition(row)) {
         tally.laterExporterCount++;
@@ -243,7 +258,7 @@ public final class CountScan {
 
   private void removeEvidence(int row) {
     tally.redundantCount++;
-    recordIncrements.counts[row] = 0;
+    evidenceCounts[row] = 0;
     // An outlier is traced, and discarded after its egress link has been kept.
     if (scorer.levels[row] == 0) {
       scorer.discardScore(row);
@@ -262,7 +277,7 @@ public final class CountScan {
       tally.addInterfaceCheck(
           chunks.exporters[row], ~traced.pinnedLinks[flow] >>> 31, batch.isContradicted(flow));
       TraceStatus status = batch.getDataPaths().getStatus(flow);
-      if (recordIncrements.counts[row] == 0) {
+      if (evidenceCounts[row] == 0) {
         scorer.discardScore(row);
         continue;
       }
@@ -286,7 +301,7 @@ public final class CountScan {
       int row = traced.rows[flow];
       long weight = traced.weights[flow];
       long load = recordIncrements.loads[row];
-      flowIncrements.counts[flow] = weight * recordIncrements.counts[row];
+      flowIncrements.countWords[flow] = weight * recordIncrements.countWords[row];
       flowIncrements.loads[flow] = weight * load;
       flowIncrements.variances[flow] =
           weight * (recordIncrements.variances[row] + (weight - 1) * ((load * load) >> 20));
@@ -294,69 +309,47 @@ public final class CountScan {
     }
   }
 
-  /** Returns 1 for a record that is not the scored arrival of a short flow, and otherwise 0. */
-  private int testRare(int row) {
-    return traits.testTrait(row, LONG) | ((scorer.scoredCounts[row] & loadCounts[row]) ^ 1);
+  /** Sets the count words, except for their outliers. */
+  private void packCounts(int rowCount) {
+    long[] countWords = recordIncrements.countWords;
+    for (int row = 0; row < rowCount; row++) {
+      int isStalled = Predicates.testZero(scorer.levels[row] ^ Severity.STALLED_LEVEL);
+      int isNonArrival = traits.testTrait(row, LONG) | isStalled | ~loadCounts[row];
+      countWords[row] = HopIncrements.NON_ARRIVALS.packValue(evidenceCounts[row] & isNonArrival);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      countWords[row] |=
+          HopIncrements.RECORDS.packValue(evidenceCounts[row])
+              | HopIncrements.UNSCORED.packValue(testUnscored(row));
+    }
+    int unscoredCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      unscoredCount += testUnscored(row);
+    }
+    tally.unscorableCount += unscoredCount;
   }
 
-  private int selectRareRecords(int rowCount) {
+  private int testUnscored(int row) {
+    return evidenceCounts[row] & ~scorer.scoredCounts[row];
+  }
+
+  private int selectLongRecords(int rowCount) {
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
-      selection[count] = row;
-      count += testRare(row);
+      int isLong = traits.testTrait(row, LONG);
+      longRows[count] = row;
+      count += isLong;
     }
     return count;
   }
 
-  private void countRareRecords(int count) {
+  private void countLongRecords(int count) {
     for (int position = 0; position < count; position++) {
-      int row = selection[position];
-      if (traits.hasTrait(row, LONG)) {
-        tally.addLongRecord(
-            chunks.exporters[row],
-            columns.endUs[row] - columns.startUs[row],
-            chunks.exportTimesMs[row] - columns.endUs[row] / 1000);
-      }
-      if (recordIncrements.counts[row] != 0) {
-        tally.unscorableCount += 1 - scorer.scoredCounts[row];
-        addRareCounts(traits.senderLinks[row], row, 1);
-        addRareCounts(traits.receiverLinks[row], row, 1);
-      }
+      int row = longRows[position];
+      tally.addLongRecord(
+          chunks.exporters[row],
+          columns.endUs[row] - columns.startUs[row],
+          chunks.exportTimesMs[row] - columns.endUs[row] / 1000);
     }
-  }
-
-  private int selectRareFlows(int flowCount) {
-    int count = 0;
-    for (int flow = 0; flow < flowCount; flow++) {
-      selection[count] = flow;
-      count += testRare(traced.rows[flow]) & (int) recordIncrements.counts[traced.rows[flow]];
-    }
-    return count;
-  }
-
-  private void countRareFlows(int count) {
-    for (int position = 0; position < count; position++) {
-      int flow = selection[position];
-      int row = traced.rows[flow];
-      PathColumns dataPaths = traced.getPaths(flow, 0);
-      for (int index = 1; index < dataPaths.getHopCount(flow) - 1; index++) {
-        addRareCounts(dataPaths.getHop(flow, index), row, traced.weights[flow]);
-      }
-      if (scorer.scoredCounts[row] == 0) {
-        PathColumns ackPaths = traced.getPaths(flow, 1);
-        for (int index = 1; index < ackPaths.getHopCount(flow) - 1; index++) {
-          counters.addUnscoredAcks(ackPaths.getHop(flow, index), traced.weights[flow]);
-        }
-      }
-    }
-  }
-
-  private void addRareCounts(int hop, int row, int weight) {
-    int isLong = traits.testTrait(row, LONG);
-    int isStalled = scorer.levels[row] == Severity.STALLED_LEVEL ? 1 : 0;
-    counters.addRareCounts(
-        hop,
-        weight * (1 - scorer.scoredCounts[row]),
-        weight * (isLong | isStalled | (1 - loadCounts[row])));
   }
 }

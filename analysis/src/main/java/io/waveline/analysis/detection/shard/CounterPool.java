@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * its retained records with that in the evidence round. Thread-safe.
  */
 public final class CounterPool {
-  private final Deque<Tables> idleTables = new ConcurrentLinkedDeque<>();
+  private final Deque<long[]> idleWords = new ConcurrentLinkedDeque<>();
 
   private final Deque<Deque<OutlierStore.Page>> idlePages = new ConcurrentLinkedDeque<>();
 
@@ -22,9 +22,6 @@ public final class CounterPool {
   private final Map<OutlierStore, Integer> pageCounts = new WeakHashMap<>();
 
   private final long maxPageCount;
-
-  /** The arrays of {@link HopCounters}. */
-  record Tables(long[] words, int[] rareCounts) {}
 
   /** Lets retained records take a quarter of the heap. */
   public CounterPool() {
@@ -39,19 +36,18 @@ public final class CounterPool {
     maxPageCount = maxRetainedBytes / OutlierStore.PAGE_BYTES;
   }
 
-  /** Returns zeroed tables of at least the given lengths. */
-  Tables borrowTables(int wordCount, int rareCount) {
-    Tables tables = idleTables.poll();
-    if (tables == null || tables.words.length < wordCount) {
-      return new Tables(new long[wordCount], new int[rareCount]);
+  /** Returns a zeroed array of at least {@code wordCount} elements. */
+  long[] borrowWords(int wordCount) {
+    long[] words = idleWords.poll();
+    if (words == null || words.length < wordCount) {
+      return new long[wordCount];
     }
-    Arrays.fill(tables.words, 0);
-    Arrays.fill(tables.rareCounts, 0);
-    return tables;
+    Arrays.fill(words, 0);
+    return words;
   }
 
-  void returnTables(Tables tables) {
-    idleTables.push(tables);
+  void returnWords(long[] words) {
+    idleWords.push(words);
   }
 
   /** Returns the pages of one earlier worker. Those that the caller does not use are freed. */

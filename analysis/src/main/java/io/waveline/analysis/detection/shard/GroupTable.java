@@ -42,6 +42,9 @@ final class GroupTable {
 
   private int[] counts = {};
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
+  private int prefetchSum;
+
   GroupTable(ThresholdTable source) {
     this.source = source;
     rowOffsetsByKey.defaultReturnValue(-1);
@@ -86,6 +89,18 @@ final class GroupTable {
   static int testThreshold(int firstThreshold) {
     int difference = firstThreshold ^ Integer.MIN_VALUE;
     return (difference | -difference) >>> 31;
+  }
+
+  /**
+   * Brings what {@link #findLevel} reads for the listed rows into the cache, with overlapping
+   * misses.
+   */
+  void prefetchSteps(int[] groups, int[] rows, int count) {
+    int sum = 0;
+    for (int position = 0; position < count; position++) {
+      sum += entries[groups[rows[position]]].steps().length;
+    }
+    prefetchSum = sum;
   }
 
   /** {@code correction} is what was added to the measured log throughput to give {@code value}. */

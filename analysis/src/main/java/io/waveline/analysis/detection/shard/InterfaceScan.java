@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.rounds.ReportKeys;
 import io.waveline.analysis.detection.rounds.Statistic;
 import io.waveline.analysis.detection.scoring.HostProfile;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FlowBatch;
 import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.fabric.tracing.TraceStatus;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ final class InterfaceScan {
   private final TracedRecords traced;
   private final HopReports reports;
   private final boolean hasOpaqueSwitch;
+  private final int[] outlierFlows = new int[FlowBatch.CAPACITY];
 
   /** By {@link PortCheck#getIndex}. */
   private final int[] checkCounts;
@@ -46,12 +48,17 @@ final class InterfaceScan {
 
   /** Call this before the scores of redundant records are discarded. */
   void scanChunk() {
-    for (int flow = 0; flow < traced.batch.size(); flow++) {
+    int outlierCount = selectOutliers(traced.batch.size());
+    for (int position = 0; position < outlierCount; position++) {
+      int flow = outlierFlows[position];
       int row = traced.rows[flow];
-      if (scorer.levels[row] > 0 && chunks.exporters[row] != Topology.NONE) {
+      if (chunks.exporters[row] != Topology.NONE) {
         scanOutlier(flow, row, chunks.exporters[row]);
       }
-      if (hasOpaqueSwitch && chunks.exporters[row] != Topology.NONE) {
+    }
+    for (int flow = 0; hasOpaqueSwitch && flow < traced.batch.size(); flow++) {
+      int row = traced.rows[flow];
+      if (chunks.exporters[row] != Topology.NONE) {
         countRecord(flow, traced.pinnedLinks[flow]);
         countRecord(flow, findIngressLink(row));
       }
@@ -66,6 +73,16 @@ final class InterfaceScan {
       }
     }
     return statistics;
+  }
+
+  private int selectOutliers(int flowCount) {
+    int count = 0;
+    for (int flow = 0; flow < flowCount; flow++) {
+      int isOutlier = Predicates.testLess(0, scorer.levels[traced.rows[flow]]);
+      outlierFlows[count] = flow;
+      count += isOutlier;
+    }
+    return count;
   }
 
   private void scanOutlier(int flow, int row, int exporter) {

@@ -90,8 +90,8 @@ final class MaskedFlows {
 
   private void markCoreHops(PathColumns paths) {
     for (int step = 0, stepCount = paths.getStepCount(); step < stepCount; step++) {
-      if (isMaskedHop(paths.getStepHop(step))) {
-        isMasked[paths.getStepFlow(step)] = true;
+      if (isMaskedHop(paths.getStepHops()[step])) {
+        isMasked[paths.getStepFlows()[step]] = true;
       }
     }
   }
@@ -101,23 +101,19 @@ final class MaskedFlows {
     int row = traced.rows[flow];
     int weight = traced.weights[flow];
     scorer.removeFromHistograms(row);
-    PathColumns dataPaths = traced.getPaths(flow, 0);
-    for (int index = 1; index < dataPaths.getHopCount(flow) - 1; index++) {
-      unscoreData(dataPaths.getHop(flow, index), weight, counters);
-    }
-    unscoreData(traits.senderLinks[row], 1, counters);
-    unscoreData(traits.receiverLinks[row], 1, counters);
-    PathColumns ackPaths = traced.getPaths(flow, 1);
-    for (int index = 1; index < ackPaths.getHopCount(flow) - 1; index++) {
-      if (!isMaskedHop(ackPaths.getHop(flow, index))) {
-        counters.addUnscoredAcks(ackPaths.getHop(flow, index), weight);
+    unscoreHop(traits.senderLinks[row], 0, 1, counters);
+    unscoreHop(traits.receiverLinks[row], 0, 1, counters);
+    for (int role = 0; role < 2; role++) {
+      PathColumns paths = traced.getPaths(flow, role);
+      for (int index = 1; index < paths.getHopCount(flow) - 1; index++) {
+        unscoreHop(paths.getHop(flow, index), role, weight, counters);
       }
     }
   }
 
-  private void unscoreData(int hop, int count, HopCounters counters) {
+  private void unscoreHop(int hop, int role, int count, HopCounters counters) {
     if (!isMaskedHop(hop)) {
-      counters.addRareCounts(hop, count, 0);
+      counters.addCounts(hop, role, HopIncrements.UNSCORED.packValue(count));
     }
   }
 }

@@ -7,7 +7,6 @@ import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
-import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.flow.RecordColumns;
 import java.util.Arrays;
@@ -49,16 +48,15 @@ final class OutlierRecorder {
   }
 
   /**
-   * @param flowIncrements takes the mild outliers, which are most, to their core links
+   * @param recordIncrements takes the outliers that are not masked to their links
    * @param loadCounts by row: 1 if the record counts as load, and otherwise 0
    */
-  void recordOutliers(
-      HopCounters counters, HopCounters.Increments flowIncrements, int[] loadCounts) {
+  void recordOutliers(HopCounters counters, HopIncrements recordIncrements, int[] loadCounts) {
     int outlierCount = selectOutliers(traced.batch.size());
     OutlierStore.Page page = store.reserveEntries(outlierCount);
     writeFields(outlierCount, page, loadCounts);
     int hopEnd = writePaths(outlierCount, page);
-    countOutliers(outlierCount, page, counters, flowIncrements);
+    countOutliers(outlierCount, page, counters, recordIncrements);
     page.entryEnd += outlierCount * OutlierStore.ENTRY_LENGTH;
     page.hopEnd = hopEnd;
   }
@@ -116,34 +114,31 @@ final class OutlierRecorder {
 
   /** Returns the end of the hops in {@code page}. */
   private int writePaths(int outlierCount, OutlierStore.Page page) {
+    PathColumns forward = traced.batch.getDataPaths();
+    PathColumns backward = traced.batch.getAckPaths();
     int end = page.hopEnd;
+    int maxEnd =
+        end
+            + 2 * outlierCount
+            + forward.getStepCount()
+            + backward.getStepCount()
+            + PathColumns.COPIED_HOP_COUNT;
+    if (maxEnd > page.hops.length) {
+      page.hops = Arrays.copyOf(page.hops, maxEnd + HOP_CAPACITY_STEP);
+    }
+    int[] hops = page.hops;
     for (int position = 0; position < outlierCount; position++) {
-      if (end + 2 * PathColumns.MAX_HOP_COUNT > page.hops.length) {
-        page.hops = Arrays.copyOf(page.hops, end + HOP_CAPACITY_STEP);
-      }
       int flow = outlierFlows[position];
-      end = writeHops(traced.getPaths(flow, 0), flow, 0, page.hops, end);
-      end = writeHops(traced.getPaths(flow, 1), flow, 1, page.hops, end);
+      end = traced.getPaths(flow, 0).copyHops(flow, 0, hops, end);
+      end = traced.getPaths(flow, 1).copyHops(flow, 1, hops, end);
       page.entries[page.entryEnd + position * OutlierStore.ENTRY_LENGTH + OutlierStore.END_HOP] =
           end;
     }
     return end;
   }
 
-  /** The host links of an ACK path are omitted, because the data path has the same cables. */
-  private int writeHops(PathColumns paths, int flow, int role, int[] hops, int start) {
-    int end = start;
-    for (int index = role; index < paths.getHopCount(flow) - role; index++) {
-      hops[end++] = 2 * paths.getHop(flow, index) + role;
-    }
-    return end;
-  }
-
   private void countOutliers(
-      int outlierCount,
-      OutlierStore.Page page,
-      HopCounters counters,
-      HopCounters.Increments increments) {
+      int outlierCount, OutlierStore.Page page, HopCounters counters, HopIncrements increments) {
     int[] entries = page.entries;
     int firstHop = page.hopEnd;
     for (int position = 0; position < outlierCount; position++) {
@@ -151,32 +146,26 @@ final class OutlierRecorder {
       int row = traced.rows[flow];
       int offset = page.entryEnd + position * OutlierStore.ENTRY_LENGTH;
       int endHop = entries[offset + OutlierStore.END_HOP];
-      int band = Severity.getBand(scorer.levels[row]);
+      int level = scorer.levels[row];
       if (masked.isMaskedFlow(flow)) {
         OutlierStore.setMasked(entries, offset);
 
-        if (band >= 0) {
-          countHops(page.hops, firstHop, endHop, band, true, counters);
+        if (level > 0) {
+          countMaskedHops(page.hops, firstHop, endHop, level, counters);
         }
-      } else if (band >= 0) {
-        store.unmaskedCounts[scorer.levels[row]]++;
-        if (band == Severity.MILD) {
-          counters.addOutlier(traits.senderLinks[row], 0, Severity.MILD);
-          counters.addOutlier(traits.receiverLinks[row], 0, Severity.MILD);
-          increments.counts[flow] += HopCounters.MILD_INCREMENT;
-        } else {
-          countHops(page.hops, firstHop, endHop, band, false, counters);
-        }
+      } else if (level > 0) {
+        store.unmaskedCounts[level]++;
+        increments.countWords[row] += HopIncrements.getOutlierWord(level);
       }
       firstHop = endHop;
     }
   }
 
-  private void countHops(
-      int[] hops, int firstHop, int endHop, int band, boolean isMasked, HopCounters counters) {
+  private void countMaskedHops(
+      int[] hops, int firstHop, int endHop, int level, HopCounters counters) {
     for (int index = firstHop; index < endHop; index++) {
-      if (!isMasked || masked.isMaskedHop(hops[index] >> 1)) {
-        counters.addOutlier(hops[index] >> 1, hops[index] & 1, band);
+      if (masked.isMaskedHop(hops[index] >> 1)) {
+        counters.addCounts(hops[index] >> 1, hops[index] & 1, HopIncrements.getOutlierWord(level));
       }
     }
   }

@@ -43,7 +43,8 @@ final class OutlierStore {
 
   private static final int LEVEL_BITS = 3;
 
-  private static final int PAGE_ENTRY_COUNT = 4 * FlowBatch.CAPACITY;
+  /** Holds a whole chunk, in less than half of the smallest region of the G1 collector. */
+  private static final int PAGE_ENTRY_COUNT = 7 * FlowBatch.CAPACITY / 4;
 
   /** With twelve hops for each entry. */
   static final int PAGE_BYTES = PAGE_ENTRY_COUNT * (ENTRY_LENGTH + 12) * Integer.BYTES;

@@ -57,6 +57,7 @@ final class RecordScorer {
 
   private final long[] keys = new long[CAPACITY];
   private final int[] serviceSides = new int[CAPACITY];
+  private final int[] protocolClasses = new int[CAPACITY];
   private final int[] pathClasses = new int[CAPACITY];
   private final int[] thresholds = new int[CAPACITY];
 
@@ -138,13 +139,15 @@ final class RecordScorer {
       int tcpFlags = columns.tcpFlags[row];
       // The record of a connection that was open before may span idle time, and has no handshake.
       int isReused = testZero(tcpFlags & RecordTraits.SYN) & ~testZero(tcpFlags);
-      int protocolClass =
+      protocolClasses[row] =
           2 + (3 * isReused - 2) * testZero(protocol ^ RecordTraits.TCP) - testZero(protocol ^ UDP);
+    }
+    for (int row = 0; row < rowCount; row++) {
       keys[row] =
           GroupKey.encodeService(
               servicePorts[row],
               serviceSides[row],
-              protocolClass,
+              protocolClasses[row],
               columns.classOfService[row] >> 2 & 63);
     }
   }
@@ -255,6 +258,7 @@ final class RecordScorer {
   }
 
   private void findLevels(int slowCount) {
+    groups.prefetchSteps(sizeGroups, slowRows, slowCount);
     for (int position = 0; position < slowCount; position++) {
       int row = slowRows[position];
       levels[row] = groups.findLevel(sizeGroups[row], values[row], corrections[row]);

@@ -8,6 +8,7 @@ import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.AddressIndex;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
@@ -97,8 +98,10 @@ final class RecordTraits {
 
   void classifyChunk() {
     int rowCount = columns.size;
-    routing.findHosts(columns.sourceHigh, columns.sourceLow, rowCount, sourceHosts);
-    routing.findHosts(columns.destinationHigh, columns.destinationLow, rowCount, destinationHosts);
+    AddressIndex hosts = routing.getTopology().getHostIndex();
+    hosts.findDevices(columns.sourceHigh, columns.sourceLow, rowCount, sourceHosts, hashes);
+    hosts.findDevices(
+        columns.destinationHigh, columns.destinationLow, rowCount, destinationHosts, hashes);
     hashFlows(rowCount);
     readSamplings(rowCount);
     estimateLoads(rowCount);
@@ -135,11 +138,14 @@ final class RecordTraits {
   private void hashFlows(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       hashes[row] =
-          hashEndpoint(columns.sourceHigh[row], columns.sourceLow[row], columns.sourcePort[row])
-              + hashEndpoint(
-                  columns.destinationHigh[row],
-                  columns.destinationLow[row],
-                  columns.destinationPort[row]);
+          hashEndpoint(columns.sourceHigh[row], columns.sourceLow[row], columns.sourcePort[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] +=
+          hashEndpoint(
+              columns.destinationHigh[row],
+              columns.destinationLow[row],
+              columns.destinationPort[row]);
     }
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = HashCommon.murmurHash3(hashes[row]);

@@ -189,7 +189,7 @@ final class RetainedRecords {
         for (int member = 0; member < bundle.directedLinks().length; member++) {
           if (candidates.get(bundle.directedLinks()[member] >> 1)) {
             hops.add(ReportKeys.encodeHop(bundle.directedLinks()[member], role));
-            weights.add(HopCounters.getWeight(bundle, member));
+            weights.add(HopEncoder.getWeight(bundle, member));
           }
         }
       }
