@@ -18,6 +18,7 @@ import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.detection.shard.CountScan;
 import io.waveline.analysis.detection.shard.CounterPool;
 import io.waveline.common.BinaryReader;
+import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
 import java.util.ArrayList;
@@ -60,6 +61,18 @@ class TraceSampleTest {
             .isEqualTo(expected.getOutlierCount(link, channel, Severity.STALLED));
       }
     }
+  }
+
+  @Test
+  void countsTheMultiplicityOfUnreportedHops() {
+    fabric.statedHash = EcmpHash.OPAQUE;
+    context = fabric.createContext();
+    countLinks(TraceSample.ALL_RECORDS, 1);
+    peers.learnWindow(histograms, 0);
+    LinkCounts counts = countLinks(TraceSample.ALL_RECORDS, 2);
+    int link = topology.findLink(TestFabric.getUplinkId(2, 1));
+    assertThat(counts.getMultiplicity(link, 0)).isEqualTo(1);
+    assertThat(counts.getMultiplicity(link, 2)).isEqualTo(TestFabric.SPINE_COUNT);
   }
 
   @Test

@@ -3,9 +3,11 @@ package io.waveline.analysis.detection.attribution;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.Cause.Comparison;
+import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
 import io.waveline.analysis.detection.attribution.causes.Congestion;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.detection.attribution.causes.OppositeQueue;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
@@ -13,6 +15,7 @@ import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
 import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
+import io.waveline.analysis.detection.attribution.causes.WideService;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.sample.Interruption;
@@ -36,6 +39,8 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                   new Congestion(),
                   new UnexportedLoad(),
                   new UnsampledLoad(),
+                  new CollidingFlows(),
+                  new WideService(),
                   new SlowHost(),
                   new SlowServices(),
                   new UnknownCause()))
@@ -67,8 +72,10 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
    * longest interruption.
    */
   public static Attribution attributeCause(Suspect suspect, FlowSelection flows) {
-    Optional<Interruption> interruption =
-        suspect.isHostLink() ? Interruption.findLongest(flows.listFlows()) : Optional.empty();
+    if (!suspect.isHostLink()) {
+      return attributeBesideCongestion(suspect, flows);
+    }
+    Optional<Interruption> interruption = Interruption.findLongest(flows.listFlows());
     Attribution attribution =
         attributeBesideService(
             suspect,
@@ -98,12 +105,25 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
         .orElse(attribution);
   }
 
+  /** A queue has one direction, so a full core link is tried again on the flows that avoid it. */
+  private static Attribution attributeBesideCongestion(Suspect suspect, FlowSelection flows) {
+    Attribution attribution = attributeBesideService(suspect, flows);
+    return attribution
+        .findPossible(Category.CONGESTION)
+        .map(_ -> OppositeQueue.selectAvoidingFlows(suspect, attribution.fault))
+        .filter(FlowSelection::hasExcessOutliers)
+        .map(others -> compareCauses(suspect, others, new OppositeQueue()))
+        .filter(Attribution::isLinkFault)
+        .orElse(attribution);
+  }
+
   private static Attribution compareCauses(
       Suspect suspect, FlowSelection flows, Cause... furtherCauses) {
     LinkFault fault = LinkFault.fitFlows(flows);
     return new Attribution(
         fault,
         Stream.concat(CAUSES.stream(), Stream.of(furtherCauses))
+            .filter(cause -> suspect.isHostLink() || !(cause instanceof UnsampledLoad))
             .flatMap(
                 cause ->
                     cause.compareWithFault(suspect, fault).stream()

@@ -156,12 +156,15 @@ final class Accumulator {
     double expectedCount = 0;
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
       for (int band = 0; band < BAND_COUNT; band++) {
-        double exposure = observation.counts().getExposure(link, channel, band);
-        double outliers = observation.counts().getOutlierCount(link, channel, band);
+        double exposure = evidence.getExposure(Episode.getCell(channel, band));
+        double outliers = evidence.getOutlierCount(Episode.getCell(channel, band));
         double expected = exposure * observation.model().getRate(link, channel, band);
         episode.addCount(Episode.EXPOSURE, channel, band, exposure);
         episode.addCount(
-            Episode.EFFECTIVE_EXPOSURE, channel, band, exposure * evidence.getEfficiency(band));
+            Episode.EFFECTIVE_EXPOSURE,
+            channel,
+            band,
+            exposure * evidence.getEfficiency(band) * evidence.getMultiplicity(channel));
         episode.addCount(Episode.OUTLIERS, channel, band, outliers);
         episode.addCount(Episode.EXPECTED, channel, band, expected);
         episode.addCount(

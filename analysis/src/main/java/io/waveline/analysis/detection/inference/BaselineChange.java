@@ -91,8 +91,11 @@ final class BaselineChange {
         strongestBand > Severity.MILD
             ? DEEP_TOLERANCE
             : hasHealthyParallelLinks() ? 1 : MILD_TOLERANCE;
-    return FastLog.computeExcessEvidence(
-        sumFromStrongestBand(Episode.OUTLIERS), tolerance * sumFromStrongestBand(Episode.EXPECTED));
+    // Behind an opaque hash, many flows contribute to each counted one.
+    return Math.max(1, episode.getRate(Episode.EFFECTIVE_EXPOSURE, pattern, strongestBand))
+        * FastLog.computeExcessEvidence(
+            sumFromStrongestBand(Episode.OUTLIERS),
+            tolerance * sumFromStrongestBand(Episode.EXPECTED));
   }
 
   /** Returns whether the outliers are those of a healthy host whose offset must follow it. */

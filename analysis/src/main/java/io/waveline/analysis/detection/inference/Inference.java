@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.Screen;
 import io.waveline.analysis.detection.lifecycle.Lifecycle;
 import io.waveline.analysis.detection.localization.Explainer;
+import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
@@ -66,12 +67,19 @@ public final class Inference {
     this.lifecycle = lifecycle;
 
     List<OutlierFlow> records = summary.decodeFlows();
+    ReportedHops reportedHops =
+        new ReportedHops(summary.getLinkReports(), observation.getTopology());
     List<WindowEvidence> evidences =
         Explainer.explainOutliers(
-            List.copyOf(watchlist.candidates.values()), query, summary, records, observation);
+            List.copyOf(watchlist.candidates.values()),
+            query,
+            summary,
+            records,
+            reportedHops,
+            observation);
     siblings = new Siblings(watchlist, evidences, observation);
     evidences.forEach(this::accumulateEvidence);
-    SampleCollector.collectSamples(evidences, query.samples(), records, observation);
+    SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation);
     NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
     assessments =
         observation

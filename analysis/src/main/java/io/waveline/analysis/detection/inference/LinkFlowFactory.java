@@ -188,15 +188,16 @@ record LinkFlowFactory(
   }
 
   /**
-   * Returns whether other causes made most outliers of the record's band on its paths. Behind an
-   * opaque hash they are not masked, and their mechanism would be taken for the candidate's.
+   * Returns whether other causes made most outliers of the record's band on its paths. In their
+   * first windows and behind an opaque hash they are not masked, and their mechanism would be taken
+   * for the candidate's.
    */
   private boolean isOutlierOfOtherCause(OutlierFlow record) {
     int band = record.getBand();
     return band > Severity.MILD
         && sumCauseRates(record, band, false)
             > sumCauseRates(record, band, true) + observation.model().getBandRate(link, band)
-        && evidence.isOpaque();
+        && !isHostLink();
   }
 
   /** Returns the rate that the candidate, or the other causes, add to {@code band} on the paths. */

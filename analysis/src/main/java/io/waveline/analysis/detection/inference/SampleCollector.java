@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.attribution.sample.LinkSample;
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
+import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.rounds.SampleRequest;
@@ -47,6 +48,7 @@ final class SampleCollector {
       List<WindowEvidence> evidences,
       List<SampleRequest> requests,
       List<OutlierFlow> records,
+      ReportedHops reportedHops,
       Observation observation) {
     Map<Integer, SampleRequest> requestsByLink = new HashMap<>();
     requests.forEach(request -> requestsByLink.put(request.link(), request));
@@ -77,7 +79,8 @@ final class SampleCollector {
     observation
         .parallelism()
         .forEachElement(
-            List.copyOf(collectors.values()), collector -> collector.addWindow(maxFlowCount));
+            List.copyOf(collectors.values()),
+            collector -> collector.addWindow(maxFlowCount, reportedHops));
   }
 
   private int findFirstHop(OutlierFlow record) {
@@ -87,7 +90,7 @@ final class SampleCollector {
         .orElseThrow();
   }
 
-  private void addWindow(int maxFlowCount) {
+  private void addWindow(int maxFlowCount, ReportedHops reportedHops) {
     LinkSample sample = Objects.requireNonNullElseGet(candidate.sample, LinkSample::new);
     candidate.sample = sample;
     for (int direction = 0; direction < 2; direction++) {
@@ -98,7 +101,14 @@ final class SampleCollector {
       while (end < records.size() && records.get(end).hash() == records.get(first).hash()) {
         end++;
       }
-      factory.createFlow(records.subList(first, end)).ifPresent(flows::add);
+      List<OutlierFlow> connection =
+          records.subList(first, end).stream()
+              .map(record -> record.withWeights(reportedHops.narrowWeights(record)))
+              .toList();
+      factory
+          .createFlow(connection)
+          .filter(flow -> flow.crossingProbability() > 0)
+          .ifPresent(flows::add);
     }
     sample.addWindow(flows, maxFlowCount);
   }

@@ -5,6 +5,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * For each of a candidate's {@link Siblings}: the evidence, in nats over the episode, that its
@@ -47,10 +48,18 @@ final class SiblingEvidence {
     }
   }
 
+  /**
+   * A sibling that gets an alarm had a fault of its own. It may have made the others look slow,
+   * which those without flows of their own could never refute, so that evidence is discarded.
+   */
   void addEvidence(int group, float[] increments) {
+    boolean hasNewAlarm =
+        IntStream.range(0, sums[group].length)
+            .anyMatch(
+                index -> increments[index] == NOT_COMPARED && sums[group][index] != NOT_COMPARED);
     sums[group] = Arrays.copyOf(sums[group], increments.length);
     for (int index = 0; index < increments.length; index++) {
-      float sum = sums[group][index];
+      float sum = hasNewAlarm ? Math.max(0, sums[group][index]) : sums[group][index];
       sums[group][index] =
           increments[index] == NOT_COMPARED
               ? NOT_COMPARED

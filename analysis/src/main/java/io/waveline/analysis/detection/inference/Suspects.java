@@ -121,7 +121,7 @@ final class Suspects {
         Siblings.isInterRegion(topology, link)
             && vote.siblingCount() < MIN_REGION_SIBLING_COUNT
             && !episode.hasShiftedTraffic;
-    if (vote.isMostlySlow() && !mayFailTogether) {
+    if ((vote.isMostlySlow() || vote.slowCount() > 1) && !mayFailTogether) {
       groups.add(createGroup(Topology.NONE, "parallel links", vote));
     }
   }

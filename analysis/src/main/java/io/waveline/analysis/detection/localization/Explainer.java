@@ -32,8 +32,6 @@ public final class Explainer {
   /** Open alarms are fitted first, so that a link with the same flows cannot take them over. */
   private static final double ALARM_STRENGTH = 1e7;
 
-  private static final int REFIT_PASSES = 3;
-
   private static final Comparator<WindowEvidence> STRONGEST_FIRST =
       Comparator.comparingDouble((WindowEvidence evidence) -> -getStrength(evidence))
           .thenComparingInt(evidence -> evidence.candidate.link);
@@ -52,6 +50,7 @@ public final class Explainer {
       EvidenceQuery query,
       EvidenceSummary summary,
       List<OutlierFlow> records,
+      ReportedHops reportedHops,
       Observation observation) {
     List<WindowEvidence> evidences = new ArrayList<>();
     Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink = new Int2ObjectOpenHashMap<>();
@@ -67,8 +66,7 @@ public final class Explainer {
       evidences.add(evidence);
       evidenceByLink.put(candidate.link, evidence);
     }
-    ReportedHops reportedHops =
-        new ReportedHops(summary.getLinkReports(), observation.getTopology());
+
     records.stream()
         .filter(record -> record.level() > 0)
         .forEach(
@@ -86,7 +84,10 @@ public final class Explainer {
               evidence.candidate.priority *= PRIORITY_RETENTION;
             });
     List<WindowEvidence> causes = selectCauses(evidences);
+    // A cause that was selected early has the rates of later ones until it is refitted.
+    refitCauses(causes);
     ReroutedFlows.explainFlows(causes, candidates, observation);
+    refitCauses(causes);
     refitCauses(causes);
     evidences.sort(STRONGEST_FIRST);
     new RivalFits(evidenceByLink, observation).compareCandidates(evidences);
@@ -106,7 +107,7 @@ public final class Explainer {
     evidence.removeRates();
     evidence.conditionalEvidence = evidence.fitRates();
     evidence.assignResponsibilities();
-    new EffectTests(evidence, observation).testEffects();
+    new EffectEvidence(evidence, observation).testEffects();
     evidence.restoreRates();
     evidence.candidate.location.isOpaque = evidence.isOpaque();
     evidence.candidate.priority += (float) evidence.conditionalEvidence;
@@ -133,7 +134,7 @@ public final class Explainer {
   }
 
   private static void refitCauses(List<WindowEvidence> causes) {
-    for (int pass = 0; pass < REFIT_PASSES && causes.size() > 1; pass++) {
+    if (causes.size() > 1) {
       for (WindowEvidence cause : causes) {
         cause.removeRates();
         cause.conditionalEvidence = cause.fitRates();

@@ -16,12 +16,8 @@ import java.util.stream.Stream;
 public final class LocationEvidence {
   private static final int MAX_RETAINED_COUNT = 128;
 
-  /** The gain that must remain when another link is the cause, in nats and as a share. */
+  /** The gain that must remain when another link is the cause, in nats. */
   private static final double MARGIN = 6;
-
-  private static final double RELATIVE_MARGIN = 0.005;
-
-  private static final double RELATIVE_OPAQUE_MARGIN = 0.05;
 
   /** The same if the other link has the higher gain, so that there would be two faults. */
   private static final double SECOND_FAULT_MARGIN = 14;
@@ -148,12 +144,10 @@ public final class LocationEvidence {
 
   /** Returns the links that the evidence does not tell from the candidate. */
   public List<Integer> findTiedLinks() {
-    double errorMargin = (isOpaque ? RELATIVE_OPAQUE_MARGIN : RELATIVE_MARGIN) * gain;
+
     return rankRivals().stream()
         .filter(
-            rival ->
-                gain - rival.sharedGain
-                    < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN) + errorMargin)
+            rival -> gain - rival.sharedGain < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN))
         .map(Comparison::link)
         .toList();
   }

@@ -5,7 +5,6 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
-import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import java.util.stream.IntStream;
@@ -22,52 +21,13 @@ final class OpaqueExposures {
   private OpaqueExposures() {}
 
   /**
-   * Corrects {@code exposures}, by cell, by the records and outliers that were reported on the
-   * link.
-   */
-  static void correctExposures(
-      WindowEvidence evidence,
-      double[] exposures,
-      ReportedHops reportedHops,
-      Observation observation) {
-    int link = evidence.candidate.link;
-    double[] counts = new double[exposures.length];
-    double[] countedWeights = new double[CHANNEL_COUNT];
-    double[] narrowedWeights = new double[CHANNEL_COUNT];
-    for (Member member : evidence.members) {
-      counts[member.getCell()] += member.weight * evidence.getScale(member);
-      countedWeights[member.channel] += member.countedWeight;
-      narrowedWeights[member.channel] +=
-          member.weight == member.countedWeight ? 0 : member.countedWeight;
-    }
-    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-      int mildCell = channel * BAND_COUNT + Severity.MILD;
-      double exposure = exposures[mildCell];
-      if (narrowedWeights[channel] > 0 && exposure > 0) {
-        double narrowedShare = narrowedWeights[channel] / countedWeights[channel];
-        double imbalance = reportedHops.computeImbalance(link, channel, observation.counts());
-        double factor =
-            Math.min(
-                estimateMaxExposure(evidence, counts, channel, observation) / exposure,
-                1 + narrowedShare * (imbalance - 1));
-        for (int band = 0; band < BAND_COUNT; band++) {
-          double stalledCount = band == Severity.STALLED ? counts[mildCell + band] : 0;
-          exposures[mildCell + band] =
-              stalledCount + factor * Math.max(exposure, exposures[mildCell + band] - stalledCount);
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns the evidence in nats for the candidate from the flows whose path over it is known to
-   * avoid or to contain the rival. The others may all cross the rival, so links with the same
-   * possible flows have no such evidence against each other. {@code rival} has been fitted in its
-   * place.
+   * Returns the evidence in nats for the candidate that holds even if every flow that may cross the
+   * rival does so. Links with the same possible flows have none against each other. {@code rival}
+   * has been fitted in its place.
    */
   static double computeExclusiveGain(
       WindowEvidence evidence, WindowEvidence rival, Observation observation) {
-    return hasLostFlows(evidence.candidate.link, observation)
+    return !evidence.hasKnownDataPaths() && hasLostFlows(evidence.candidate.link, observation)
         ? 0
         : computeAvoidingGain(evidence, rival.candidate.link, observation)
             + computeCrossingGain(evidence, rival, observation);
@@ -86,39 +46,62 @@ final class OpaqueExposures {
                                 .getMeanExposure(2 * link + direction, Severity.STALLED));
   }
 
-  /** A slow flow on both links counts by how much more of the candidate's flows are slow. */
+  /**
+   * A slow flow that may cross both links counts by how much more of the candidate's flows are
+   * slow.
+   */
   private static double computeCrossingGain(
       WindowEvidence evidence, WindowEvidence rival, Observation observation) {
+    int link = evidence.candidate.link;
     double[] ownRates = new double[CHANNEL_COUNT];
-    double[] rivalRates = new double[CHANNEL_COUNT];
     for (Member member : evidence.members) {
       ownRates[member.channel] +=
           member.responsibility
               * evidence.getScale(member)
               / Math.max(1, evidence.getTestedCount(member.getCell()));
     }
-    for (int cell = 0; cell < rival.rates.length; cell++) {
-      rivalRates[cell / BAND_COUNT] += WindowEvidence.CAUSE_RATE_FACTOR * rival.rates[cell];
-    }
+    double[] rivalRates = estimateMaxRates(rival);
     double gain = 0;
     for (Member member : evidence.members) {
-      int index = findPossibleHop(member, rival.candidate.link);
-      if (index >= 0 && member.flow.weights[index] == LinkRows.FULL_WEIGHT) {
-        double nullRate =
-            observation.model().getBandRate(evidence.candidate.link, member.flow.record.getBand());
-        double ratio =
-            (ownRates[member.channel] + nullRate)
-                / (rivalRates[member.flow.record.hops()[index] & 3] + nullRate);
+      int directions = findPossibleDirections(member, rival.candidate.link);
+      if (directions != 0) {
+        int band = member.flow.record.getBand();
+        double nullRate = observation.model().getBandRate(link, band);
+        double rivalRate =
+            Math.max((directions & 1) * rivalRates[0], (directions >> 1) * rivalRates[1]);
         gain +=
             member.responsibility
                 * evidence.getScale(member)
-                * FastLog.log(Math.max(1, ratio))
-                / observation
-                    .model()
-                    .getDispersion(evidence.candidate.link, member.flow.record.getBand());
+                * FastLog.log(
+                    Math.max(
+                        1,
+                        (Math.min(1, ownRates[member.channel]) + nullRate)
+                            / (rivalRate + nullRate)))
+                / observation.model().getDispersion(link, band);
       }
     }
     return gain;
+  }
+
+  /**
+   * Returns, by direction, the highest share of its flows that {@code rival} can hurt. Only the
+   * flows that are known to cross it bound that share, since a hash may keep all others off it.
+   */
+  private static double[] estimateMaxRates(WindowEvidence rival) {
+    rival.assignResponsibilities();
+    double[] rates = {rival.hasKnownPaths(0) ? 0 : 1, rival.hasKnownPaths(1) ? 0 : 1};
+    for (Member member : rival.members) {
+      if (member.weight == 1 && member.channel < rates.length) {
+        rates[member.channel] +=
+            WindowEvidence.CAUSE_RATE_FACTOR
+                * member.responsibility
+                * rival.getScale(member)
+                / Math.max(
+                    1,
+                    rival.getCertainShare(member.channel) * rival.getTestedCount(member.getCell()));
+      }
+    }
+    return rates;
   }
 
   private static double computeAvoidingGain(
@@ -128,7 +111,7 @@ final class OpaqueExposures {
     double[] unexplainedCounts = new double[counts.length];
     double[] squaredCounts = new double[counts.length];
     for (Member member : evidence.members) {
-      if (member.weight > 0 && findPossibleHop(member, rivalLink) < 0) {
+      if (member.weight > 0 && findPossibleDirections(member, rivalLink) == 0) {
         double count = member.weight * evidence.getScale(member);
         counts[member.getCell()] += count;
         squaredCounts[member.getCell()] += count * member.weight;
@@ -160,19 +143,20 @@ final class OpaqueExposures {
     return gain;
   }
 
-  /** Returns the index of {@code link} among the possible hops of the member's path, or -1. */
-  private static int findPossibleHop(Member member, int link) {
+  /** Returns a bit for each direction in which the member's data or ACKs may cross {@code link}. */
+  private static int findPossibleDirections(Member member, int link) {
     int[] hops = member.flow.record.hops();
+    int directions = 0;
     for (int index = 0; index < hops.length; index++) {
-      if (hops[index] >> 1 == 2 * link + (member.channel >> 1) && member.flow.weights[index] > 0) {
-        return index;
+      if (hops[index] >> 2 == link && member.flow.weights[index] > 0) {
+        directions |= 1 << (hops[index] & 1);
       }
     }
-    return -1;
+    return directions;
   }
 
   /** Returns the most scored flows that have the outliers of {@code counts} in {@code channel}. */
-  private static double estimateMaxExposure(
+  static double estimateMaxExposure(
       WindowEvidence evidence, double[] counts, int channel, Observation observation) {
     int offset = channel * BAND_COUNT;
     double scale = 1 / Math.max(1e-6, evidence.fractions[Severity.MILD]);

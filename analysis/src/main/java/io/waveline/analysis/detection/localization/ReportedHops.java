@@ -10,13 +10,13 @@ import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
 
-/** The true hops of outliers behind opaque hashes, from the interfaces in their other records. */
-final class ReportedHops {
+/** The true hops of flows behind opaque hashes, from the interfaces in their other records. */
+public final class ReportedHops {
   private final CounterMap linkReports;
   private final long[] reportKeys;
   private final Topology topology;
 
-  ReportedHops(CounterMap linkReports, Topology topology) {
+  public ReportedHops(CounterMap linkReports, Topology topology) {
     this.topology = topology;
     this.linkReports = linkReports;
     reportKeys = linkReports.getSortedKeys();
@@ -25,7 +25,7 @@ final class ReportedHops {
   /**
    * Returns the hop weights given that a reported hop excludes the others between the same tiers.
    */
-  int[] narrowWeights(OutlierFlow record) {
+  public int[] narrowWeights(OutlierFlow record) {
     long flowKey =
         ReportKeys.getFlowKey(record.hash(), record.sourceHost(), record.destinationHost());
     int position = Arrays.binarySearch(reportKeys, flowKey);

@@ -50,6 +50,11 @@ final class RivalFits {
 
   private static final double CHANCE_MARGIN_SHARE = 0.15;
 
+  /** The error of a margin as a share of the gain, and that of its bound behind an opaque hash. */
+  private static final double MARGIN_ERROR = 0.005;
+
+  private static final double OPAQUE_MARGIN_ERROR = 0.05;
+
   /** A rival that has gained this much more than a selected cause takes its place. */
   private static final double REPLACEMENT_ADVANTAGE = 6;
 
@@ -128,11 +133,15 @@ final class RivalFits {
         rival.isOpaque() && !observation.getTopology().isHostLink(evidence.candidate.link);
     double maxMargin =
         isUncertain
-            ? Math.min(gain, OpaqueExposures.computeExclusiveGain(evidence, rival, observation))
+            ? Math.min(
+                gain,
+                OpaqueExposures.computeExclusiveGain(evidence, rival, observation)
+                    - (evidence.isOpaque() ? OPAQUE_MARGIN_ERROR * gain : 0))
             : gain;
     double margin =
         Math.min(maxMargin, Math.max(remainingGain, -advantage - tolerance))
-            - Math.min(MAX_CHANCE_MARGIN, CHANCE_MARGIN_SHARE * gain);
+            - Math.min(MAX_CHANCE_MARGIN, CHANCE_MARGIN_SHARE * gain)
+            - MARGIN_ERROR * gain;
     return new Comparison(
         rival.candidate.link,
         (float) (gain - margin),
@@ -235,13 +244,10 @@ final class RivalFits {
     if (topology.isHostLink(evidence.candidate.link)) {
       return;
     }
-    IntStream hostLinks =
-        shares
-            .keySet()
-            .intStream()
-            .filter(link -> topology.isHostLink(link) && shares.get(link) >= UNWATCHED_SHARE);
+    IntStream sharedLinks =
+        shares.keySet().intStream().filter(link -> shares.get(link) >= UNWATCHED_SHARE);
     IntStream.concat(
-            hostLinks,
+            sharedLinks,
             evidence.isSelected() && evidence.isOpaque()
                 ? findUncertainLinks(evidence)
                 : IntStream.empty())

@@ -64,6 +64,14 @@ public final class WindowEvidence {
   private final double[] scales = new double[Episode.CELL_COUNT];
 
   private final double[] exposures = new double[Episode.CELL_COUNT];
+  private final double[] outlierCounts = new double[Episode.CELL_COUNT];
+
+  /** By channel: the share of the link's flows that are known to cross it. */
+  private final double[] certainShares = {1, 1, 1, 1};
+
+  /** By channel: the link's flows according to the reported hops, over its counted flows. */
+  private final double[] exposureFactors = {1, 1, 1, 1};
+
   private final Observation observation;
   private final TunnelReturns tunnels;
   private double @Nullable [] appliedRates;
@@ -200,8 +208,36 @@ public final class WindowEvidence {
         * Hypotheses.getChannelWeight(pattern, member.channel);
   }
 
+  /** Returns the link's flows, corrected by the reported hops. */
   public double getExposure(int cell) {
-    return observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+    return exposureFactors[cell / BAND_COUNT]
+        * observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+  }
+
+  /** Returns the link's outliers, corrected by the reported hops. */
+  public double getOutlierCount(int cell) {
+    return outlierCounts[cell];
+  }
+
+  double getCertainShare(int channel) {
+    return certainShares[channel];
+  }
+
+  /** The records of ACKs, which can be half of all, report no data path. */
+  boolean hasKnownPaths(int channel) {
+    return certainShares[channel] > 0.25;
+  }
+
+  boolean hasKnownDataPaths() {
+    return hasKnownPaths(0) && hasKnownPaths(1);
+  }
+
+  /** Returns how many flows contribute to one counted flow, given the reported hops. */
+  public double getMultiplicity(int channel) {
+    return 1
+        / (certainShares[channel]
+            + (1 - certainShares[channel])
+                / observation.counts().getMultiplicity(candidate.link, channel));
   }
 
   /** Returns the flows to which {@link #rates} refers; see {@link #estimateTestedCount}. */
@@ -215,13 +251,11 @@ public final class WindowEvidence {
       scales[member.getCell()] += member.countedWeight;
     }
     for (int cell = 0; cell < scales.length; cell++) {
-      scales[cell] =
-          scales[cell] == 0
-              ? 0
-              : observation
-                      .counts()
-                      .getOutlierCount(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT)
-                  / scales[cell];
+      outlierCounts[cell] =
+          observation
+              .counts()
+              .getOutlierCount(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+      scales[cell] = scales[cell] == 0 ? 0 : outlierCounts[cell] / scales[cell];
     }
   }
 
@@ -229,7 +263,7 @@ public final class WindowEvidence {
   void fitAlone(ReportedHops reportedHops) {
     computeScales();
     if (isOpaque()) {
-      OpaqueExposures.correctExposures(this, exposures, reportedHops, observation);
+      applyReportedHops(reportedHops);
     }
     marginalEvidence = fitRates();
     conditionalEvidence = marginalEvidence;
@@ -237,6 +271,50 @@ public final class WindowEvidence {
       int band = cell % BAND_COUNT;
       bandShares[cell] =
           rates[cell] == 0 ? 0 : rates[cell] / sumBands(rates, cell - band, band - 1, band + 1);
+    }
+  }
+
+  private void applyReportedHops(ReportedHops reportedHops) {
+    double[] countedWeights = new double[CHANNEL_COUNT];
+    double[] reportedWeights = new double[CHANNEL_COUNT];
+    double[] uncertainWeights = new double[CHANNEL_COUNT];
+    for (Member member : members) {
+      outlierCounts[member.cell] =
+          Math.max(
+              0,
+              outlierCounts[member.cell]
+                  + (member.weight - member.countedWeight) * getScale(member));
+      countedWeights[member.channel] += member.countedWeight;
+      if (member.countedWeight < 1) {
+        (member.weight == member.countedWeight ? uncertainWeights : reportedWeights)
+                [member.channel] +=
+            member.countedWeight;
+      }
+    }
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      int mildCell = Episode.getCell(channel, Severity.MILD);
+      double scoredCount = exposures[mildCell];
+      boolean isReported = reportedWeights[channel] > 0 && scoredCount > 0;
+      double imbalance =
+          isReported
+              ? reportedHops.computeImbalance(candidate.link, channel, observation.counts())
+              : 1;
+      double weight = countedWeights[channel] + reportedWeights[channel] * (imbalance - 1);
+      certainShares[channel] = weight > 0 ? Math.max(0, 1 - uncertainWeights[channel] / weight) : 0;
+      if (isReported) {
+        exposureFactors[channel] =
+            Math.min(
+                OpaqueExposures.estimateMaxExposure(this, outlierCounts, channel, observation)
+                    / scoredCount,
+                weight / countedWeights[channel]);
+        for (int band = 0; band < BAND_COUNT; band++) {
+          double stalledCount = band == Severity.STALLED ? outlierCounts[mildCell + band] : 0;
+          exposures[mildCell + band] =
+              stalledCount
+                  + exposureFactors[channel]
+                      * Math.max(scoredCount, exposures[mildCell + band] - stalledCount);
+        }
+      }
     }
   }
 

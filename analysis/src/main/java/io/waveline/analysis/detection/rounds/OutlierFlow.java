@@ -79,6 +79,29 @@ public record OutlierFlow(
     return 0;
   }
 
+  public OutlierFlow withWeights(int[] newWeights) {
+    return new OutlierFlow(
+        hash,
+        sourceHost,
+        destinationHost,
+        ports,
+        servicePort,
+        level,
+        depthBins,
+        flags,
+        groupKey,
+        correction,
+        resolutionUs,
+        packets,
+        loadBytes,
+        endOffsetMs,
+        durationMs,
+        octets,
+        samplingInterval,
+        hops,
+        newWeights);
+  }
+
   public boolean isCertain(int hopIndex) {
     return weights[hopIndex] == LinkRows.FULL_WEIGHT;
   }

@@ -29,12 +29,16 @@ final class HopEncoder {
 
   /** Moves the counts into a summary, so that a later one has only what was added since. */
   CountSummary createSummary(CounterMap statistics, GroupHistograms histograms) {
+    int coreRowCount = tracer.getBundleCount() == 0 ? 0 : directedLinkCount - firstCoreLink;
+    long[] weighted = new long[coreRowCount * LinkRows.STRIDE];
+    long[] squared = new long[weighted.length];
+    spreadBundles(weighted, squared);
     return new CountSummary(
         statistics,
         histograms,
         encodeExactRows(),
-        encodeWeightedRows(false),
-        encodeWeightedRows(true));
+        encodeCoreRows(weighted),
+        encodeCoreRows(squared));
   }
 
   static int getWeight(LinkBundle bundle, int member) {
@@ -54,37 +58,33 @@ final class HopEncoder {
   }
 
   /** Spreads each bundle's counts over its links, with integer weights so that sums are exact. */
-  private byte[] encodeWeightedRows(boolean isSquared) {
-    LinkRows rows = new LinkRows();
-    if (tracer.getBundleCount() == 0) {
-      return rows.toByteArray();
-    }
-    long[] table = new long[(directedLinkCount - firstCoreLink) * LinkRows.STRIDE];
+  private void spreadBundles(long[] weighted, long[] squared) {
     long[] row = new long[COLUMN_COUNT];
     for (int hop = directedLinkCount; hop < directedLinkCount + tracer.getBundleCount(); hop++) {
       if (counters.takeBlock(hop, hop + 1, columns) != 0) {
         Arrays.setAll(row, column -> columns[column][0]);
-        spreadRow(row, tracer.getBundle(hop), isSquared, table);
+        spreadRow(row, tracer.getBundle(hop), weighted, squared);
       }
     }
-    for (int link = firstCoreLink; link < directedLinkCount; link++) {
-      rows.moveRow(link, table, (link - firstCoreLink) * LinkRows.STRIDE);
+  }
+
+  private byte[] encodeCoreRows(long[] table) {
+    LinkRows rows = new LinkRows();
+    for (int row = 0; row < table.length / LinkRows.STRIDE; row++) {
+      rows.moveRow(firstCoreLink + row, table, row * LinkRows.STRIDE);
     }
     return rows.toByteArray();
   }
 
-  private void spreadRow(long[] row, LinkBundle bundle, boolean isSquared, long[] table) {
+  private void spreadRow(long[] row, LinkBundle bundle, long[] weighted, long[] squared) {
     for (int member = 0; member < bundle.directedLinks().length; member++) {
       int offset = (bundle.directedLinks()[member] - firstCoreLink) * LinkRows.STRIDE;
       int weight = getWeight(bundle, member);
-      if (isSquared) {
-        int squaredWeight = Math.ceilDiv(weight * weight, LinkRows.FULL_WEIGHT);
-        table[offset + LinkRows.SCORED] += squaredWeight * row[LinkRows.SCORED];
-        table[offset + LinkRows.ACK_SCORED] += squaredWeight * row[LinkRows.ACK_SCORED];
-      } else {
-        for (int column = 0; column < COLUMN_COUNT; column++) {
-          table[offset + column] += weight * row[column];
-        }
+      int squaredWeight = Math.ceilDiv(weight * weight, LinkRows.FULL_WEIGHT);
+      squared[offset + LinkRows.SCORED] += squaredWeight * row[LinkRows.SCORED];
+      squared[offset + LinkRows.ACK_SCORED] += squaredWeight * row[LinkRows.ACK_SCORED];
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        weighted[offset + column] += weight * row[column];
       }
     }
   }

@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.inference.ParallelLinks;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.ReportKeys;
+import io.waveline.analysis.detection.rounds.SampleRequest;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -15,14 +16,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /** The core links that a worker's exporters report behind opaque hashes. */
 final class HopReports {
   private final LongArrayList keys = new LongArrayList();
-  private final IntArrayList bands = new IntArrayList();
+  private final IntArrayList levels = new IntArrayList();
 
   /** By hop: the records that report it. Empty until there is one. */
   private int[] recordCounts = {};
 
   void addReport(long outlierKey, int level) {
     keys.add(outlierKey);
-    bands.add(Severity.getBand(level));
+    levels.add(level);
   }
 
   void addRecords(Topology topology, int hop, int count) {
@@ -49,10 +50,23 @@ final class HopReports {
             Math::max);
       }
     }
+    // By set of parallel links.
+    Int2IntOpenHashMap sampleLimits = new Int2IntOpenHashMap();
+    for (SampleRequest request : query.samples()) {
+      for (int direction = 0; direction < 2 && !topology.isHostLink(request.link()); direction++) {
+        sampleLimits.mergeInt(
+            parallel.getSet(2 * request.link() + direction)[0],
+            request.normalHashLimit(),
+            Math::max);
+      }
+    }
     for (int index = 0; index < keys.size(); index++) {
       long key = keys.getLong(index);
       int set = parallel.getSet(ReportKeys.getDirectedLink(ReportKeys.getHop(key)))[0];
-      if (ReportKeys.getFlowHash(key) < hashLimits.get(set * BAND_COUNT + bands.getInt(index))) {
+      int level = levels.getInt(index);
+      int outlierLimit =
+          level == 0 ? 0 : hashLimits.get(set * BAND_COUNT + Severity.getBand(level));
+      if (ReportKeys.getFlowHash(key) < Math.max(outlierLimit, sampleLimits.get(set))) {
         summary.getLinkReports().add(key, 1);
       }
     }

@@ -13,7 +13,8 @@ import java.util.stream.IntStream;
 
 /**
  * Reads the interfaces in a chunk's outliers, which are all traced and mostly healthy flows. They
- * give the true hops behind opaque hashes, and confirm or contradict the ports of the inventory.
+ * confirm or contradict the ports of the inventory. Behind opaque hashes, they and the reference
+ * sample get their true hops.
  */
 final class InterfaceScan {
   private final Topology topology;
@@ -53,7 +54,7 @@ final class InterfaceScan {
       int flow = outlierFlows[position];
       int row = traced.rows[flow];
       if (chunks.exporters[row] != Topology.NONE) {
-        scanOutlier(flow, row, chunks.exporters[row]);
+        checkPorts(flow, row, chunks.exporters[row]);
       }
     }
     for (int flow = 0; hasOpaqueSwitch && flow < traced.batch.size(); flow++) {
@@ -61,6 +62,9 @@ final class InterfaceScan {
       if (chunks.exporters[row] != Topology.NONE) {
         countRecord(flow, traced.pinnedLinks[flow]);
         countRecord(flow, findIngressLink(row));
+        if (scorer.levels[row] > 0 || traced.testReference(row) != 0) {
+          reportHops(flow, row);
+        }
       }
     }
   }
@@ -85,7 +89,22 @@ final class InterfaceScan {
     return count;
   }
 
-  private void scanOutlier(int flow, int row, int exporter) {
+  private void reportHops(int flow, int row) {
+    TraceStatus status = traced.batch.getDataPaths().getStatus(flow);
+    boolean isOpaque = status == TraceStatus.OPAQUE || status == TraceStatus.OPAQUE_CHANGED;
+    int egressLink = traced.pinnedLinks[flow];
+    if (egressLink != Topology.NONE
+        && (isOpaque || traced.tracer.isOpaque(chunks.exporters[row]))) {
+      reportHop(row, egressLink);
+    }
+    int ingressLink = findIngressLink(row);
+    if (isOpaque && ingressLink >= 2 * topology.getHostCount()) {
+      reportHop(row, ingressLink);
+    }
+  }
+
+  private void checkPorts(int flow, int row, int exporter) {
+
     PathColumns paths = traced.batch.getDataPaths();
     TraceStatus status = paths.getStatus(flow);
     if (paths.getHopCount(flow) == 0) {
@@ -98,10 +117,6 @@ final class InterfaceScan {
         HostProfile.getSwitch((isAckOnly ? scorer.senderProfiles : scorer.receiverProfiles)[row]);
     int ingressLink = findIngressLink(row);
     int egressLink = traced.pinnedLinks[flow];
-    boolean isOpaque = status == TraceStatus.OPAQUE || status == TraceStatus.OPAQUE_CHANGED;
-    if (egressLink != Topology.NONE && (isOpaque || traced.tracer.isOpaque(exporter))) {
-      reportHop(row, egressLink);
-    }
     if (chunks.columns.egressIfindex[row] != 0 && exporter != destinationSwitch) {
       checkCounts[PortCheck.CORE_EGRESS.getIndex(exporter, egressLink != Topology.NONE)]++;
     }
@@ -114,8 +129,6 @@ final class InterfaceScan {
     } else if (status == TraceStatus.EXACT) {
       checkCounts[
           PortCheck.CORE_INGRESS.getIndex(exporter, paths.containsHop(flow, ingressLink))]++;
-    } else if (isOpaque && !topology.isHostLink(ingressLink >> 1)) {
-      reportHop(row, ingressLink);
     }
   }
 

@@ -12,13 +12,11 @@ import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.Congestion;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
-import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
 import io.waveline.analysis.detection.attribution.causes.UnknownCause;
-import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.List;
@@ -111,15 +109,6 @@ class CausesTest {
     link.isHostLink = false;
     assertFault(
         link.impairFlows(flow -> !flow.isUpward, flow -> flow.losePackets(0.02)), Symptom.LOSS);
-  }
-
-  @Test
-  void attributesAQueueOfAKnownDepthToUnsampledLoad() {
-    LinkFault congestion = fillCoreQueue().attributeCause().fault();
-    for (int window = 0; window < 4; window++) {
-      link.queueDepths.addCongestion(congestion, 10);
-    }
-    assertOnlyCause(link, new UnsampledLoad(), Category.UNSPECIFIC);
   }
 
   @Test

@@ -57,7 +57,8 @@ public final class Congestion implements Cause {
         flow -> {
           double share = 0;
           for (int direction = 0; direction < 2; direction++) {
-            if (flow.crossesDirection(direction)) {
+            // A surge of flows fills the parallel links too, one of which every flow crosses.
+            if (flow.crossesDirection(direction) || directions.get(direction).hasArrivalSurge()) {
               share =
                   Math.max(
                       share,

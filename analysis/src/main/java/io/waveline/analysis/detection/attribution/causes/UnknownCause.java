@@ -3,14 +3,13 @@ package io.waveline.analysis.detection.attribution.causes;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
-import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.Optional;
 
 /**
  * Something else at this place: it slows any share of the flows by any factor, at any times. Slow
  * flows that match no mechanism of a link lose to it, so an error of the models raises no alarm.
- * Nothing but the link singles out the flows of a core link, so there the mechanism need only fit
- * at all, and not even that if the durations are too coarse to show one.
+ * Nothing but the link singles out the flows of one core link, so there the mechanism need only fit
+ * at all, and not even that if the durations or the paths are too uncertain to show one.
  */
 public final class UnknownCause implements Cause {
   private static final Mechanism ANYTHING =
@@ -30,9 +29,7 @@ public final class UnknownCause implements Cause {
 
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
-    if (!suspect.isHostLink()
-        && (fault.isEvident()
-            || fault.flows().listFlows().stream().allMatch(LinkFlow::hasCoarseDuration))) {
+    if (!suspect.isHostLink() && (fault.isEvident() || !canShowMechanism(fault))) {
       return Optional.empty();
     }
     double evidence = fault.compareWith(fault.flows().fitMechanism(ANYTHING));
@@ -42,5 +39,10 @@ public final class UnknownCause implements Cause {
             Category.UNSPECIFIC,
             "the durations of the slow flows %s a mechanism of a link"
                 .formatted(isRuledOut(evidence) ? "match" : "do not match")));
+  }
+
+  private static boolean canShowMechanism(LinkFault fault) {
+    return fault.flows().listFlows().stream()
+        .anyMatch(flow -> !flow.hasCoarseDuration() && flow.crossingProbability() == 1);
   }
 }

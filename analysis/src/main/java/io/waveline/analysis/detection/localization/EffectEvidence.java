@@ -15,7 +15,7 @@ import io.waveline.analysis.detection.scoring.Severity;
  * Computes a candidate's {@link WindowEvidence#logRatios} for a mixture: the fault replaces the
  * level of a share of the flows, except where another cause has hurt them already.
  */
-record EffectTests(WindowEvidence evidence, Observation observation) {
+record EffectEvidence(WindowEvidence evidence, Observation observation) {
   /**
    * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
    */
@@ -81,12 +81,11 @@ record EffectTests(WindowEvidence evidence, Observation observation) {
   private void addNormalFlows(int channel) {
     double outlierCount = 0;
     for (int band = 0; band < Severity.STALLED; band++) {
-      outlierCount += observation.counts().getOutlierCount(evidence.candidate.link, channel, band);
+      outlierCount += evidence.getOutlierCount(Episode.getCell(channel, band));
     }
     for (int band = 0; band < BAND_COUNT; band++) {
       if (band == Severity.STALLED) {
-        outlierCount +=
-            observation.counts().getOutlierCount(evidence.candidate.link, channel, band);
+        outlierCount += evidence.getOutlierCount(Episode.getCell(channel, band));
       }
       double normalCount =
           Math.max(0, evidence.getTestedCount(Episode.getCell(channel, band)) - outlierCount)

@@ -1,0 +1,53 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.fabric.Topology;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A service that is slow on many hosts. An even hash spreads its flows over all parallel links, but
+ * a polarized one over only some, so the healthy majority does not clear those.
+ */
+public final class WideService implements Cause {
+  @Override
+  public String getName() {
+    return "a slow service on many hosts";
+  }
+
+  /** Few fabrics are that polarized, so the cause needs flows of other ports that stay fast. */
+  @Override
+  public double getWeeklyCount() {
+    return 0.2;
+  }
+
+  @Override
+  public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
+    FlowSelection flows = fault.flows();
+    if (flows.indexes().length == 0
+        || suspect.siblings().stream().noneMatch(group -> group.device() == Topology.NONE)) {
+      return Optional.empty();
+    }
+    Map<Integer, Double> evidenceByPort = new TreeMap<>();
+    for (int index : flows.indexes()) {
+      evidenceByPort.merge(
+          flows.model().getFlows().get(index).servicePort(),
+          fault.fit().logRatios()[index],
+          Double::sum);
+    }
+    int port = Collections.max(evidenceByPort.entrySet(), Map.Entry.comparingByValue()).getKey();
+    double evidence =
+        PathHarms.compareWithQueue(
+            fault,
+            flows.scaleExposures(flow -> flow.servicePort() == port ? 1 : 0),
+            PathHarms.QUEUE);
+    return Optional.of(
+        new Comparison(
+            evidence,
+            Category.UNSPECIFIC,
+            "several parallel links are slow, %s on port %d"
+                .formatted(isRuledOut(evidence) ? "but not only" : "above all", port)));
+  }
+}

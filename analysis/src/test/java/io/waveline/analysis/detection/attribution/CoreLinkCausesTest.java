@@ -1,0 +1,88 @@
+package io.waveline.analysis.detection.attribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.attribution.TestLink.Flow;
+import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
+import io.waveline.analysis.detection.attribution.causes.Congestion;
+import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
+import io.waveline.analysis.detection.attribution.causes.WideService;
+import io.waveline.fabric.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CoreLinkCausesTest {
+  private final TestLink link = createCoreLink();
+
+  @Test
+  void attributesAKnownDelayInOneDirectionToCollidingFlows() {
+    learnQueueDelay().impairFlows(flow -> !flow.isUpward, flow -> addQueue(flow, 1000));
+    assertLeadingCause(CollidingFlows.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 4096", "false, 1"})
+  void findsAFaultWithAKnownDelayThatUnsampledFlowsCannotCause(
+      boolean isBidirectional, int samplingInterval) {
+    link.samplingInterval = samplingInterval;
+    learnQueueDelay()
+        .impairFlows(flow -> isBidirectional || !flow.isUpward, flow -> addQueue(flow, 1000));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @Test
+  void findsAFaultInTheDirectionThatIsNotFull() {
+    fillDownwardQueue().impairFlows(flow -> flow.addLatency(1));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @Test
+  void attributesAMinorityOfTheOtherDirectionToTheQueue() {
+    fillDownwardQueue()
+        .impairFlows(
+            flow -> flow.isUpward && flow.drawFraction() < 0.25, flow -> flow.addLatency(4));
+    assertLeadingCause(Congestion.class);
+  }
+
+  @Test
+  void attributesOnePortOnSeveralParallelLinksToItsService() {
+    link.impairFlows(flow -> flow.port == TestLink.PORTS[0], flow -> flow.addLatency(4));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+    link.siblings = List.of(new SiblingGroup(Topology.NONE, "parallel links", 63, 10, 100));
+    assertLeadingCause(WideService.class);
+  }
+
+  private void assertLeadingCause(Class<?> expected) {
+    Attribution attribution = link.attributeCause();
+    assertThat(attribution.isLinkFault()).isFalse();
+    assertThat(attribution.findLeadingAlternative().cause()).isInstanceOf(expected);
+  }
+
+  private TestLink fillDownwardQueue() {
+    link.downwardUtilization = 0.95;
+    return link.impairFlows(flow -> !flow.isUpward, flow -> addQueue(flow, 100));
+  }
+
+  private TestLink learnQueueDelay() {
+    LinkFault congestion =
+        createCoreLink().impairFlows(flow -> addQueue(flow, 100)).attributeCause().fault();
+    for (int window = 0; window < 20; window++) {
+      link.queueDepths.addCongestion(congestion, link.speedGbps);
+    }
+    return link;
+  }
+
+  private static void addQueue(Flow flow, double ceilingMbps) {
+    flow.limitRate(ceilingMbps);
+    flow.addLatency(4);
+  }
+
+  private static TestLink createCoreLink() {
+    TestLink link = new TestLink();
+    link.isHostLink = false;
+    return link;
+  }
+}
