@@ -153,6 +153,7 @@ interface SampleFlow {
 }
 interface Explanation {
   link: string;
+  status: string;
   safe_to_drain?: boolean;
   drain_reason?: string;
   reason: string;

@@ -8,12 +8,15 @@ import io.waveline.common.Json;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.LinkEndpoints.LinkStatus;
 import io.waveline.server.views.EventViews;
+import io.waveline.server.views.FabricViews.DeviceView;
 import io.waveline.server.views.FabricViews.LinkEnd;
+import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.server.views.Health;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +29,17 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "explain",
-    description = "Prints a link's evidence, its slow flows and why other causes were rejected.")
+    description =
+        "Prints a link's evidence, its slow flows and why other causes were ruled out, or the state of a device.")
 final class ExplainCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
   @Mixin private OutputOptions output;
 
-  @Parameters(paramLabel = "LINK", description = "The link's id.")
-  private String link;
+  @Parameters(
+      paramLabel = "LINK_OR_DEVICE",
+      description = "A link's id, a device's name or address, or a port as 'DEVICE INTERFACE'.")
+  private String subject;
 
   @Option(
       names = "--alarm",
@@ -45,14 +51,13 @@ final class ExplainCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter out = spec.commandLine().getOut();
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
-      Object result =
-          sequence == null
-              ? client.getJson(ApiPaths.getLinkPath(link), LinkStatus.class)
-              : loadAlarm(client, sequence);
+      Object result = sequence == null ? loadStatus(client) : loadAlarm(client, sequence);
       if (output.isJson()) {
         out.println(Json.MAPPER.writeValueAsString(result));
       } else if (result instanceof LinkStatus status) {
         printStatus(new FieldList(out), status);
+      } else if (result instanceof DeviceView device) {
+        printDevice(new FieldList(out), device);
       } else {
         printAlarm(new FieldList(out), (AlarmEvent) result);
       }
@@ -60,8 +65,53 @@ final class ExplainCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** Returns a {@link LinkStatus} or a {@link DeviceView}. A link's id takes precedence. */
+  private Object loadStatus(ClusterClient client) throws IOException {
+    String query = "?query=" + ApiPaths.encodeText(subject);
+    List<String> linkIds =
+        client.getJsonLines("/api/v1/links" + query, LinkView.class).stream()
+            .map(LinkView::id)
+            .toList();
+    if (linkIds.contains(subject)) {
+      return client.getJson(ApiPaths.getLinkPath(subject), LinkStatus.class);
+    }
+    for (DeviceView device : client.getJsonLines("/api/v1/devices" + query, DeviceView.class)) {
+      if (subject.equalsIgnoreCase(device.name()) || subject.equalsIgnoreCase(device.address())) {
+        return client.getJson(
+            "/api/v1/devices/" + ApiPaths.encodeText(device.name()), DeviceView.class);
+      }
+    }
+    if (linkIds.isEmpty()) {
+      throw new InvalidInputException("the topology has no link, device or port '" + subject + "'");
+    }
+    if (linkIds.size() > 1 && !subject.equalsIgnoreCase(linkIds.getFirst())) {
+      throw new InvalidInputException(
+          "'%s' matches several links, such as %s".formatted(subject, String.join(", ", linkIds)));
+    }
+    return client.getJson(ApiPaths.getLinkPath(linkIds.getFirst()), LinkStatus.class);
+  }
+
+  private void printDevice(FieldList fields, DeviceView device) {
+    fields.printField(
+        "Device", "%s (%s, %s)".formatted(device.name(), device.role(), device.region()));
+    fields.printField("State", formatHealth(device.health()));
+    printSection(
+        Objects.requireNonNull(device.links()),
+        List.of("LINK", "FROM", "TO", "STATE"),
+        link ->
+            List.of(
+                link.id(),
+                link.a().formatPort(),
+                link.b().formatPort(),
+                AlarmTable.formatName(Objects.requireNonNull(link.health()).state())));
+  }
+
+  private static String formatHealth(Health health) {
+    return AlarmTable.formatName(health.state()) + ". " + health.reason();
+  }
+
   private AlarmEvent loadAlarm(ClusterClient client, long alarmSequence) throws IOException {
-    return client.getJsonLines(ApiPaths.getLinkPath(link) + "/alarms", AlarmEvent.class).stream()
+    return client.getJsonLines(ApiPaths.getLinkPath(subject) + "/alarms", AlarmEvent.class).stream()
         .filter(
             event -> event.sequence() == alarmSequence && event.type() == AlarmEvent.Type.RAISED)
         .findFirst()
@@ -69,7 +119,7 @@ final class ExplainCommand implements Callable<Integer> {
             () ->
                 new InvalidInputException(
                     "link '%s' has no raised event with sequence %d"
-                        .formatted(link, alarmSequence)));
+                        .formatted(subject, alarmSequence)));
   }
 
   private void printAlarm(FieldList fields, AlarmEvent alarm) {
@@ -93,7 +143,7 @@ final class ExplainCommand implements Callable<Integer> {
     fields.printField("To", formatEnd(status.link().b()));
     Health health = status.link().health();
     if (health != null) {
-      fields.printField("State", AlarmTable.formatName(health.state()) + ". " + health.reason());
+      fields.printField("State", formatHealth(health));
     }
     fields.printField(
         "Alarm",

@@ -6,14 +6,19 @@ import io.waveline.client.ClusterClient;
 import io.waveline.common.Json;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.ClusterStatus;
+import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.server.views.Feed;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,7 +45,7 @@ final class StatusCommand implements Callable<Integer> {
         out.println(Json.MAPPER.writeValueAsString(status));
         return 0;
       }
-      printStatus(new FieldList(out), status);
+      printStatus(new FieldList(out), status, client);
       for (Feed feed : Feed.values()) {
         List<JsonNode> openEvents =
             client.getJsonLines(feed.getPath() + "/open?describe=true", JsonNode.class);
@@ -53,7 +58,8 @@ final class StatusCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void printStatus(FieldList fields, ClusterStatus status) {
+  private static void printStatus(FieldList fields, ClusterStatus status, ClusterClient client)
+      throws IOException {
     fields.printField("Cluster", status.clusterId());
     fields.printField(
         "Nodes",
@@ -97,7 +103,7 @@ final class StatusCommand implements Callable<Integer> {
                           0,
                           System.currentTimeMillis() - Objects.requireNonNull(window.publishedMs()))
                       / 1000));
-      printFindings(fields, window.findings());
+      printFindings(fields, window.findings(), client);
     }
     fields.printField("Open alarms", status.openAlarmCount());
     status
@@ -112,19 +118,55 @@ final class StatusCommand implements Callable<Integer> {
     fields.printField("Advisories", status.openAdvisoryCount() + " open");
   }
 
-  private static void printFindings(FieldList fields, Findings findings) {
+  private static void printFindings(FieldList fields, Findings findings, ClusterClient client)
+      throws IOException {
+    Map<String, String> descriptions = describeLinks(findings, client);
+    UnaryOperator<String> formatLink = id -> descriptions.getOrDefault(id, id);
     printFirst(
         fields,
         "Suspect",
         findings.suspects(),
-        suspect -> String.join(" or ", suspect.links()) + ": " + suspect.reason());
-    printFirst(fields, "Congestion", findings.congestion(), Findings.Congestion::link);
+        suspect ->
+            suspect.links().stream().map(formatLink).collect(Collectors.joining(" or "))
+                + ": "
+                + suspect.reason());
+    printFirst(
+        fields,
+        "Congestion",
+        findings.congestion(),
+        finding ->
+            formatLink.apply(finding.link())
+                + " at "
+                + AlarmTable.formatPercent(finding.utilization())
+                + " load");
     printFirst(fields, "Slow switch", findings.switches(), Findings.SlowSwitch::device);
     printFirst(
         fields,
         "Slow service",
         findings.services(),
         service -> service.host() + " port " + service.port());
+  }
+
+  /** Returns the id and the ports of the first link of each printed finding, by id. */
+  private static Map<String, String> describeLinks(Findings findings, ClusterClient client)
+      throws IOException {
+    String query =
+        Stream.concat(
+                findings.suspects().stream()
+                    .limit(MAX_FINDING_COUNT)
+                    .flatMap(suspect -> suspect.links().stream().limit(1)),
+                findings.congestion().stream()
+                    .limit(MAX_FINDING_COUNT)
+                    .map(Findings.Congestion::link))
+            .distinct()
+            .map(id -> "id=" + ApiPaths.encodeText(id))
+            .collect(Collectors.joining("&"));
+    return query.isEmpty()
+        ? Map.of()
+        : client.getJsonLines("/api/v1/links?" + query, LinkView.class).stream()
+            .collect(
+                Collectors.toMap(
+                    LinkView::id, link -> link.id() + " (" + link.formatLocation() + ")"));
   }
 
   private static <T> void printFirst(

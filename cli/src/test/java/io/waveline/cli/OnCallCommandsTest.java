@@ -44,6 +44,10 @@ class OnCallCommandsTest {
       assertThat(runCommand(0, "status", target)).contains("1 of 1 alive", ODD_LINK);
       assertThat(runCommand(0, "explain", ODD_LINK, target))
           .contains("open since", "OTHER CAUSE", "SLOW FLOW");
+      assertThat(runCommand(0, "explain", "TOR1", target))
+          .contains("tor1 (tor, ", "State", "host8");
+      assertThat(runCommand(0, "explain", "tor0 host1", target))
+          .contains("L1, ", "only link of host host1");
       assertThat(runCommand(2, "explain", "absent", target)).contains("absent");
       assertThat(runCommand(0, "trace", "host0:40000", "host90:443", target))
           .contains("Data path at", "ACK path", "host90");

@@ -97,6 +97,12 @@ class HttpApiTest {
   void searchesNamesInAnyCaseAndAddresses() throws Exception {
     assertThat(getField("/api/v1/links?query=EDGE", "id")).containsExactly("edge0", "edge1");
     assertThat(getField("/api/v1/links?query=ethernet1/7", "id")).containsExactly("edge0");
+    assertThat(getField("/api/v1/links?query=S0%20Et1/7", "id")).containsExactly("edge0");
+    assertThat(getField("/api/v1/links?query=s0:ifindex%202", "id")).containsExactly(ODD_LINK);
+    assertThat(getField("/api/v1/links?query=s1%20h1", "id")).containsExactly("edge1");
+    assertThat(getField("/api/v1/links?id=edge1&id=absent&id=edge0", "id"))
+        .containsExactly("edge1", "edge0");
+    assertThat(getField("/api/v1/devices?query=10.0.1.0/24", "name")).containsExactly("h1");
     assertThat(getField("/api/v1/links?query=10.0.1.1", "id")).containsExactly("edge1");
     assertThat(getField("/api/v1/devices?query=%20H0", "name")).containsExactly("h0");
     assertThat(getField("/api/v1/devices?query=10.9.", "name")).containsExactly("s0", "s1");

@@ -1,7 +1,7 @@
 package io.waveline.analysis.detection;
 
 import io.waveline.analysis.detection.baseline.LinkBaselines;
-import io.waveline.analysis.detection.rounds.LinkCounts;
+import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.LinkExplanation;
@@ -9,6 +9,7 @@ import io.waveline.fabric.forwarding.RoutingView;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -21,23 +22,27 @@ final class AlarmAnnotator {
   private final Set<String> congestedLinks = new HashSet<>();
 
   /** {@code isImpaired} selects the links with an open alarm or advisory after this window. */
-  AlarmAnnotator(
-      RoutingView routing, LinkCounts counts, LinkBaselines baselines, IntPredicate isImpaired) {
-    this.routing = routing;
+  AlarmAnnotator(Observation observation, IntPredicate isImpaired) {
+    routing = observation.context().routing();
     this.isImpaired = isImpaired;
     loads =
         new DrainSafety.Loads(
             directedLink ->
-                counts.getLoadBytes(directedLink)
+                observation.counts().getLoadBytes(directedLink)
                     / LinkBaselines.getWindowCapacityBytes(
                         routing.getTopology(), directedLink >> 1),
-            baselines::getMeanUtilization,
-            link -> congestedLinks.contains(routing.getTopology().getLinkId(link)));
+            observation.baselines()::getMeanUtilization,
+            link -> congestedLinks.contains(routing.getTopology().getLinkId(link)),
+            link ->
+                observation.capacities().isLoadTrusted(link)
+                    && observation.coverage().isCovered(link));
   }
 
   Detection annotateDetection(Detection detection) {
     Details details = detection.details();
-    detection.findings().congestion().forEach(finding -> congestedLinks.add(finding.link()));
+    Objects.requireNonNullElse(details.findings(), detection.findings())
+        .congestion()
+        .forEach(finding -> congestedLinks.add(finding.link()));
     details.links().stream()
         .filter(link -> link.status() == LinkExplanation.Status.CONGESTED)
         .forEach(link -> congestedLinks.add(link.link()));

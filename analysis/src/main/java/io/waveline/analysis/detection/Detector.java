@@ -317,8 +317,7 @@ public final class Detector {
         reports.createDetails(results.getValue()).withFindings(allFindings, slowHostLinks);
 
     Detection result =
-        new AlarmAnnotator(
-                context.routing(), observation.counts(), state.baselines(), lifecycle::isImpaired)
+        new AlarmAnnotator(observation, lifecycle::isImpaired)
             .annotateDetection(
                 new Detection(
                     lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));

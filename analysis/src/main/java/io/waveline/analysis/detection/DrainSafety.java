@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection;
 
+import io.waveline.analysis.detection.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
@@ -24,10 +25,14 @@ public final class DrainSafety {
 
   /**
    * The utilization of each directed link, in the latest window and in its baseline, and the links
-   * whose slow flows the detector attributes to load.
+   * whose slow flows the detector attributes to load. {@code isKnown} is false for a link whose
+   * load the records do not give.
    */
   public record Loads(
-      IntToDoubleFunction latest, IntToDoubleFunction baseline, IntPredicate isCongested) {}
+      IntToDoubleFunction latest,
+      IntToDoubleFunction baseline,
+      IntPredicate isCongested,
+      IntPredicate isKnown) {}
 
   private final RoutingView routing;
   private final Topology topology;
@@ -86,6 +91,11 @@ public final class DrainSafety {
         .flatMapToInt(Arrays::stream)
         .anyMatch(member -> loads.isCongested.test(member >> 1))) {
       return new Advice(false, "A link that would take its traffic is congested already.");
+    }
+    if (!loads.isKnown.test(link)) {
+      return new Advice(
+          false,
+          "Its load is not known, because nearby records are missing or unreliable; 'waveline doctor' says why.");
     }
     double projected =
         IntStream.of(2 * link, 2 * link + 1)
@@ -151,7 +161,10 @@ public final class DrainSafety {
       maxUtilization =
           Math.max(
               maxUtilization,
-              totalGbps * weight / remaining.length / topology.getSpeedGbps(member >> 1));
+              totalGbps
+                  * weight
+                  / remaining.length
+                  / LinkSpeeds.getSpeedGbps(topology, member >> 1));
     }
     return maxUtilization;
   }
@@ -159,7 +172,7 @@ public final class DrainSafety {
   private double sumRatesGbps(IntToDoubleFunction utilization, int[] group) {
     double sum = 0;
     for (int member : Arrays.stream(group).distinct().toArray()) {
-      sum += utilization.applyAsDouble(member) * topology.getSpeedGbps(member >> 1);
+      sum += utilization.applyAsDouble(member) * LinkSpeeds.getSpeedGbps(topology, member >> 1);
     }
     return sum;
   }

@@ -53,10 +53,22 @@ class DrainSafetyTest {
                 routing,
                 topology.findLink(link),
                 other -> topology.getLinkId(other).equals(impairedLink))
-            .assessLoad(new DrainSafety.Loads(_ -> latest, _ -> baseline, _ -> false));
+            .assessLoad(new DrainSafety.Loads(_ -> latest, _ -> baseline, _ -> false, _ -> true));
 
     assertThat(advice.reason()).contains(expectedReason);
     assertThat(advice.isSafe()).isEqualTo(expectedSafe);
+  }
+
+  @Test
+  void refusesWhileTheLoadIsUnknown() {
+    RoutingView routing = createLeafSpine(4);
+
+    DrainSafety.Advice advice =
+        new DrainSafety(routing, routing.getTopology().findLink("r0-s0"), _ -> false)
+            .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> false));
+
+    assertThat(advice.reason()).startsWith("Its load is not known");
+    assertThat(advice.isSafe()).isFalse();
   }
 
   @Test
@@ -67,7 +79,7 @@ class DrainSafetyTest {
         new DrainSafety(routing, routing.getTopology().findLink("r0-s0"), _ -> false)
             .assessLoad(
                 new DrainSafety.Loads(
-                    _ -> 0, directedLink -> 0.75 * (directedLink & 1), _ -> false));
+                    _ -> 0, directedLink -> 0.75 * (directedLink & 1), _ -> false, _ -> true));
 
     assertThat(advice.reason()).contains("about 100% load");
     assertThat(advice.isSafe()).isFalse();
@@ -80,7 +92,8 @@ class DrainSafetyTest {
     RoutingView routing = createLeafSpine(4);
     Topology topology = routing.getTopology();
     DrainSafety.Loads loads =
-        new DrainSafety.Loads(_ -> 0.1, _ -> 0.1, link -> link == topology.findLink(congestedLink));
+        new DrainSafety.Loads(
+            _ -> 0.1, _ -> 0.1, link -> link == topology.findLink(congestedLink), _ -> true);
 
     assertThat(
             new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false)

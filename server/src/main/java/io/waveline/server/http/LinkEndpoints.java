@@ -80,6 +80,17 @@ public final class LinkEndpoints {
 
   private void searchLinks(Context context) throws IOException {
     Topology topology = loadCurrentTopology(node);
+    List<String> ids = context.queryParams("id");
+    if (!ids.isEmpty()) {
+      Responses.sendLines(
+          context,
+          ids.stream()
+              .map(topology::findLink)
+              .filter(link -> link != Topology.NONE)
+              .map(link -> FabricViews.describeLink(topology, link, null))
+              .toList());
+      return;
+    }
     IntStream links = createSearch(context, topology).findLinks().limit(getSearchLimit(context));
     Responses.sendLines(context, describeLinks(topology, links, loadHealth(topology)));
   }

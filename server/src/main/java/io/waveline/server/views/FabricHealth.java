@@ -45,7 +45,7 @@ public final class FabricHealth {
     listFindings(snapshot).forEach(this::addFindings);
     addCongestion(snapshot);
     if (snapshot.verdict() != null) {
-      snapshot.verdict().details().links().forEach(this::addExplainedHost);
+
       addExporters(snapshot.verdict().exporters());
       addDiagnostics(snapshot.verdict().details().diagnostics());
       listNames(
@@ -188,10 +188,7 @@ public final class FabricHealth {
     for (Findings.Suspect suspect : findings.suspects()) {
       suspect
           .links()
-          .forEach(
-              link ->
-                  markLink(
-                      link, State.SUSPECT, "Slow flows without an alarm: " + suspect.reason()));
+          .forEach(link -> markLink(link, State.SUSPECT, "No alarm; " + suspect.reason() + "."));
     }
     for (Findings.SlowSwitch slowSwitch : findings.switches()) {
       String reason =
@@ -208,7 +205,9 @@ public final class FabricHealth {
       markDevice(
           service.host(),
           State.SUSPECT,
-          "Only the flows of port " + service.port() + " are slow: check that service.");
+          "Flows of port "
+              + service.port()
+              + " are slow, without the signs of a link fault: check that service and the host.");
     }
   }
 
@@ -232,18 +231,6 @@ public final class FabricHealth {
                 "Load or an incast slows the flows, not a fault. Peak load in the last minute: "
                     + Math.round(100 * peak)
                     + "%."));
-  }
-
-  private void addExplainedHost(LinkExplanation explanation) {
-    int link = topology.findLink(explanation.link());
-    if (explanation.status() == LinkExplanation.Status.EXPLAINED
-        && link != Topology.NONE
-        && topology.isHostLink(link)) {
-      markDevice(
-          topology.getDeviceName(topology.getSourceDevice(2 * link)),
-          State.SUSPECT,
-          "Slow flows without an alarm: " + explanation.reason());
-    }
   }
 
   private void addExporters(ExporterReport report) {

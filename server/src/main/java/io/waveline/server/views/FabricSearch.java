@@ -1,14 +1,19 @@
 package io.waveline.server.views;
 
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Finds devices and links by a part of a name or an address, in any case; exact matches first. */
+/**
+ * Finds devices and links by a part of a name or an address, a prefix or a port, in any case; exact
+ * matches first.
+ */
 public final class FabricSearch {
   private final Topology topology;
   private final String query;
@@ -20,11 +25,14 @@ public final class FabricSearch {
     query = text.strip().toLowerCase(Locale.ROOT);
     boolean isAddressPart = query.matches("[0-9a-f]*[.:][0-9a-f.:]*");
     String addressQuery = normalizeAddress(query);
+    Optional<Prefix> prefix = parsePrefix(query);
     for (int device = 0; device < topology.getDeviceCount(); device++) {
       String name = topology.getDeviceName(device);
       String address =
           isAddressPart ? Objects.toString(topology.getDevice(device).address(), "") : "";
-      if (containsQuery(name) || address.contains(addressQuery)) {
+      if (containsQuery(name)
+          || address.contains(addressQuery)
+          || (prefix.isPresent() && hasAddressIn(device, prefix.get()))) {
         matchingDevices.set(device);
         exactDevices.set(device, name.equalsIgnoreCase(query) || address.equals(addressQuery));
       }
@@ -41,7 +49,7 @@ public final class FabricSearch {
             filterLinks(link -> topology.getLinkId(link).equalsIgnoreCase(query)),
             exactDevices.stream().flatMap(device -> FabricHealth.listLinks(topology, device)));
     return IntStream.concat(
-            exactMatches,
+            IntStream.concat(exactMatches, PortSearch.findLinks(topology, query)),
             filterLinks(
                 link ->
                     matchesEnd(2 * link)
@@ -61,6 +69,19 @@ public final class FabricSearch {
 
   private boolean containsQuery(String text) {
     return text.toLowerCase(Locale.ROOT).contains(query);
+  }
+
+  private boolean hasAddressIn(int device, Prefix prefix) {
+    IpAddress address = topology.getDevice(device).address();
+    return address != null && prefix.contains(address);
+  }
+
+  private static Optional<Prefix> parsePrefix(String text) {
+    try {
+      return Optional.of(Prefix.parse(text));
+    } catch (IllegalArgumentException notAPrefix) {
+      return Optional.empty();
+    }
   }
 
   /** An IPv6 address has many spellings. */

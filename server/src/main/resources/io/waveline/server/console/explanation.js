@@ -64,7 +64,9 @@ export function createExplanationDetails(explanation) {
     address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`;
   return [
     createSection(
-      "Could it be something else?",
+      explanation.status === "alarm"
+        ? "Other causes, as of the alarm"
+        : "Could it be something else?",
       createTable(
         ["Cause", "Outcome", "Why"],
         explanation.alternatives

@@ -43,7 +43,11 @@ export async function renderLink(parameters) {
     createElement("h1", {}, `Link ${id} `, status ? createBadge(status.link.health) : []),
     status ? createState(status) : createNote("This link is no longer in the inventory."),
     selected
-      ? createStoredEvidence(selected, latestAnchor)
+      ? createStoredEvidence(
+          selected,
+          selected.sequence === status?.open_alarm?.sequence,
+          latestAnchor,
+        )
       : status
         ? createWindowEvidence(status, windowMs, latestAnchor)
         : [],
@@ -55,7 +59,14 @@ export async function renderLink(parameters) {
         events.toReversed().map(createAlarmRow),
         "None.",
       ),
-      last?.type === "raised" ? createSupersedeForm(path, last.sequence) : [],
+      last?.type === "raised"
+        ? [
+            createSupersedeForm(path, last.sequence),
+            createNote(
+              "A superseded alarm is raised again in 60 minutes, unless the link recovers or is drained.",
+            ),
+          ]
+        : [],
     ),
   ];
 }
@@ -102,15 +113,15 @@ const createState = (status) => [
   createHalfSection("Position", createPosition(status.link, status.open_alarm ? "bad" : "muted")),
 ];
 
-/** @type {(alarm: AlarmEvent, latestAnchor: HTMLElement) => Content} */
-const createStoredEvidence = (alarm, latestAnchor) => [
+/** @type {(alarm: AlarmEvent, isOpen: boolean, latestAnchor: HTMLElement) => Content} */
+const createStoredEvidence = (alarm, isOpen, latestAnchor) => [
   createSection(
     "Evidence when the alarm was raised",
     createNote([
       `${formatSymptom(alarm)} since ${formatOnset(alarm)}, raised ${formatEventTime(alarm)}. `,
       latestAnchor,
     ]),
-    createCaveat(alarm),
+    isOpen ? [] : createCaveat(alarm),
     alarm.explanation
       ? summarizeExplanation(alarm.explanation)
       : createNote(`${formatEvidence(alarm.evidence)}. No explanation was stored with this alarm.`),
@@ -197,14 +208,7 @@ function createSupersedeForm(path, sequence) {
     { "data-key": `${path} ${sequence}` },
     comment,
     location.protocol === "https:" ? token : [],
-    createElement(
-      "button",
-      {
-        type: "submit",
-        title: "It is raised again in 60 minutes, unless the link recovers or is drained",
-      },
-      "Supersede the alarm",
-    ),
+    createElement("button", { type: "submit" }, "Supersede the alarm"),
     outcome,
   );
   form.addEventListener("submit", async (event) => {

@@ -1,7 +1,6 @@
 import { getJson, getJsonLines } from "./api.js";
 import { createChart } from "./chart.js";
 import {
-  createDeviceAnchor,
   createElement,
   createFigures,
   createHalfSection,
@@ -9,7 +8,6 @@ import {
   createNote,
   createSection,
   getPageUrl,
-  joinContent,
 } from "./elements.js";
 import {
   createFeedRow,
@@ -17,6 +15,7 @@ import {
   createOpenAlarmTable,
   FEED_HEADER,
 } from "./events.js";
+import { createFindingTable, listCongestion, listSuspects } from "./findings.js";
 import {
   formatAge,
   formatClock,
@@ -25,13 +24,7 @@ import {
   formatPercent,
   formatTime,
 } from "./format.js";
-import {
-  createPagedTable,
-  createPager,
-  createTable,
-  getFirstRowIndex,
-  PAGE_SIZE,
-} from "./tables.js";
+import { createPager, createTable, getFirstRowIndex, PAGE_SIZE } from "./tables.js";
 
 const WINDOW_MS = 5000;
 const TIMELINE_WINDOW_COUNT = 240;
@@ -58,6 +51,10 @@ export async function renderOverview(parameters, cluster) {
     ...openAdvisories.flatMap((advisory) => advisory.links),
   ]);
   const latestFirst = windows.slice(-FINDING_WINDOW_COUNT).reverse();
+  const [suspectTable, congestionTable] = await Promise.all([
+    createFindingTable("suspects", latestFirst, (line) => listSuspects(line, reportedLinks)),
+    createFindingTable("congestion", latestFirst, listCongestion),
+  ]);
   return [
     createSummary(cluster, openAlarms.length, openAdvisories.length),
     createSection("Open alarms", createOpenAlarmTable(openAlarms)),
@@ -87,14 +84,8 @@ export async function renderOverview(parameters, cluster) {
           ]),
       createTimeline(windows, [...events, ...openAlarms]),
     ),
-    createHalfSection(
-      "Suspects in the last 5 minutes",
-      createFindingTable("suspects", latestFirst, (line) => listSuspects(line, reportedLinks)),
-    ),
-    createHalfSection(
-      "Congestion in the last 5 minutes",
-      createFindingTable("congestion", latestFirst, listCongestion),
-    ),
+    createHalfSection("Suspects in the last 5 minutes", suspectTable),
+    createHalfSection("Congestion in the last 5 minutes", congestionTable),
     createFeedSection("Alarm history", "alarms", events, cluster.alarm_event_count),
     createFeedSection(
       "Advisory history",
@@ -166,6 +157,11 @@ function createSummary(cluster, openCount, advisoryCount) {
       latest ? formatPercent(latest.coverage) : "None",
       latest?.status === "complete" ? "" : "warning",
     ],
+    [
+      "Links monitored",
+      formatPercent(cluster.monitoring.monitored_share),
+      cluster.monitoring.status === "ok" ? "" : "warning",
+    ],
     ["Records/s", formatCompact((1000 * (latest?.record_count ?? 0)) / WINDOW_MS), ""],
     [
       "Analyzers alive",
@@ -194,67 +190,5 @@ function createTimeline(windows, events) {
       legend:
         "Bars: records in each 5 s window; amber is incomplete, red raised an alarm. Line: coverage. Times are UTC.",
     },
-  );
-}
-
-/** @typedef {{ key: string, subject: Content, detail: string, load?: number }} Finding */
-
-/** @type {(line: WindowLine, reportedLinks: Set<string>) => Finding[]} */
-const listSuspects = ({ start_ms, findings }, reportedLinks) => [
-  ...findings.switches.map(({ device, link_count }) => ({
-    key: `switch ${device}`,
-    subject: createDeviceAnchor(device),
-    detail: `slow switch, ${link_count} links`,
-  })),
-  ...findings.suspects
-    .filter(({ links }) => !links.every((link) => reportedLinks.has(link)))
-    .map(({ links, reason }) => ({
-      key: `links ${links}`,
-      subject: joinContent(
-        links.map((link) => createLinkAnchor(link, start_ms)),
-        ", ",
-      ),
-      detail: reason,
-    })),
-  ...findings.services.map(({ host, port }) => ({
-    key: `service ${host} ${port}`,
-    subject: createDeviceAnchor(host),
-    detail: `slow service on port ${port}`,
-  })),
-];
-
-/** @type {(line: WindowLine) => Finding[]} */
-const listCongestion = ({ start_ms, findings }) =>
-  findings.congestion.map(({ link, utilization }) => ({
-    key: link,
-    subject: createLinkAnchor(link, start_ms),
-    detail: `peak load ${formatPercent(utilization)}`,
-    load: utilization,
-  }));
-
-/**
- * Shows each finding once, at its peak load or else as it was last seen.
- * @type {(tableId: string, latestFirst: WindowLine[], listFindings: (line: WindowLine) => Finding[]) => Content}
- */
-function createFindingTable(tableId, latestFirst, listFindings) {
-  /** @type {Map<string, Finding & { lastSeenMs: number }>} */
-  const findingByKey = new Map();
-  for (const line of latestFirst) {
-    for (const finding of listFindings(line)) {
-      const later = findingByKey.get(finding.key);
-      if (later === undefined || (finding.load ?? 0) > (later.load ?? 0)) {
-        findingByKey.set(finding.key, { ...finding, lastSeenMs: later?.lastSeenMs ?? line.end_ms });
-      }
-    }
-  }
-  return createPagedTable(
-    tableId,
-    ["Where", "Finding", "Last seen"],
-    [...findingByKey.values()].map(({ subject, detail, lastSeenMs }) => [
-      subject,
-      detail,
-      formatClock(lastSeenMs),
-    ]),
-    "None.",
   );
 }

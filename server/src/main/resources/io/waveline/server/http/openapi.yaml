@@ -112,8 +112,11 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /api/v1/links:
     get:
-      summary: Finds links by id or interface name, or by the name or address of a device.
-      parameters: [{$ref: "#/components/parameters/Query"}, {$ref: "#/components/parameters/SearchLimit"}]
+      summary: Finds links by id or interface name, by the name, address or prefix of a device, or by a device and its port.
+      parameters:
+        - {name: query, in: query, description: Any part of the text; case is ignored. Required without id., schema: {type: string}}
+        - {name: id, in: query, description: Selects links by their exact ids instead. They have no health., schema: {type: array, items: {type: string}}}
+        - {$ref: "#/components/parameters/SearchLimit"}
       responses:
         "200":
           description: Links, exact matches first.

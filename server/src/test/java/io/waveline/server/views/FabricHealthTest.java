@@ -53,7 +53,6 @@ class FabricHealthTest {
           SUSPECT   | SUSPECT   | SUSPECT   | HEALTHY | {window: {findings: {suspects: [{links: [edge0]}]}}}
           SUSPECT   | SUSPECT   | SUSPECT   | SUSPECT | {window: {findings: {switches: [{device: s0}]}}}
           SUSPECT   | HEALTHY   | HEALTHY   | HEALTHY | {window: {findings: {services: [{host: h0}]}}}
-          SUSPECT   | HEALTHY   | HEALTHY   | HEALTHY | {details: {links: [{link: edge0, status: explained}]}}
           UNKNOWN   | UNKNOWN   | SILENT    | HEALTHY | {exporters: {silent_count: 1, lossy: [{device: s0, silent_ms: 9000}]}}
           UNKNOWN   | UNKNOWN   | SILENT    | HEALTHY | {exporters: {never_seen: [s0]}}
           UNKNOWN   | UNKNOWN   | SILENT    | UNKNOWN | {exporters: {never_seen_count: 2, never_seen: [s0]}}

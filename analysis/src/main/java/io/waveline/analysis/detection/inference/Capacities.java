@@ -47,13 +47,13 @@ public final class Capacities {
     return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
   }
 
-  /** Returns the speed of {@code link}, converted if the inventory states it in Mbit/s. */
+  /** Returns the speed of {@code link}, converted if the inventory has another unit. */
   double getSpeedGbps(int link) {
     return LinkSpeeds.getSpeedGbps(topology, link);
   }
 
   /** Returns false if the load of {@code link} can neither show nor refute congestion. */
-  boolean isLoadTrusted(int link) {
+  public boolean isLoadTrusted(int link) {
     return !isOverloaded(link)
         && !unknownLoadSwitches.get(topology.getSourceDevice(2 * link))
         && !unknownLoadSwitches.get(topology.getTargetDevice(2 * link));

@@ -14,6 +14,14 @@ final class Incasts {
 
   static final double FLOOD_UTILIZATION = 0.6;
 
+  /** A host link this full, from this many new flows, is flooded even if it always has been. */
+  private static final double FULL_UTILIZATION = 0.85;
+
+  private static final int MIN_FLOOD_ARRIVAL_COUNT = 20;
+
+  /** Synchronized bursts fill a host link while adding only this much to its mean utilization. */
+  private static final double MIN_BURST_UTILIZATION = 0.05;
+
   private Incasts() {}
 
   static boolean isSurge(double arrivalCount, double expectedCount) {
@@ -31,18 +39,34 @@ final class Incasts {
   }
 
   /**
-   * Returns the utilization of the links that a surge fills. Its flows can be a peer group of their
-   * own, in which none is an outlier, so these links need not be candidates.
+   * Returns the utilization of the links that a surge fills, and of the host links that it may fill
+   * in bursts. Its flows can be a peer group of their own, in which none is an outlier, so these
+   * links need not be candidates.
    */
   static Map<Integer, Double> findFloodedLinks(Observation observation) {
     Map<Integer, Double> utilizations = new TreeMap<>();
     int directedLinkCount = observation.getTopology().getDirectedLinkCount();
     for (int directedLink = 0; directedLink < directedLinkCount; directedLink++) {
       double utilization = observation.getUtilization(directedLink);
-      if (utilization >= FLOOD_UTILIZATION && hasSurge(directedLink, observation)) {
+      if (isFlooded(directedLink, utilization, observation)) {
         utilizations.merge(directedLink >> 1, utilization, Math::max);
       }
     }
     return utilizations;
+  }
+
+  private static boolean isFlooded(int directedLink, double utilization, Observation observation) {
+    if (utilization >= FLOOD_UTILIZATION && hasSurge(directedLink, observation)) {
+      return true;
+    }
+    if (utilization < MIN_BURST_UTILIZATION
+        || (directedLink & 1) == 0
+        || !observation.getTopology().isHostLink(directedLink >> 1)
+        || observation.counts().getArrivalCount(directedLink) < MIN_FLOOD_ARRIVAL_COUNT) {
+      return false;
+    }
+    double usual = observation.capacities().getUsualUtilization(directedLink);
+    return (utilization >= FULL_UTILIZATION && usual >= FLOOD_UTILIZATION)
+        || (utilization >= usual + MIN_BURST_UTILIZATION && hasSurge(directedLink, observation));
   }
 }

@@ -56,6 +56,7 @@ public final class Reports {
    */
   public Findings createFindings(BitSet slowHostLinks) {
     List<Findings.Suspect> suspects = new ArrayList<>();
+    List<Findings.Suspect> slowHosts = new ArrayList<>();
     List<Findings.Congestion> congestion = new ArrayList<>();
     List<Findings.SlowService> services = new ArrayList<>();
     Map<Integer, Double> floodedLinks =
@@ -77,6 +78,10 @@ public final class Reports {
             new Findings.SlowService(
                 topology.getDeviceName(Siblings.getEndDevice(topology, candidate.link, 0)),
                 subject));
+      } else if (status == Status.EXPLAINED) {
+        slowHosts.add(
+            new Findings.Suspect(
+                List.of(topology.getLinkId(candidate.link)), describeStatus(assessment)));
       } else if (status == Status.SUSPECT) {
         List<Integer> links =
             assessment.evidence().findLocation().links().stream()
@@ -90,6 +95,7 @@ public final class Reports {
         }
       }
     }
+    suspects.addAll(slowHosts);
     if (!observation.isWarmingUp()) {
       slowHostLinks.stream()
           .filter(
@@ -114,10 +120,19 @@ public final class Reports {
                         topology.getDeviceName(entry.getKey()), entry.getValue()))
             .toList();
     floodedLinks.forEach(
-        (link, utilization) ->
-            congestion.add(
-                new Findings.Congestion(
-                    topology.getLinkId(link), roundFigure(Math.min(1, utilization)))));
+        (link, utilization) -> {
+          String id = topology.getLinkId(link);
+          if (utilization >= Incasts.FLOOD_UTILIZATION) {
+            congestion.add(new Findings.Congestion(id, roundFigure(Math.min(1, utilization))));
+          } else if (!publishedSets.contains(Set.of(link)) && !watchlist.hasOpenAlarm(link)) {
+            suspects.add(
+                new Findings.Suspect(
+                    List.of(id),
+                    "could be an incast in bursts: the host receives far more flows than usual, at a mean load of "
+                        + Math.round(100 * utilization)
+                        + "%"));
+          }
+        });
     return new Findings(suspects, congestion, switches, services);
   }
 
