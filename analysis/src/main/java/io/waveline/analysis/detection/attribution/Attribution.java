@@ -47,7 +47,7 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
           .toList();
 
   /** Another cause displaces a ceiling only by this many nats for each outlier. */
-  private static final double MIN_DECISIVE_EVIDENCE = 0.15;
+  private static final double MIN_DECISIVE_EVIDENCE = 0.07;
 
   /**
    * Packet sampling sees only large flows, which loss and a slow host delay alike. Another cause

@@ -127,6 +127,21 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit) {
     return OptionalLong.empty();
   }
 
+  /** Returns the time of the flow with which the evidence for the fault reaches its maximum. */
+  long findLatestHarmMs() {
+    long latestMs = 0;
+    double sum = 0;
+    double maxSum = Double.NEGATIVE_INFINITY;
+    for (int index : flows.indexes()) {
+      sum += fit.logRatios()[index];
+      if (sum > maxSum) {
+        maxSum = sum;
+        latestMs = flows.model().getFlows().get(index).getExposureMs();
+      }
+    }
+    return latestMs;
+  }
+
   /** Returns what the flows show, as a lowercase sentence for the operator. */
   public String describeHarm() {
     Harm harm = fit.harm();

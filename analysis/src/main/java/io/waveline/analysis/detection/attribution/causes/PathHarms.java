@@ -20,6 +20,7 @@ import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a path can do to TCP short of blocking it: a delay in each round trip, a throughput ceiling,
@@ -38,6 +39,9 @@ final class PathHarms {
   /** A shorter timeout cannot be told from the varying delay of a queue. */
   private static final double MIN_DISTINCT_TIMEOUT_MS = 100;
 
+  /** Shorter timeouts that grow with a flow's packets only fit the spread of a ceiling. */
+  private static final double MIN_GROWING_TIMEOUT_MS = 15;
+
   /** Slow start and recovery take a flow fewer round trips than this. */
   private static final double MIN_ROUNDS_PER_TIMEOUT = 12;
 
@@ -49,16 +53,8 @@ final class PathHarms {
   /** A shorter delay is within the error of the model for the rounds that loss adds. */
   static final double MIN_NOTABLE_DELAY_MS = 0.15;
 
-  /**
-   * A smaller window is the result of a queue, and not of a socket's buffer. The second value
-   * applies if both directions have it, without any timeouts.
-   */
-  private static final double MIN_SOCKET_WINDOW_MEGABYTES = 0.7;
-
-  private static final double MIN_SYMMETRIC_WINDOW_MEGABYTES = 0.22;
-
-  /** TCP's window without scaling. It limits both directions of a delayed link alike. */
-  static final double UNSCALED_WINDOW_MEGABYTES = 0.065;
+  /** A few flows that fill a shallow queue cause few timeouts. */
+  static final double USUAL_TIMEOUT_RATE = 0.0008;
 
   /** Timeouts beside a delay are those of a queue up to this rate, which grows with its square. */
   private static final double TIMEOUT_RATE_AT_ONE_MS = 0.04;
@@ -72,22 +68,27 @@ final class PathHarms {
               .withOptional(MS_PER_MEGABYTE)
               .withOptional(VARYING_CEILING)
               .withOptional(DELAY_MS)
+              .withOptional(Parameter.ROUNDS_PER_MEGABYTE)
               .withOptional(HANDSHAKE_ROUNDS)
               .withOptional(REQUEST_ROUNDS)
+              .withOptional(Parameter.FIRST_ROUND_PACKETS)
               .withOptional(Parameter.REUSED_SHARE)
               .withOptional(Parameter.VARYING_DELAY)
+              .withOptional(Parameter.EXACT_DELAY)
               .withOptional(TIMEOUT_RATE)
               .withRequired(TIMEOUT_MS)
               .withRequired(TIMEOUT_GROWTH)
+              .withOptional(Parameter.SINGLE_TIMEOUT)
               .withOptional(SHARE)
               .withOptional(SWITCHES_PER_SECOND)
-              .withPrior(harm -> harm.isIntermittent() ? -INTERMITTENCE_EVIDENCE : 0));
+              .withPrior(PathHarms::computeLogWeight));
 
   /** The harms of a full queue. A share of the flows may meet it, if it fills in short bursts. */
   static final Mechanism QUEUE =
       ALL.withPrior(
           harm ->
-              harm.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
+              harm.getValue(TIMEOUT_RATE)
+                          > Math.max(MAX_QUEUE_TIMEOUT_RATE, getQueueTimeoutRate(harm))
                       && harm.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
                   ? Double.NEGATIVE_INFINITY
                   : 0);
@@ -113,7 +114,8 @@ final class PathHarms {
           ANY_DIRECTION
               .withRequired(TIMEOUT_RATE)
               .withRange(TIMEOUT_GROWTH, 0.5, 1)
-              .withRange(TIMEOUT_MS, DEFAULT_TIMEOUT_MS, Double.MAX_VALUE),
+              .withRange(TIMEOUT_MS, DEFAULT_TIMEOUT_MS, Double.MAX_VALUE)
+              .withOptional(Parameter.SINGLE_TIMEOUT),
           createCeiling(Scope.UP),
           createCeiling(Scope.DOWN),
           Mechanism.create(Scope.BOTH_DIRECTIONS)
@@ -126,6 +128,14 @@ final class PathHarms {
 
   private PathHarms() {}
 
+  private static double computeLogWeight(Harm harm) {
+    if (harm.getValue(TIMEOUT_GROWTH) >= 0.5
+        && harm.getValue(TIMEOUT_MS) < MIN_GROWING_TIMEOUT_MS) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    return harm.isIntermittent() ? -INTERMITTENCE_EVIDENCE : 0;
+  }
+
   private static Mechanism createCeiling(Scope direction) {
     return Mechanism.create(direction)
         .withRequired(MS_PER_MEGABYTE)
@@ -135,12 +145,36 @@ final class PathHarms {
   }
 
   static Fit fitFlows(FlowSelection flows) {
-    return Fit.selectBest(
-        STARTS.stream()
-            .map(flows::fitMechanism)
-            .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
-            .limit(REFINED_START_COUNT)
-            .map(start -> flows.refineFit(ALL, start)));
+    Fit best =
+        Fit.selectBest(
+            STARTS.stream()
+                .map(flows::fitMechanism)
+                .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
+                .limit(REFINED_START_COUNT)
+                .map(start -> flows.refineFit(ALL, start, Parameter.ROUNDS_PER_MEGABYTE)));
+    if (best.harm().getValue(DELAY_MS) < MIN_NOTABLE_DELAY_MS) {
+      return best;
+    }
+    Fit queue =
+        Fit.selectBest(
+            Stream.concat(
+                Stream.of(best),
+                Stream.of(Scope.UP, Scope.DOWN)
+                    .map(direction -> refineDirection(flows, ALL, best, direction))
+                    .map(directed -> flows.refineFit(ALL, directed))));
+    return Latency.simplifyFit(flows, queue);
+  }
+
+  /** Returns the harms of a queue in which each flow shares the link with at least one other. */
+  static Mechanism createSharedQueue(Suspect suspect) {
+    return QUEUE.withRange(MS_PER_MEGABYTE, 2 * suspect.getMsPerMegabyte(), Double.MAX_VALUE);
+  }
+
+  /** Returns the best fit near {@code similar} that has any ceiling in {@code direction}. */
+  static Fit refineDirection(
+      FlowSelection flows, Mechanism mechanism, Fit similar, Scope direction) {
+    return flows.refineFit(
+        mechanism.withScope(direction), similar, MS_PER_MEGABYTE, Parameter.ROUNDS_PER_MEGABYTE);
   }
 
   /**
@@ -158,48 +192,40 @@ final class PathHarms {
   }
 
   /**
-   * Returns a typical flow's rate of the timeouts that a few more round trips cannot account for.
-   * Short ones that grow with a flow's packets are only a ceiling.
+   * Returns the factor by which a typical flow's timeouts exceed those of a queue with the harm's
+   * delay. Those that a few more round trips account for do not count, and short ones that grow
+   * with a flow's packets are only a ceiling.
    */
-  static double getDistinctTimeoutRate(Harm harm) {
-    double rate = harm.getValue(TIMEOUT_RATE);
-    if (harm.getValue(TIMEOUT_MS) >= DEFAULT_TIMEOUT_MS) {
-      return harm.getValue(TIMEOUT_GROWTH) < 0.5
-          ? rate
-          : rate * StrictMath.pow(TYPICAL_PACKET_COUNT, harm.getValue(TIMEOUT_GROWTH));
+  static double computeTimeoutExcess(Harm harm) {
+    double timeoutMs = harm.getValue(TIMEOUT_MS);
+    if (timeoutMs < MIN_ROUNDS_PER_TIMEOUT * harm.getValue(DELAY_MS)) {
+      return 0;
     }
-    return harm.getValue(TIMEOUT_MS) >= MIN_ROUNDS_PER_TIMEOUT * harm.getValue(DELAY_MS) ? rate : 0;
+    double growth =
+        timeoutMs >= DEFAULT_TIMEOUT_MS && harm.getValue(TIMEOUT_GROWTH) >= 0.5
+            ? harm.getValue(TIMEOUT_GROWTH)
+            : 0;
+    return harm.getValue(TIMEOUT_RATE)
+        * StrictMath.pow(TYPICAL_PACKET_COUNT, growth)
+        / getQueueTimeoutRate(harm);
+  }
+
+  private static double getQueueTimeoutRate(Harm harm) {
+    double delayMs = harm.getValue(DELAY_MS);
+    return USUAL_TIMEOUT_RATE + TIMEOUT_RATE_AT_ONE_MS * delayMs * delayMs;
   }
 
   static Symptom findSymptom(Harm harm) {
-    double delayMs = harm.getValue(DELAY_MS);
-    double windowMegabytes = delayMs / harm.getValue(MS_PER_MEGABYTE);
-    if (getDistinctTimeoutRate(harm)
-        > UnsampledLoad.USUAL_TIMEOUT_RATE
-            + Math.min(TIMEOUT_RATE_AT_ONE_MS * delayMs * delayMs, MAX_QUEUE_TIMEOUT_RATE / 4)) {
+    if (computeTimeoutExcess(harm) > 1) {
       return Symptom.LOSS;
     }
-    double minWindowMegabytes =
-        harm.scope() == Scope.BOTH_DIRECTIONS
-                && harm.getValue(TIMEOUT_RATE) <= UnsampledLoad.USUAL_TIMEOUT_RATE
-            ? MIN_SYMMETRIC_WINDOW_MEGABYTES
-            : MIN_SOCKET_WINDOW_MEGABYTES;
-    if (delayMs == 0
-        || windowMegabytes < minWindowMegabytes
-        || harm.getValue(TIMEOUT_RATE) > TIMEOUT_RATE_AT_ONE_MS) {
-      return Symptom.REDUCED_RATE;
-    }
-    // A delay of only some flows, beside timeouts, stands for more timeouts.
-    return harm.getValue(SHARE) <= 0.5
-            && getDistinctTimeoutRate(harm) > UnsampledLoad.USUAL_TIMEOUT_RATE
-        ? Symptom.LOSS
-        : Symptom.LATENCY;
+    return Latency.containsHarm(harm) ? Symptom.LATENCY : Symptom.REDUCED_RATE;
   }
 
   static String describeCeiling(Harm harm) {
-    return harm.getValue(MS_PER_MEGABYTE) == 0
+    return harm.getCeilingMsPerMegabyte() == 0
         ? "the flows are too small to show a throughput ceiling"
         : "large flows get no more than about %s Mbit/s"
-            .formatted(Figures.formatNumber(8000 / harm.getValue(MS_PER_MEGABYTE)));
+            .formatted(Figures.formatNumber(8000 / harm.getCeilingMsPerMegabyte()));
   }
 }

@@ -12,8 +12,8 @@ import io.waveline.common.BinaryWriter;
  */
 public final class QueueDepths {
   private static final double MIN_MEGABYTES = 0.1;
-  private static final double LOG_BIN_RATIO = FastLog.log(1.4);
-  private static final int BIN_COUNT = 32;
+  private static final double LOG_BIN_RATIO = FastLog.log(1.25);
+  private static final int BIN_COUNT = 48;
 
   /** A size is known if this many windows of congestion, and this share of all, were near it. */
   private static final float MIN_WINDOW_COUNT = 4;

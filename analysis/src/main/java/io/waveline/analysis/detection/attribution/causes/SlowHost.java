@@ -22,8 +22,6 @@ public final class SlowHost implements Cause {
   /** A host that stops for longer, in every service and again and again, has a flapping link. */
   private static final double MAX_PAUSE_MS = 300;
 
-  private static final double MAX_PAUSE_FACTOR = 20;
-
   /** The log odds against one constant wait in every service and role, which latency mimics. */
   private static final double CONSTANT_WAIT_EVIDENCE = 20;
 
@@ -111,8 +109,7 @@ public final class SlowHost implements Cause {
   }
 
   private static double computePauseLogWeight(Harm harm) {
-    return harm.isIntermittent()
-            && (harm.getValue(WAIT_MS) > MAX_PAUSE_MS || harm.getValue(FACTOR) > MAX_PAUSE_FACTOR)
+    return harm.isIntermittent() && harm.getValue(WAIT_MS) > MAX_PAUSE_MS
         ? Double.NEGATIVE_INFINITY
         : 0;
   }

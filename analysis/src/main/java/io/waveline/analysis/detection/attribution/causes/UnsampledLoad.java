@@ -1,14 +1,9 @@
 package io.waveline.analysis.detection.attribution.causes;
 
 import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
-import static io.waveline.analysis.detection.attribution.model.Parameter.MS_PER_MEGABYTE;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
-import static io.waveline.analysis.detection.attribution.model.Parameter.TIMEOUT_RATE;
 
-import io.waveline.analysis.detection.attribution.model.Fit;
-import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
-import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.scoring.FastLog;
@@ -22,27 +17,15 @@ import java.util.Optional;
  * add.
  */
 public final class UnsampledLoad implements Cause {
-  /**
-   * A few flows that fill a queue leave the others a small window, and cause few timeouts. Beyond
-   * these values, the prior falls with the power of the third.
-   */
-  private static final double USUAL_WINDOW_MEGABYTES = 0.2;
 
-  static final double USUAL_TIMEOUT_RATE = 0.0008;
-  private static final double TAIL_EXPONENT = 6;
-
-  /** A delay that shows a queue of this size also accounts for this many more timeouts. */
-  private static final double FULL_QUEUE_MEGABYTES = 3;
-
-  private static final double FULL_QUEUE_TIMEOUT_RATE = 0.02;
+  /** The prior falls with this power of the timeouts that a queue's delay does not account for. */
+  private static final double TIMEOUT_EXPONENT = 6;
 
   /** A ceiling in both directions or without a queue takes a shaper, which is this much rarer. */
   private static final double SHAPER_EVIDENCE = 4;
 
   /** The longer a delay lasts while no large flow shows a ceiling, the less likely a queue is. */
-  private static final double EVIDENCE_PER_SECOND = 0.6;
-
-  private static final double MAX_WAITING_EVIDENCE = 16;
+  private static final double EVIDENCE_PER_SECOND = 0.25;
 
   @Override
   public String getName() {
@@ -57,19 +40,20 @@ public final class UnsampledLoad implements Cause {
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
     // Packet sampling misses no bulk flow.
-    boolean mayMissFlows = !fault.flows().isPacketSampled();
+    boolean mayMissFlows =
+        !fault.flows().isPacketSampled() && suspect.load().samplingInterval() > 1;
+    Harm harm = fault.pathFit().harm();
     boolean isKnownDelay =
         mayMissFlows
             && suspect
                 .load()
                 .queueDepths()
-                .isKnownDelay(fault.pathFit().harm().getValue(DELAY_MS), suspect.speedGbps());
+                .isKnownDelay(harm.getValue(DELAY_MS), suspect.speedGbps());
     if (!suspect.isHostLink() && !isKnownDelay) {
       return Optional.empty();
     }
-    FlowSelection flows = fault.flows();
-    if (mayMissFlows && fault.pathFit().harm().isIntermittent()) {
-      double evidence = PathHarms.compareWithQueue(fault, flows, PathHarms.QUEUE);
+    if (mayMissFlows && harm.isIntermittent()) {
+      double evidence = PathHarms.compareWithQueue(fault, fault.flows(), PathHarms.QUEUE);
       return Optional.of(
           new Comparison(
               evidence,
@@ -79,34 +63,22 @@ public final class UnsampledLoad implements Cause {
                   : "the slow flows come in bursts, as from bursts of load"));
     }
     double evidence =
-        PathHarms.compareWithQueue(
-            fault,
-            flows,
-            PathHarms.QUEUE
-                .withRange(
-                    Parameter.ARBITRARY_SHARE,
-                    0,
-                    fault.pathFit().harm().getValue(Parameter.ARBITRARY_SHARE))
-                .withPrior(harm -> computeLogWeight(harm, suspect, isKnownDelay, mayMissFlows)));
-    if (!isKnownDelay && fault.fit().harm().getValue(DELAY_MS) >= PathHarms.MIN_NOTABLE_DELAY_MS) {
-      double elapsedSeconds = (double) (suspect.nowMs() - suspect.onsetMs()) / 1000;
-      evidence +=
-          Math.max(
-              0,
-              Math.min(MAX_WAITING_EVIDENCE, EVIDENCE_PER_SECOND * elapsedSeconds)
-                  - computeQueueEvidence(fault));
-    }
-    if (suspect.isHostLink() && fault.getSymptom() == Symptom.REDUCED_RATE) {
-      double sharingEvidence = SharedBottleneck.computeEvidence(suspect, fault);
-      evidence = isRuledOut(sharingEvidence) ? sharingEvidence : Math.min(0, evidence);
-    }
+        switch (fault.getSymptom()) {
+          case REDUCED_RATE -> {
+            double sharingEvidence =
+                suspect.isHostLink() ? SharedBottleneck.computeEvidence(suspect, fault) : 0;
+            yield isRuledOut(sharingEvidence) ? sharingEvidence : 0;
+          }
+          case LATENCY -> compareDelays(suspect, fault, isKnownDelay, mayMissFlows);
+          default -> compareTimeouts(suspect, fault, mayMissFlows);
+        };
     return Optional.of(
         new Comparison(
             evidence,
             suspect.isHostLink() ? Category.HOST_CEILING : Category.UNSPECIFIC,
             isRuledOut(evidence)
                 ? describeDifference(fault)
-                : PathHarms.describeCeiling(fault.pathFit().harm())
+                : PathHarms.describeCeiling(harm)
                     + (isKnownDelay ? ", with the delay of this fabric's full queues" : "")));
   }
 
@@ -116,49 +88,43 @@ public final class UnsampledLoad implements Cause {
         : "a full queue would slow every large flow, and few small ones by a timeout";
   }
 
-  /**
-   * Returns the evidence for a ceiling that latency alone does not give. A window limits both
-   * directions of a delayed host link alike, whereas a queue has one direction.
-   */
-  private static double computeQueueEvidence(LinkFault fault) {
-    Mechanism latency =
-        PathHarms.ALL
-            .withPrior(
-                harm ->
-                    -TAIL_EXPONENT
-                        * FastLog.log(
-                            Math.max(
-                                1,
-                                PathHarms.UNSCALED_WINDOW_MEGABYTES
-                                    * harm.getValue(MS_PER_MEGABYTE)
-                                    / harm.getValue(DELAY_MS))))
-            .withRange(DELAY_MS, PathHarms.MIN_NOTABLE_DELAY_MS, Double.MAX_VALUE)
-            .withRange(TIMEOUT_RATE, 0, USUAL_TIMEOUT_RATE)
-            .withRange(Parameter.VARYING_DELAY, 0, 0);
-    Fit fit = fault.flows().refineFit(latency.withScope(Scope.BOTH_DIRECTIONS), fault.fit());
-    return Math.max(0, fault.compareWith(fit));
+  /** A queue that is known to exist can leave other flows any window, and last for any time. */
+  private static double compareDelays(
+      Suspect suspect, LinkFault fault, boolean isKnownDelay, boolean mayMissFlows) {
+    if (isKnownDelay) {
+      return 0;
+    }
+    boolean isSteady =
+        fault.hurtsMostFlows() && fault.fit().harm().getValue(Parameter.VARYING_DELAY) == 0;
+    double steadySeconds =
+        isSteady ? Math.max(0, fault.findLatestHarmMs() - suspect.onsetMs()) / 1e3 : 0;
+    return Latency.compareWithQueue(suspect, fault)
+        + EVIDENCE_PER_SECOND * steadySeconds
+        + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
   }
 
-  /**
-   * The queue meets all flows, and each shares the link with at least one other. A queue that is
-   * known to exist can leave them any window.
-   */
-  private static double computeLogWeight(
-      Harm harm, Suspect suspect, boolean isKnownDelay, boolean mayMissFlows) {
-
-    double lineMsPerMegabyte = suspect.getMsPerMegabyte();
-    double delayMs = harm.getValue(DELAY_MS);
-    double rateExcess =
-        Math.max(2 * lineMsPerMegabyte, isKnownDelay ? 0 : delayMs / USUAL_WINDOW_MEGABYTES)
-            / Math.max(harm.getValue(MS_PER_MEGABYTE), lineMsPerMegabyte / 4);
-    double depth = Math.min(1, delayMs / lineMsPerMegabyte / FULL_QUEUE_MEGABYTES);
-    double lossExcess =
-        PathHarms.getDistinctTimeoutRate(harm)
-            / (USUAL_TIMEOUT_RATE + depth * depth * depth * FULL_QUEUE_TIMEOUT_RATE);
-    boolean isShaper =
-        !mayMissFlows || harm.scope() == Scope.BOTH_DIRECTIONS || delayMs < lineMsPerMegabyte;
-    return (isShaper ? -SHAPER_EVIDENCE : 0)
-        - TAIL_EXPONENT
-            * FastLog.log(Math.max(1, rateExcess) * Math.max(1, lossExcess) / harm.getValue(SHARE));
+  /** The queue meets all flows. */
+  private static double compareTimeouts(Suspect suspect, LinkFault fault, boolean mayMissFlows) {
+    double lineMs = suspect.getMsPerMegabyte();
+    return PathHarms.compareWithQueue(
+        fault,
+        fault.flows(),
+        PathHarms.createSharedQueue(suspect)
+            .withRange(
+                Parameter.ARBITRARY_SHARE,
+                0,
+                fault.pathFit().harm().getValue(Parameter.ARBITRARY_SHARE))
+            .withPrior(
+                harm -> {
+                  boolean isShaper =
+                      !mayMissFlows
+                          || harm.scope() == Scope.BOTH_DIRECTIONS
+                          || harm.getValue(DELAY_MS) < lineMs;
+                  return (isShaper ? -SHAPER_EVIDENCE : 0)
+                      - TIMEOUT_EXPONENT
+                          * FastLog.log(
+                              Math.max(1, PathHarms.computeTimeoutExcess(harm))
+                                  / harm.getValue(SHARE));
+                }));
   }
 }

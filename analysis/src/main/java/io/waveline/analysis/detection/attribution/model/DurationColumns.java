@@ -3,7 +3,6 @@ package io.waveline.analysis.detection.attribution.model;
 import static io.waveline.analysis.detection.attribution.model.Parameter.CONSTANT_WAIT;
 import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
 import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
-import static io.waveline.analysis.detection.attribution.model.Parameter.MS_PER_MEGABYTE;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SPARES_PACED;
 import static io.waveline.analysis.detection.attribution.model.Parameter.TIMEOUT_MS;
 import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
@@ -37,13 +36,16 @@ final class DurationColumns {
   private static final float INITIAL_WINDOW_PACKETS = 10;
 
   private static final float HANDSHAKE_TIMEOUT_MS = 1000;
+  private static final double LOG_2 = FastLog.log(2);
 
   /** An arbitrary slowdown is log-uniform up to this factor. */
   private static final float MAX_ARBITRARY_FACTOR = 10_000;
 
   /** How far a time varies around its median: the exponent of a log-logistic distribution. */
   private enum Spread {
-    /** 80% lie within a factor of 1.3. */
+    /** 80% lie within a factor of 1.07. */
+    EXACT(5),
+    /** Within a factor of 1.3. */
     NARROW(3),
     /** Within a factor of 1.7. */
     MEDIUM(2),
@@ -54,6 +56,11 @@ final class DurationColumns {
 
     Spread(int squaringCount) {
       this.squaringCount = squaringCount;
+    }
+
+    /** Returns the share of the median that nearly all times exceed. */
+    float getLowShare() {
+      return Math.min(0.9f, squaringCount / 4f);
     }
 
     float getShareWithin(float timeMs, float medianMs) {
@@ -67,6 +74,9 @@ final class DurationColumns {
       return (float) (1 / (1 + odds));
     }
   }
+
+  private record Ceiling(
+      float msPerOctet, Spread spread, float delayMs, Spread delaySpread, float handshakeRounds) {}
 
   private interface Distribution {
     float getShareWithin(int flow, float durationMs);
@@ -84,6 +94,7 @@ final class DurationColumns {
   private final float[] fastMs;
   private final float[] slowStartRounds;
   private final Map<Harm, float[]> columns = new HashMap<>();
+  private final Map<Ceiling, float[]> transferColumns = new HashMap<>();
 
   DurationColumns(List<LinkFlow> flowList, List<HealthyDuration> durationList) {
     flows = flowList.toArray(LinkFlow[]::new);
@@ -101,7 +112,7 @@ final class DurationColumns {
               : (flow.durationMs() + errorMs) * TOLERANCE;
       pointsMs[POINT_COUNT * index + TAIL] = durations[index].findTailMs();
       fastMs[index] = durations[index].findDurationMs(0.75f);
-      slowStartRounds[index] = Math.getExponent(1 + flow.dataPackets() / INITIAL_WINDOW_PACKETS);
+      slowStartRounds[index] = countSlowStartRounds(flow.dataPackets());
     }
     healthy = createColumn((flow, durationMs) -> durations[flow].getShareWithin(durationMs));
     arbitrary =
@@ -122,8 +133,10 @@ final class DurationColumns {
             DELAY_MS,
             Parameter.HANDSHAKE_ROUNDS,
             Parameter.REQUEST_ROUNDS,
+            Parameter.FIRST_ROUND_PACKETS,
             Parameter.REUSED_SHARE,
             Parameter.VARYING_DELAY,
+            Parameter.EXACT_DELAY,
             FACTOR,
             SPARES_PACED,
             WAIT_MS,
@@ -131,21 +144,56 @@ final class DurationColumns {
         this::createSlowed);
   }
 
-  /** Returns the times that the flows' data takes at the throughput ceiling of {@code harm}. */
-  float[] getTransfers(Harm harm) {
-    Spread spread = harm.getValue(Parameter.VARYING_CEILING) > 0 ? Spread.WIDE : Spread.MEDIUM;
-    float msPerOctet = (float) (1e-6 * harm.getValue(MS_PER_MEGABYTE));
-    return columns.computeIfAbsent(
-        harm.selectParameters(MS_PER_MEGABYTE, Parameter.VARYING_CEILING),
-        _ ->
-            createColumn(
-                (flow, durationMs) ->
-                    spread == Spread.WIDE && flows[flow].hasTrait(LinkFlow.PACKET_SAMPLED)
-                        ? getSampledTransferShare(
-                            flow, durationMs, msPerOctet * flows[flow].dataOctets())
-                        : spread.getShareWithin(
-                            subtractHealthyTime(flow, durationMs),
-                            msPerOctet * flows[flow].dataOctets())));
+  /**
+   * Returns the times that the flows take at a ceiling of {@code msPerMegabyte}, after the round
+   * trips in which the delay of {@code harm} lets them reach it. A flow that fits one window never
+   * does.
+   */
+  float[] getTransfers(Harm harm, double msPerMegabyte) {
+    return transferColumns.computeIfAbsent(
+        new Ceiling(
+            (float) (1e-6 * msPerMegabyte),
+            harm.getValue(Parameter.VARYING_CEILING) > 0 ? Spread.WIDE : Spread.MEDIUM,
+            (float) harm.getValue(DELAY_MS),
+            getDelaySpread(harm),
+            (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS)),
+        this::createTransfers);
+  }
+
+  private float[] createTransfers(Ceiling ceiling) {
+    return createColumn(
+        (index, durationMs) -> {
+          LinkFlow flow = flows[index];
+          float transferMs = ceiling.msPerOctet * flow.dataOctets();
+          if (ceiling.spread == Spread.WIDE && flow.hasTrait(LinkFlow.PACKET_SAMPLED)) {
+            return getSampledTransferShare(index, durationMs, transferMs);
+          }
+          if (transferMs <= ceiling.delayMs) {
+            return 1;
+          }
+          float windowPackets = flow.dataPackets() * ceiling.delayMs / transferMs;
+          float rounds =
+              countSlowStartRounds(windowPackets)
+                  + (flow.hasTrait(LinkFlow.NEW_CONNECTION) ? ceiling.handshakeRounds : 0);
+          return ceiling.spread.getShareWithin(
+              subtractHealthyTime(
+                  index, durationMs - rounds * ceiling.delayMs * ceiling.delaySpread.getLowShare()),
+              transferMs - ceiling.delayMs);
+        });
+  }
+
+  private static int countSlowStartRounds(float packetCount) {
+    return Math.getExponent(1 + Math.max(0, packetCount - 1) / INITIAL_WINDOW_PACKETS);
+  }
+
+  private static Spread getDelaySpread(Harm harm) {
+    if (harm.getValue(Parameter.VARYING_DELAY) > 0) {
+      return Spread.WIDE;
+    }
+    if (harm.getValue(Parameter.EXACT_DELAY) > 0) {
+      return Spread.EXACT;
+    }
+    return harm.getValue(Parameter.HANDSHAKE_ROUNDS) == 0 ? Spread.MEDIUM : Spread.NARROW;
   }
 
   /**
@@ -218,14 +266,15 @@ final class DurationColumns {
     float manyRounds = isReused ? reusedRounds : newRounds;
     if (newRounds == 0) {
       fewRounds = isNew ? 1.5f : reusedRounds;
-      manyRounds = isReused ? 1 : 2.5f;
+      manyRounds = isReused ? Math.max(1, reusedRounds) : 2.5f;
     }
-    Spread spread =
-        harm.getValue(Parameter.VARYING_DELAY) > 0
-            ? Spread.WIDE
-            : newRounds == 0 ? Spread.MEDIUM : Spread.NARROW;
-    float share =
-        getSumShare(flow, durationMs, (slowStartRounds[flow] + fewRounds) * delayMs, spread);
+    Spread spread = getDelaySpread(harm);
+    double firstPackets = harm.getValue(Parameter.FIRST_ROUND_PACKETS);
+    float dataRounds =
+        firstPackets == 0
+            ? slowStartRounds[flow]
+            : (float) (FastLog.log(1 + (flows[flow].dataPackets() - 1) / firstPackets) / LOG_2);
+    float share = getSumShare(flow, durationMs, (dataRounds + fewRounds) * delayMs, spread);
     if (manyRounds == fewRounds) {
       return share;
     }
@@ -233,7 +282,7 @@ final class DurationColumns {
         slowStartRounds[flow] == 0 ? (float) harm.getValue(Parameter.REUSED_SHARE) : 0.5f;
     return reusedShare * share
         + (1 - reusedShare)
-            * getSumShare(flow, durationMs, (slowStartRounds[flow] + manyRounds) * delayMs, spread);
+            * getSumShare(flow, durationMs, (dataRounds + manyRounds) * delayMs, spread);
   }
 
   /** A second timeout in a row is twice as long. */
@@ -262,10 +311,14 @@ final class DurationColumns {
 
   /**
    * Approximates the distribution of the healthy duration plus an added time by that of the larger
-   * of two terms, each moved by a low value of the other. It is exact where one term dominates.
+   * of two terms, each moved by a low value of the other. It is exact where one term dominates. The
+   * exporter fixes the duration of a stream's slice, so an added time only lowers its throughput.
    */
   private float getSumShare(int flow, float durationMs, float addedMs, Spread spread) {
-    return durations[flow].getShareWithin(durationMs - addedMs * spread.squaringCount / 4)
+    if (durations[flow].isStream()) {
+      return durations[flow].getShareWithin(durationMs / (1 + addedMs / flows[flow].durationMs()));
+    }
+    return durations[flow].getShareWithin(durationMs - addedMs * spread.getLowShare())
         * spread.getShareWithin(subtractHealthyTime(flow, durationMs), addedMs);
   }
 

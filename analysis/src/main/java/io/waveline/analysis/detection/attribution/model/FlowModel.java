@@ -178,10 +178,12 @@ public final class FlowModel {
     private final byte[] reaches;
     private final float[] slowed;
     private final float @Nullable [] transfers;
+    private final float @Nullable [] oppositeTransfers;
     private final float @Nullable [] timedOut;
     private final float[] timeoutWeights;
     private final float timeoutRate;
     private final float timeoutMs;
+    private final boolean hasRepeatedTimeouts;
     private final int blocking;
     private final float resumedShare;
     private final float share;
@@ -193,9 +195,13 @@ public final class FlowModel {
     ActiveHarm(Harm harm) {
       reaches = reachesByScope.computeIfAbsent(harm.scope(), FlowModel.this::findReaches);
       slowed = columns.getSlowed(harm);
-      transfers = harm.getIndex(Parameter.MS_PER_MEGABYTE) == 0 ? null : columns.getTransfers(harm);
+      double windowMs = harm.getWindowMsPerMegabyte();
+      double ceilingMs = harm.getCeilingMsPerMegabyte();
+      transfers = ceilingMs == 0 ? null : columns.getTransfers(harm, ceilingMs);
+      oppositeTransfers = windowMs == 0 ? null : columns.getTransfers(harm, windowMs);
       timeoutRate = (float) harm.getValue(Parameter.TIMEOUT_RATE);
       timeoutMs = (float) harm.getValue(Parameter.TIMEOUT_MS);
+      hasRepeatedTimeouts = harm.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
       timedOut = timeoutRate == 0 ? null : columns.getTimedOut(harm);
       timeoutWeights =
           timeoutWeightsByGrowth.computeIfAbsent(
@@ -252,8 +258,9 @@ public final class FlowModel {
     /** A flow lasts as long as the slowest of its effects. */
     private float getShareWithin(int point, int reach, float totalCount) {
       float within = slowed[point];
-      if (transfers != null && (reach & REACHES_DATA) != 0) {
-        within *= transfers[point];
+      float[] ceiling = (reach & REACHES_DATA) != 0 ? transfers : oppositeTransfers;
+      if (ceiling != null) {
+        within *= ceiling[point];
       }
       if (timedOut == null) {
         return within;
@@ -263,7 +270,7 @@ public final class FlowModel {
       float timeoutCount = (1 - handshakeShare) * totalCount;
       float timeoutShare = timeoutCount / (1 + timeoutCount);
       float timedOutWithin = timedOut[point];
-      if (timeoutShare > MISSED_SHARE) {
+      if (hasRepeatedTimeouts && timeoutShare > MISSED_SHARE) {
         timedOutWithin +=
             timeoutShare
                 * (columns.getShareAfterWait(point, (2 + timeoutCount) * timeoutMs)

@@ -71,9 +71,12 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
     return createFit(harm, mechanism.computeLogPrior(harm));
   }
 
-  /** Returns the mechanism's best fit in the neighborhood of {@code similar}. */
-  public Fit refineFit(Mechanism mechanism, Fit similar) {
-    Harm harm = new HarmSearch(mechanism, this).refineHarm(similar.harm());
+  /**
+   * Returns the mechanism's best fit in the neighborhood of {@code similar}, which may be of
+   * another mechanism, with any values of {@code scanned}.
+   */
+  public Fit refineFit(Mechanism mechanism, Fit similar, Parameter... scanned) {
+    Harm harm = new HarmSearch(mechanism, this).refineHarm(similar.harm(), List.of(scanned));
     return createFit(harm, mechanism.computeLogPrior(harm));
   }
 

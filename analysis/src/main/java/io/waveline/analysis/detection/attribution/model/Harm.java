@@ -1,20 +1,18 @@
 package io.waveline.analysis.detection.attribution.model;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
  * What a cause does to flows: one value of each {@link Parameter}, in a scope.
  *
- * @param indexes the index of each parameter's value, in as many bits as it needs
+ * @param indexes the index of each parameter's value
  */
-@SuppressWarnings("EnumOrdinal") // The packed indexes are never stored.
-public record Harm(Scope scope, long indexes) {
-  public static final Harm NONE = new Harm(Scope.BOTH_DIRECTIONS, 0);
-
-  /** The first bit of each parameter's index, and then the number of bits in use. */
-  private static final int[] SHIFTS = computeShifts();
+@SuppressWarnings("EnumOrdinal") // The indexes are never stored.
+public record Harm(Scope scope, IntList indexes) {
+  public static final Harm NONE =
+      new Harm(Scope.BOTH_DIRECTIONS, IntList.of(new int[Parameter.values().length]));
 
   public double getValue(Parameter parameter) {
     return parameter.getValue(getIndex(parameter));
@@ -24,13 +22,24 @@ public record Harm(Scope scope, long indexes) {
     return getIndex(Parameter.SWITCHES_PER_SECOND) > 0;
   }
 
+  /** Returns the time that a megabyte takes because of the delay and the sockets' window. */
+  double getWindowMsPerMegabyte() {
+    return getValue(Parameter.DELAY_MS) * getValue(Parameter.ROUNDS_PER_MEGABYTE);
+  }
+
+  /** Returns the least time that a megabyte takes in the harm's scope. */
+  public double getCeilingMsPerMegabyte() {
+    return Math.max(getWindowMsPerMegabyte(), getValue(Parameter.MS_PER_MEGABYTE));
+  }
+
   int getIndex(Parameter parameter) {
-    return (int) ((indexes & getMask(parameter)) >>> SHIFTS[parameter.ordinal()]);
+    return indexes.getInt(parameter.ordinal());
   }
 
   Harm withIndex(Parameter parameter, int index) {
-    return new Harm(
-        scope, (indexes & ~getMask(parameter)) | (long) index << SHIFTS[parameter.ordinal()]);
+    int[] changed = indexes.toIntArray();
+    changed[parameter.ordinal()] = index;
+    return new Harm(scope, IntList.of(changed));
   }
 
   Harm withScope(Scope newScope) {
@@ -39,11 +48,11 @@ public record Harm(Scope scope, long indexes) {
 
   /** Returns the harm that has only this one's values of {@code parameters}, in every scope. */
   Harm selectParameters(Parameter... parameters) {
-    Harm selected = NONE;
+    int[] selected = new int[indexes.size()];
     for (Parameter parameter : parameters) {
-      selected = selected.withIndex(parameter, getIndex(parameter));
+      selected[parameter.ordinal()] = indexes.getInt(parameter.ordinal());
     }
-    return selected;
+    return new Harm(NONE.scope, IntList.of(selected));
   }
 
   @Override
@@ -52,21 +61,5 @@ public record Harm(Scope scope, long indexes) {
         .filter(parameter -> getIndex(parameter) > 0)
         .map(parameter -> " " + parameter + "=" + (float) getValue(parameter))
         .collect(Collectors.joining("", scope.name(), ""));
-  }
-
-  private static long getMask(Parameter parameter) {
-    return (1L << SHIFTS[parameter.ordinal() + 1]) - (1L << SHIFTS[parameter.ordinal()]);
-  }
-
-  private static int[] computeShifts() {
-    int[] shifts = new int[Parameter.values().length + 1];
-    for (Parameter parameter : Parameter.values()) {
-      shifts[parameter.ordinal() + 1] =
-          shifts[parameter.ordinal()]
-              + Integer.SIZE
-              - Integer.numberOfLeadingZeros(parameter.getValueCount() - 1);
-    }
-    Objects.checkIndex(shifts[shifts.length - 1], Long.SIZE);
-    return shifts;
   }
 }

@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.attribution.model.Mechanism.Range;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
@@ -12,7 +13,15 @@ import java.util.function.ToDoubleFunction;
  * then steps to adjacent values until none improves the fit.
  */
 final class HarmSearch {
-  private static final int MAX_SCANNED_VALUE_COUNT = 10;
+  private static final int MAX_SCANNED_VALUE_COUNT = 12;
+
+  /** Pairs of parameters that offset each other, so that only a step in both improves a fit. */
+  private static final List<List<Parameter>> OFFSETTING_PAIRS =
+      List.of(
+          List.of(Parameter.HANDSHAKE_ROUNDS, Parameter.DELAY_MS),
+          List.of(Parameter.REQUEST_ROUNDS, Parameter.DELAY_MS),
+          List.of(Parameter.FIRST_ROUND_PACKETS, Parameter.DELAY_MS),
+          List.of(Parameter.TIMEOUT_GROWTH, Parameter.TIMEOUT_RATE));
 
   private final Mechanism mechanism;
   private final FlowSelection selection;
@@ -29,20 +38,30 @@ final class HarmSearch {
     best = createInitialHarm();
     tryHarm(best);
     for (Range range : mechanism.ranges) {
-      int step = Math.ceilDiv(range.indexes().length, MAX_SCANNED_VALUE_COUNT);
-      for (int position = 0; position < range.indexes().length; position += step) {
-        tryHarm(best.withIndex(range.parameter(), range.indexes()[position]));
-      }
+      scanParameter(range);
       mechanism.scopes.forEach(scope -> tryHarm(best.withScope(scope)));
     }
     return climbHarm();
   }
 
-  /** Returns the local optimum next to {@code similar}, which may be of another mechanism. */
-  Harm refineHarm(Harm similar) {
+  /**
+   * Returns the optimum next to {@code similar} after each of {@code parameters} is scanned, since
+   * their first values often have no effect on any flow, so that no step leads away from them.
+   */
+  Harm refineHarm(Harm similar, List<Parameter> parameters) {
     best = findNearestHarm(similar.scope(), similar::getValue);
     tryHarm(best);
+    mechanism.ranges.stream()
+        .filter(range -> parameters.contains(range.parameter()))
+        .forEach(this::scanParameter);
     return climbHarm();
+  }
+
+  private void scanParameter(Range range) {
+    int step = Math.ceilDiv(range.indexes().length, MAX_SCANNED_VALUE_COUNT);
+    for (int position = 0; position < range.indexes().length; position += step) {
+      tryHarm(best.withIndex(range.parameter(), range.indexes()[position]));
+    }
   }
 
   private Harm climbHarm() {
@@ -53,8 +72,23 @@ final class HarmSearch {
         climbParameter(range, -1);
       }
       mechanism.scopes.forEach(scope -> tryHarm(best.withScope(scope)));
+      if (best.equals(previous)) {
+        for (List<Parameter> pair : OFFSETTING_PAIRS) {
+          tryHarm(moveParameter(moveParameter(best, pair.getFirst(), 1), pair.getLast(), -1));
+          tryHarm(moveParameter(moveParameter(best, pair.getFirst(), -1), pair.getLast(), 1));
+        }
+      }
     }
     return best;
+  }
+
+  /** Returns {@code harm} unchanged if the mechanism lacks the value {@code step} indexes away. */
+  private Harm moveParameter(Harm harm, Parameter parameter, int step) {
+    int index = harm.getIndex(parameter) + step;
+    return mechanism.ranges.stream()
+            .anyMatch(range -> range.parameter() == parameter && range.containsIndex(index))
+        ? harm.withIndex(parameter, index)
+        : harm;
   }
 
   /**

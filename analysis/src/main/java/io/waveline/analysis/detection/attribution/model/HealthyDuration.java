@@ -22,6 +22,7 @@ public final class HealthyDuration {
   private final float octetsPerSecondMs;
   private final float resolutionMs;
   private final int correction;
+  private final boolean isStream;
 
   /**
    * In its size class, a long record is ranked by its duration alone. Where such durations are
@@ -30,7 +31,7 @@ public final class HealthyDuration {
   public HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions) {
     ThroughputDistribution sizeClass = distributions.apply(flow.groupKey());
     float classOctets = Math.scalb(2f, GroupKey.getSizeClass(flow.groupKey()));
-    boolean isStream =
+    isStream =
         flow.hasTrait(LinkFlow.SLICE)
             && sizeClass.getShareBelow(
                     LogThroughput.encode(2000 * classOctets / flow.durationMs())
@@ -45,6 +46,10 @@ public final class HealthyDuration {
     octetsPerSecondMs = 1000 * (isRankedByDuration ? classOctets : flow.rankedOctets());
     resolutionMs = flow.resolutionMs();
     correction = flow.correction();
+  }
+
+  boolean isStream() {
+    return isStream;
   }
 
   /** Returns the duration from which a flow is in the slow tail, which is sampled more densely. */

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.attribution.model;
 
 import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -16,7 +17,11 @@ public final class Mechanism {
   private final double logSize;
 
   /** The indexes of the values that a parameter may have. */
-  record Range(Parameter parameter, int[] indexes) {}
+  record Range(Parameter parameter, int[] indexes) {
+    boolean containsIndex(int index) {
+      return Arrays.binarySearch(indexes, index) >= 0;
+    }
+  }
 
   private Mechanism(List<Scope> scopes, List<Range> ranges, ToDoubleFunction<Harm> logWeight) {
     this.scopes = scopes;
@@ -60,6 +65,11 @@ public final class Mechanism {
   public Mechanism withPrior(ToDoubleFunction<Harm> extraLogWeight) {
     return new Mechanism(
         scopes, ranges, harm -> logWeight.applyAsDouble(harm) + extraLogWeight.applyAsDouble(harm));
+  }
+
+  /** Returns whether each of the mechanism's parameters has a permitted value in {@code harm}. */
+  public boolean containsHarm(Harm harm) {
+    return ranges.stream().allMatch(range -> range.containsIndex(harm.getIndex(range.parameter)));
   }
 
   /**

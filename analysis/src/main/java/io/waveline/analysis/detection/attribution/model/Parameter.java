@@ -7,7 +7,13 @@ import java.util.stream.IntStream;
 @SuppressWarnings("ImmutableEnumChecker") // The array is private and never written.
 public enum Parameter {
   /** The time that is added to each round trip. */
-  DELAY_MS(createGrid(0, 0.03, 500, 1.6)),
+  DELAY_MS(createGrid(0, 0.03, 500, 1.25)),
+
+  /**
+   * The least round trips that a megabyte takes under a delay, in either direction: the inverse of
+   * a socket's window.
+   */
+  ROUNDS_PER_MEGABYTE(createGrid(0, 0.125, 32, 2)),
 
   /**
    * The round trips of a new connection's record besides those of slow start, and those of a reused
@@ -15,7 +21,13 @@ public enum Parameter {
    */
   HANDSHAKE_ROUNDS(0, 1, 2, 3),
 
-  REQUEST_ROUNDS(0, 1),
+  REQUEST_ROUNDS(0, 1, 2),
+
+  /**
+   * The packets of a record that take the first round trip of slow start, after which the rounds
+   * grow smoothly. Offloads and jumbo frames change them. 0 stands for TCP's exact rounds.
+   */
+  FIRST_ROUND_PACKETS(0, 30, 10, 3),
 
   /** The share of the small records without TCP flags that is of reused connections. */
   REUSED_SHARE(0.5, 0.9),
@@ -23,8 +35,11 @@ public enum Parameter {
   /** 1 if the delay varies widely between flows, as in a queue that fills and drains. */
   VARYING_DELAY(0, 1),
 
+  /** 1 if the rounds predict a delay exactly. A ceiling would otherwise be fitted to narrow it. */
+  EXACT_DELAY(0, 1),
+
   /** The factor by which every duration grows. */
-  FACTOR(createGrid(1, 1.3, 1000, 1.4)),
+  FACTOR(createGrid(1, 1.18, 1000, 1.18)),
 
   /** 1 if {@link #FACTOR} spares the flows that their application limits anyway. */
   SPARES_PACED(0, 1),
@@ -50,11 +65,14 @@ public enum Parameter {
   /** The retransmission timeout, from the lowest minimum that data centers set to RFC 6298's. */
   TIMEOUT_MS(createGrid(0, 3.25, 1200, StrictMath.sqrt(2))),
 
+  /** 1 if a flow has one timeout at most, as when only the loss of its last packets causes one. */
+  SINGLE_TIMEOUT(0, 1),
+
   /** 1 if connection attempts get no answer, and 2 if established connections stall too. */
   BLOCKING(0, 1, 2),
 
   /** The share of the blocked connection attempts that succeeds before it is exported. */
-  RESUMED_SHARE(0.03, 0.5, 0.97),
+  RESUMED_SHARE(0.03, 0.2, 0.5, 0.97),
 
   /** The share of the flows in the scope that is exposed, as when a hash selects them. */
   SHARE(1, 0.75, 0.5, 0.3, 0.15, 0.07, 0.03, 0.012, 0.005, 0.002, 0.0007),

@@ -1,0 +1,98 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import static io.waveline.analysis.detection.attribution.model.Parameter.ARBITRARY_SHARE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
+import static io.waveline.analysis.detection.attribution.model.Parameter.MS_PER_MEGABYTE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.ROUNDS_PER_MEGABYTE;
+
+import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.scoring.FastLog;
+import java.util.stream.Stream;
+
+/**
+ * Tells a delay alone from the delay of a queue. A socket's window limits both directions alike,
+ * whereas a queue adds a ceiling in one direction, and often timeouts.
+ */
+final class Latency {
+  /** A smaller window is the result of a queue, and not of a socket's buffer. */
+  private static final double MIN_SOCKET_WINDOW_MEGABYTES = 1;
+
+  /**
+   * A ceiling or timeouts beside a delay are real if they gain this many nats, and the second value
+   * for each flow. Less is within the error of the model.
+   */
+  private static final double MIN_QUEUE_EVIDENCE = 1;
+
+  private static final double MIN_QUEUE_EVIDENCE_PER_FLOW = 0.006;
+
+  /**
+   * The flows that fill a queue usually leave the others a small window. Beyond it, the prior falls
+   * with the power of the second value.
+   */
+  private static final double USUAL_QUEUE_WINDOW_MEGABYTES = 0.06;
+
+  private static final double WINDOW_EXPONENT = 2;
+
+  private static final Mechanism DELAYS =
+      PathHarms.ALL
+          .withRange(DELAY_MS, PathHarms.MIN_NOTABLE_DELAY_MS, Double.MAX_VALUE)
+          .withRange(ROUNDS_PER_MEGABYTE, 0, 1 / MIN_SOCKET_WINDOW_MEGABYTES)
+          .withRange(Parameter.TIMEOUT_RATE, 0, PathHarms.USUAL_TIMEOUT_RATE);
+
+  private Latency() {}
+
+  static boolean containsHarm(Harm harm) {
+    return DELAYS.containsHarm(harm) && getWindowMegabytes(harm) >= MIN_SOCKET_WINDOW_MEGABYTES;
+  }
+
+  /**
+   * Returns a delay alone if that fits the flows about as well as {@code fit}, and else that fit.
+   */
+  static Fit simplifyFit(FlowSelection flows, Fit fit) {
+    Harm harm = fit.harm();
+    Fit delay =
+        flows.refineFit(
+            DELAYS
+                .withRange(
+                    MS_PER_MEGABYTE, 0, harm.getValue(DELAY_MS) / (2 * MIN_SOCKET_WINDOW_MEGABYTES))
+                .withRange(ARBITRARY_SHARE, 0, harm.getValue(ARBITRARY_SHARE)),
+            fit,
+            ROUNDS_PER_MEGABYTE,
+            Parameter.FIRST_ROUND_PACKETS);
+    Fit simplified = delay.addLogPrior(fit.logPrior() - delay.logPrior());
+    return flows.compareFits(fit, simplified)
+            <= MIN_QUEUE_EVIDENCE + MIN_QUEUE_EVIDENCE_PER_FLOW * flows.indexes().length
+        ? simplified
+        : fit;
+  }
+
+  /**
+   * Returns the evidence against a queue with the delay of {@code fault}. That queue has all of the
+   * fault's harm, so only large flows that stay fast in each direction oppose it.
+   */
+  static double compareWithQueue(Suspect suspect, LinkFault fault) {
+    Mechanism queue =
+        PathHarms.createSharedQueue(suspect)
+            .withPrior(
+                harm ->
+                    -WINDOW_EXPONENT
+                        * FastLog.log(
+                            Math.max(1, getWindowMegabytes(harm) / USUAL_QUEUE_WINDOW_MEGABYTES)));
+    Fit rival =
+        Fit.selectBest(
+            Stream.of(Scope.UP, Scope.DOWN)
+                .map(
+                    direction ->
+                        PathHarms.refineDirection(fault.flows(), queue, fault.fit(), direction)));
+    return Math.max(0, fault.fit().computeLogPosterior() - rival.computeLogPosterior());
+  }
+
+  private static double getWindowMegabytes(Harm harm) {
+    return harm.getValue(DELAY_MS) / harm.getCeilingMsPerMegabyte();
+  }
+}
