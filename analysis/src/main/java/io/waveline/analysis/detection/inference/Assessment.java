@@ -4,14 +4,11 @@ import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.Attribution.Alternative;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
-import io.waveline.analysis.detection.attribution.causes.QueueDepths;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
-import io.waveline.analysis.detection.attribution.model.FlowModel;
-import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.localization.WindowEvidence;
-import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.fabric.Topology;
@@ -21,17 +18,16 @@ import java.util.Optional;
 /**
  * A candidate's evidence in one window, and its attribution if it has enough evidence for one.
  *
+ * @param isThinned whether the attribution rests on only a part of the sample
  * @param isCovered whether enough records of the exporters below the link were counted
  * @param revision the conclusion from packet deficits or port counters, which takes precedence
  */
 record Assessment(
     WindowEvidence evidence,
     Optional<Attribution> attribution,
+    boolean isThinned,
     boolean isCovered,
     Optional<Conclusion> revision) {
-
-  /** A slowdown that has recurred is still under way for this many windows without slow flows. */
-  private static final int MAX_RECURRING_QUIET_WINDOWS = 3;
 
   /** In an episode's first windows, a cause wins only for want of evidence against it. */
   private static final int UNSETTLED_WINDOWS = 2;
@@ -41,29 +37,13 @@ record Assessment(
   /** A window in which the fault wins by multiples of this counts as that many. */
   private static final double LOG_ODDS_PER_OBJECTION = 5;
 
-  static Assessment assessCandidate(
-      WindowEvidence evidence, NearbyQueues queues, QueueDepths depths, Observation observation) {
-    Candidate candidate = evidence.candidate;
-    Episode episode = candidate.episode;
-    boolean isSuspect =
-        candidate.getScore() >= Hypotheses.computeSuspectScore(observation.getTopology())
-            && candidate.quietWindowCount
-                <= (episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0);
+  static Assessment create(
+      WindowEvidence evidence, Optional<Attribution> attribution, boolean isThinned) {
+    Episode episode = evidence.candidate.episode;
     return new Assessment(
         evidence,
-        Optional.ofNullable(candidate.sample)
-            .filter(_ -> isSuspect)
-            .map(
-                sample ->
-                    Attribution.attributeCause(
-                        Suspects.describeSuspect(evidence, queues, depths, observation),
-                        FlowSelection.selectAll(
-                            new FlowModel(
-                                sample.listFlows(),
-                                observation.peers()::findDistribution,
-                                observation
-                                    .model()
-                                    .getBandRate(candidate.link, Severity.STALLED))))),
+        attribution,
+        isThinned,
         episode.coverageSum >= LocalCoverage.MIN_LINK_COVERAGE * episode.windowCount,
         Optional.empty());
   }
@@ -72,6 +52,7 @@ record Assessment(
     return new Assessment(
         evidence,
         attribution,
+        isThinned,
         isCovered,
         SwitchAttribution.reviseConclusion(this, switches, observation));
   }
@@ -99,13 +80,24 @@ record Assessment(
     Episode episode = getCandidate().episode;
     attribution.ifPresent(
         result -> {
+          List<Cause> winners =
+              result.alternatives().stream()
+                  .filter(
+                      other ->
+                          episode.windowCount > UNSETTLED_WINDOWS
+                              && other.computeLogOdds() < 0
+                              && !(other.cause() instanceof UnexportedLoad))
+                  .map(Alternative::cause)
+                  .toList();
+          // A part of the sample can uphold a fitted cause, but neither establish nor beat one.
+          episode.isObjected =
+              (!isThinned || episode.isObjected)
+                  && winners.stream().anyMatch(cause -> !(cause instanceof CountCause));
           boolean isObjected =
-              episode.windowCount > UNSETTLED_WINDOWS
-                  && result.alternatives().stream()
-                      .anyMatch(
-                          other ->
-                              other.computeLogOdds() < 0
-                                  && !(other.cause() instanceof UnexportedLoad));
+              episode.isObjected || winners.stream().anyMatch(CountCause.class::isInstance);
+          if (isThinned && !isObjected) {
+            return;
+          }
           episode.objectionCount =
               Math.clamp(
                   episode.objectionCount

@@ -55,6 +55,9 @@ public final class Episode {
   /** The windows that a link fault must still win, because another cause won before. */
   int objectionCount;
 
+  /** Whether another cause fitted the flows' durations better in the latest attribution. */
+  boolean isObjected;
+
   /** The start of the latest window that lacked records which could show the link's load. */
   long lastUncoveredMs = NO_TIME;
 
@@ -138,6 +141,7 @@ public final class Episode {
         .writeVarLong(lastUncoveredMs)
         .writeBoolean(isRecurring)
         .writeVarLong(objectionCount)
+        .writeBoolean(isObjected)
         .writeFloat(coverageSum)
         .writeList(impairedSlots, (slot, _) -> writer.writeVarLong(slot));
     loads.forEach(load -> Codecs.writeFloats(writer, load.sums));
@@ -155,6 +159,7 @@ public final class Episode {
     episode.lastUncoveredMs = reader.readVarLong();
     episode.isRecurring = reader.readBoolean();
     episode.objectionCount = reader.readVarInt();
+    episode.isObjected = reader.readBoolean();
     episode.coverageSum = reader.readFloat();
     episode.impairedSlots.addAll(reader.readList(BinaryReader::readVarLong));
     episode.loads.forEach(load -> Codecs.readFloats(reader, load.sums));

@@ -78,20 +78,11 @@ public final class Inference {
             reportedHops,
             observation);
     siblings = new Siblings(watchlist, evidences, observation);
-    evidences.forEach(this::accumulateEvidence);
-    SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation);
-    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
-    assessments =
-        observation
-            .parallelism()
-            .mapElements(
-                evidences,
-                evidence ->
-                    Assessment.assessCandidate(
-                        evidence, queues, watchlist.queueDepths, observation))
-            .stream()
-            .map(assessment -> assessment.addSwitchEvidence(watchlist.switches, observation))
-            .toList();
+
+    observation.parallelism().forEachElement(evidences, this::accumulateEvidence);
+    evidences.forEach(this::advanceLifecycle);
+    SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation); assessments = Assessor.assessCandidates(evidences, watchlist, observation);
+
     assessments.forEach(this::applyAssessment);
     evidences.forEach(this::freezeCrossedLinks);
     evidences.forEach(this::markTiedLinks);
@@ -107,6 +98,7 @@ public final class Inference {
     return new Reports(assessments, watchlist, observation);
   }
 
+  /** Changes only the candidate of {@code evidence}, so it runs for several at once. */
   private void accumulateEvidence(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
 
@@ -114,6 +106,10 @@ public final class Inference {
         evidence.conditionalEvidence >= CAUSE_EVIDENCE && !evidence.isExplainedByOthers();
 
     new Accumulator(evidence, observation).addWindow(siblings);
+  }
+
+  private void advanceLifecycle(WindowEvidence evidence) {
+    Candidate candidate = evidence.candidate;
     boolean isObsolete = lifecycle.advanceCandidate(evidence);
     boolean isNewHost =
         observation.getTopology().isHostLink(candidate.link)

@@ -33,6 +33,7 @@ final class NearbyQueues {
   private final Map<Stage, Queue> queues = new HashMap<>();
 
   private final BitSet fullLinks = new BitSet();
+  private double maxSlowShare;
   private final Map<Integer, Group> groupsByDevice = new ConcurrentHashMap<>();
 
   /** The links between which ECMP chooses: those from one group of switches to another. */
@@ -50,6 +51,7 @@ final class NearbyQueues {
       for (int direction = 0; direction < 2; direction++) {
         fullLinks.set(2 * candidate.link + direction, candidate.isCongested());
         if (candidate.isCongested() && !topology.isHostLink(candidate.link)) {
+          maxSlowShare = Math.max(maxSlowShare, getOutlierShare(candidate.link, direction));
           queues.merge(
               getStage(2 * candidate.link + direction),
               new Queue(candidate.link, getOutlierShare(candidate.link, direction)),
@@ -92,7 +94,9 @@ final class NearbyQueues {
         return directedLink >> 1;
       }
       Queue queue =
-          queues.isEmpty() || topology.isHostLink(ownLink)
+          queues.isEmpty()
+                  || topology.isHostLink(ownLink)
+                  || slowShare > MAX_DILUTION * maxSlowShare
               ? null
               : queues.get(getStage(directedLink));
       if (queue != null && queue.link != ownLink && slowShare <= MAX_DILUTION * queue.slowShare) {

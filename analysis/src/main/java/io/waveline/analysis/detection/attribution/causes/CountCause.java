@@ -1,9 +1,13 @@
 package io.waveline.analysis.detection.attribution.causes;
 
+import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.Cause.Comparison;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.fabric.Topology;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The causes that the counts of outliers decide, without the durations of single flows. */
@@ -121,6 +125,18 @@ public enum CountCause implements Cause {
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
     return compareCounts(suspect);
+  }
+
+  /** Returns those that the counts of {@code suspect} do not rule out. */
+  public static Set<CountCause> findPossibleCauses(Suspect suspect) {
+    Set<CountCause> causes = EnumSet.allOf(CountCause.class);
+    causes.removeIf(
+        cause ->
+            cause
+                .compareCounts(suspect)
+                .map(comparison -> cause.isRuledOut(comparison.evidence()))
+                .orElse(true));
+    return causes;
   }
 
   abstract Optional<Comparison> compareCounts(Suspect suspect);

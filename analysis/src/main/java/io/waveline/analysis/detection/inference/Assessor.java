@@ -1,0 +1,120 @@
+package io.waveline.analysis.detection.inference;
+
+import io.waveline.analysis.detection.attribution.Attribution;
+import io.waveline.analysis.detection.attribution.causes.CountCause;
+import io.waveline.analysis.detection.attribution.causes.Suspect;
+import io.waveline.analysis.detection.attribution.model.FlowModel;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.inference.FitBudget.Prospect;
+import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.Windows;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Selects a window's suspects, and attributes their slow flows within the {@link FitBudget}. */
+final class Assessor {
+  /** A slowdown that has recurred is still under way for this many windows without slow flows. */
+  private static final int MAX_RECURRING_QUIET_WINDOWS = 3;
+
+  private record SampledSuspect(WindowEvidence evidence, Suspect suspect, List<LinkFlow> flows) {
+    FitBudget.Demand createDemand() {
+      return new FitBudget.Demand(evidence.candidate.link, findProspect(), flows.size());
+    }
+
+    private Prospect findProspect() {
+      Candidate candidate = evidence.candidate;
+      if (candidate.hasSwitchEvidence && !candidate.isCongested) {
+        return Prospect.ALARM;
+      }
+      Set<CountCause> causes = CountCause.findPossibleCauses(suspect);
+      if (causes.isEmpty()) {
+        return candidate.episode.isObjected ? Prospect.CONTESTED_ALARM : Prospect.ALARM;
+      }
+      boolean isShared = causes.remove(CountCause.SHARED_TRAFFIC);
+      if (causes.equals(EnumSet.of(CountCause.SWITCH)) && !candidate.isCongested) {
+        return Prospect.SWITCH_ADVISORY;
+      }
+      return isShared || causes.contains(CountCause.NEARBY_CONGESTION)
+          ? Prospect.EXPLAINED
+          : Prospect.UNDECIDED;
+    }
+  }
+
+  private Assessor() {}
+
+  /** Returns an assessment for each of {@code evidences}, which are ordered strongest first. */
+  static List<Assessment> assessCandidates(
+      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
+    List<SampledSuspect> suspects =
+        observation
+            .parallelism()
+            .mapElements(
+                evidences.stream()
+                    .filter(evidence -> isSuspect(evidence.candidate, observation))
+                    .toList(),
+                evidence ->
+                    new SampledSuspect(
+                        evidence,
+                        Suspects.describeSuspect(
+                            evidence, queues, watchlist.queueDepths, observation),
+                        Objects.requireNonNull(evidence.candidate.sample).listFlows()));
+    Map<Integer, Integer> flowCounts =
+        FitBudget.allocateFlowCounts(
+            suspects.stream().map(SampledSuspect::createDemand).toList(),
+            observation.context().startMs() / Windows.LENGTH_MS);
+    Map<Integer, Assessment> assessments = new HashMap<>();
+    observation
+        .parallelism()
+        .mapElements(
+            suspects,
+            sampled ->
+                assessSuspect(
+                    sampled,
+                    Objects.requireNonNull(flowCounts.get(sampled.evidence.candidate.link)),
+                    observation))
+        .forEach(assessment -> assessments.put(assessment.getCandidate().link, assessment));
+    return evidences.stream()
+        .map(
+            evidence ->
+                assessments
+                    .getOrDefault(
+                        evidence.candidate.link,
+                        Assessment.create(evidence, Optional.empty(), false))
+                    .addSwitchEvidence(watchlist.switches, observation))
+        .toList();
+  }
+
+  private static boolean isSuspect(Candidate candidate, Observation observation) {
+    return candidate.sample != null
+        && candidate.getScore() >= Hypotheses.computeSuspectScore(observation.getTopology())
+        && candidate.quietWindowCount
+            <= (candidate.episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0);
+  }
+
+  private static Assessment assessSuspect(
+      SampledSuspect sampled, int flowCount, Observation observation) {
+    List<LinkFlow> flows =
+        IntStream.range(0, flowCount)
+            .mapToObj(
+                index -> sampled.flows.get((int) ((long) index * sampled.flows.size() / flowCount)))
+            .toList();
+    FlowModel model =
+        new FlowModel(
+            flows,
+            observation.peers()::findDistribution,
+            observation.model().getBandRate(sampled.evidence.candidate.link, Severity.STALLED));
+    return Assessment.create(
+        sampled.evidence,
+        Optional.of(Attribution.attributeCause(sampled.suspect, FlowSelection.selectAll(model))),
+        flowCount < sampled.flows.size());
+  }
+}
