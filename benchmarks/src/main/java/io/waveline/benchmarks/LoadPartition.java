@@ -1,5 +1,6 @@
 package io.waveline.benchmarks;
 
+import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.client.replay.FeedDriver;
 import io.waveline.client.replay.Pace;
@@ -86,7 +87,9 @@ final class LoadPartition implements AutoCloseable, AdmissionSink, SenderListene
 
   void send(Pace pace) throws IOException {
     try (CaptureFeed feed = new CaptureFeed(source, AdmissionSettings.DEFAULTS, this)) {
-      new FeedDriver(feed, sender, routes, tableTimeMs, pace).run();
+      new FeedDriver(feed, sender, routes, tableTimeMs, pace)
+          .withKnownEnd(pace.speed() > 0 ? getEndMs() : Frame.NO_TIME)
+          .run();
       sender.finish(feed.getWatermarkMs());
     }
   }
@@ -94,7 +97,7 @@ final class LoadPartition implements AutoCloseable, AdmissionSink, SenderListene
   /** Sends the datagrams to a relay on loopback, and only the routes to the cluster. */
   void sendToRelay(Pace pace, int relayPort) throws IOException, InterruptedException {
     long routeWatermarkMs = tableTimeMs;
-    long endMs = tableTimeMs + deliveredCounts.length * Windows.LENGTH_MS;
+    long endMs = getEndMs();
     try (LoopbackSender relay = new LoopbackSender()) {
       Datagram datagram = source.readNext();
       while (recorder.awaitCommit(endMs, 0) < endMs || datagram != null) {
@@ -111,6 +114,10 @@ final class LoadPartition implements AutoCloseable, AdmissionSink, SenderListene
       }
     }
     sender.finish(endMs);
+  }
+
+  private long getEndMs() {
+    return tableTimeMs + deliveredCounts.length * Windows.LENGTH_MS;
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class FeedDriver {
   private final @Nullable RouteSource routes;
   private final Pace pace;
   private long routeWatermarkMs;
+  private long knownEndMs = Frame.NO_TIME;
 
   /** {@code routes}, unless another sender has them, were sent through {@code routeWatermarkMs}. */
   public FeedDriver(
@@ -31,6 +32,12 @@ public final class FeedDriver {
     this.routes = routes;
     this.routeWatermarkMs = routeWatermarkMs;
     this.pace = pace;
+  }
+
+  /** Lets routes up to {@code endMs}, which the feed is known to reach, precede its watermark. */
+  public FeedDriver withKnownEnd(long endMs) {
+    knownEndMs = endMs;
+    return this;
   }
 
   /** Hands the whole feed to the sender, with the routes that close its last window. */
@@ -63,7 +70,9 @@ public final class FeedDriver {
       long dueSecondMs = (dueMs - marginMs) / 1000 * 1000;
       long targetMs =
           Math.clamp(
-                  dueSecondMs, Windows.getStartMs(watermarkMs), Windows.getEndMs(watermarkMs - 1))
+                  dueSecondMs,
+                  Windows.getStartMs(watermarkMs),
+                  Math.max(knownEndMs, Windows.getEndMs(watermarkMs - 1)))
               + marginMs;
       if (targetMs > routeWatermarkMs) {
         routeWatermarkMs = targetMs;

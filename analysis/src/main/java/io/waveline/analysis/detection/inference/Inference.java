@@ -81,7 +81,8 @@ public final class Inference {
 
     observation.parallelism().forEachElement(evidences, this::accumulateEvidence);
     evidences.forEach(this::advanceLifecycle);
-    SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation); assessments = Assessor.assessCandidates(evidences, watchlist, observation);
+    SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation);
+    assessments = Assessor.assessCandidates(evidences, watchlist, observation);
 
     assessments.forEach(this::applyAssessment);
     evidences.forEach(this::freezeCrossedLinks);

@@ -65,6 +65,8 @@ public final class AttemptLeader {
   /** Above this load per owner and window, a move takes longer than a short count round. */
   private static final long MAX_CHEAP_MOVE_BYTES = 32 << 20;
 
+  private static final long SHORT_COUNT_ROUND_MS = 1_500;
+
   /** A step is discarded only for an owner that would take longer than a new attempt. */
   private static final double MIN_INTERRUPTING_GAIN = 1.8;
 
@@ -201,7 +203,7 @@ public final class AttemptLeader {
     boolean isRebalanceDue = followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS;
     if (restartReason != null || isRebalanceDue) {
       rebalanceAgeMs = 0;
-    } else if (countRoundMs < AttemptReport.SHORT_COUNT_ROUND_MS
+    } else if (countRoundMs < AttemptReport.LONG_COUNT_ROUND_MS
         || shardLoads.isEmpty()
         || shardLoads.equals(plannedLoads)) {
       return;
@@ -229,11 +231,11 @@ public final class AttemptLeader {
   private double getMinRebalanceGain(AttemptPlanner currentPlanner) {
     long windowBytes = shardLoads.stream().mapToLong(ShardLoad::byteCount).sum();
     if (assignment != null
-        && countRoundMs < AttemptReport.SHORT_COUNT_ROUND_MS
+        && countRoundMs < SHORT_COUNT_ROUND_MS
         && windowBytes > MAX_CHEAP_MOVE_BYTES * assignment.listParticipants().size()) {
       return Double.POSITIVE_INFINITY;
     }
-    if (hasBacklog && countRoundMs < AttemptReport.SHORT_COUNT_ROUND_MS) {
+    if (hasBacklog && countRoundMs < SHORT_COUNT_ROUND_MS) {
       return MIN_BACKLOG_REBALANCE_GAIN;
     }
     return currentPlanner.hasBusyOwner() ? MIN_BUSY_REBALANCE_GAIN : MIN_REBALANCE_GAIN;

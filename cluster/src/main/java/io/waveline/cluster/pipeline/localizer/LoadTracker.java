@@ -34,9 +34,10 @@ final class LoadTracker {
 
   private long queriedAtMs;
   private long countRoundMs;
+  private long lastCountRoundMs;
   private boolean isCounting;
 
-  /** Whether the latest loads were collected because their count round took long. */
+  /** Whether the latest loads were collected in a long count round that is still running. */
   private boolean isDelayed;
 
   private long unmeasuredWindowMs = ClusterState.NO_WINDOW;
@@ -58,16 +59,19 @@ final class LoadTracker {
   }
 
   void finishCountRound() {
-    countRoundMs = loop.getMonotonicMs() - queriedAtMs;
+    long durationMs = loop.getMonotonicMs() - queriedAtMs;
+    countRoundMs = Math.min(durationMs, lastCountRoundMs);
+    lastCountRoundMs = durationMs;
     isCounting = false;
-    requestLoads(false);
+    isDelayed = false;
+    requestLoads();
   }
 
   /** Measures the owners without waiting for a slow one's answer. */
   void onTick() {
-    if (isCounting && loop.getMonotonicMs() - queriedAtMs >= AttemptReport.SHORT_COUNT_ROUND_MS) {
+    if (isCounting && loop.getMonotonicMs() - queriedAtMs >= AttemptReport.LONG_COUNT_ROUND_MS) {
       countRoundMs = loop.getMonotonicMs() - queriedAtMs;
-      requestLoads(true);
+      requestLoads();
     }
   }
 
@@ -75,12 +79,12 @@ final class LoadTracker {
     return countRoundMs;
   }
 
-  private void requestLoads(boolean isRoundDelayed) {
+  private void requestLoads() {
     if (unmeasuredWindowMs != ClusterState.NO_WINDOW) {
       root.executeRequest(
           TreeRequest.withoutQuery(TreeRequest.Type.LOAD, attempt, unmeasuredWindowMs),
           answer -> {
-            isDelayed = isRoundDelayed;
+            isDelayed = isCounting && unmeasuredWindowMs == ClusterState.NO_WINDOW;
             answer.ifPresent(this::addWindow);
           });
       unmeasuredWindowMs = ClusterState.NO_WINDOW;

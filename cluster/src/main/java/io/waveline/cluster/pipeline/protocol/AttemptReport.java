@@ -8,7 +8,8 @@ import java.util.List;
  * What a participant tells the leader on each tick: the localizer always, others after a failure.
  *
  * @param nextWindowMs with {@code routingWatermarkMs}, shows how far the reporter applied the log
- * @param countRoundMs how long the latest step has waited for the owners' counts
+ * @param countRoundMs how long both of the latest two steps waited for the owners' counts, or the
+ *     present one from {@link #LONG_COUNT_ROUND_MS} on
  * @param shardLoads one for each shard, or none until they are measured
  */
 public record AttemptReport(
@@ -20,8 +21,8 @@ public record AttemptReport(
     List<Suspicion> suspicions,
     List<ShardLoad> shardLoads,
     List<SenderDelay> senderDelays) {
-  /** In a longer count round, some owner was behind with its work. */
-  public static final long SHORT_COUNT_ROUND_MS = 2_000;
+  /** In a longer count round, some owner takes more time than a new attempt would. */
+  public static final long LONG_COUNT_ROUND_MS = 2_500;
 
   /** Why a member keeps an attempt from making progress. The order defines the codes. */
   public enum Cause {

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * An owner's analyses of the uncommitted windows. They outlast an attempt that takes no shard away.
+ * An owner's analyses of the uncommitted windows. A worker outlasts an attempt that takes none of
+ * its shards away.
  */
 public final class LocalAnalyses {
   private static final long MIN_WORKER_BYTES = 512 << 10;

@@ -2,7 +2,6 @@ package io.waveline.cluster.pipeline.tree;
 
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.step.Summaries;
-import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,9 +37,9 @@ final class LocalAnalysis {
   private final Supplier<Map<Integer, Integer>> assignWorkers;
   private final CostMeter costs;
   private final Map<Integer, Integer> workerIndexByShard = new HashMap<>();
-  private final Set<HeldBatch> batches = new HashSet<>();
+
   private final Map<Integer, WorkerQueue> workers = new TreeMap<>();
-  private final LoadMeter meter = new LoadMeter();
+  private LoadMeter meter = new LoadMeter();
   private @Nullable WindowContext context;
 
   /** The topologies and settings that the model and the workers refer to, or none if unknown. */
@@ -48,15 +47,9 @@ final class LocalAnalysis {
 
   private long attempt;
   private byte @Nullable [] model;
-  private boolean queried;
+  private int parallelWorkerCount;
   private boolean paused;
   private Runnable onAllRoutes = () -> {};
-
-  /** What the workers leave out of their first answers. */
-  private final List<byte[]> partialSummaries = new ArrayList<>();
-
-  /** The attempt whose localizer gets {@link #partialSummaries} apart from the next answer. */
-  private long partialAttempt;
 
   /** Answers a request for the partial summary that still waits for routes. */
   private Runnable cancelPartialRequest = () -> {};
@@ -88,39 +81,61 @@ final class LocalAnalysis {
   }
 
   /**
-   * Continues in a new attempt, unless a query has come, a batch has left or the inputs have
-   * changed. Returns whether it does.
+   * Continues in a new attempt with the workers that lost no batch, unless there is none or the
+   * inputs have changed. Returns whether it does.
    */
   boolean continueInAttempt(
       long newAttempt, List<HeldBatch> countedBatches, List<Integer> ownedShards) {
-    if (queried
-        || !inputVersions.equals(listInputVersions(services.state(), windowStartMs))
-        || batches.isEmpty()
-        || !new HashSet<>(countedBatches).containsAll(batches)) {
+    Set<HeldBatch> counted = new HashSet<>(countedBatches);
+    for (WorkerQueue worker : List.copyOf(workers.values())) {
+      if (!counted.containsAll(worker.getBatches())) {
+        worker.close();
+        workers.values().remove(worker);
+      }
+    }
+    if (workers.isEmpty()
+        || !inputVersions.equals(listInputVersions(services.state(), windowStartMs))) {
       return false;
     }
     attempt = newAttempt;
-    int workerCount = Collections.max(workerIndexByShard.values()) + 1;
+    int firstIndex =
+        workers.values().stream().anyMatch(WorkerQueue::isQueried)
+            ? Collections.max(workerIndexByShard.values()) + 1
+            : 0;
     ownedShards.forEach(
-        shard -> workerIndexByShard.putIfAbsent(shard, workerIndexByShard.size() % workerCount));
+        shard ->
+            workerIndexByShard.putIfAbsent(
+                shard, firstIndex + workerIndexByShard.size() % parallelWorkerCount));
     // A request of the previous attempt gets no answer.
     onAllRoutes = () -> {};
     context = null;
     loadContextAfter(windowStartMs);
-    countedBatches.stream().filter(batch -> !batches.contains(batch)).forEach(this::addBatch);
+    meter = new LoadMeter();
+    countedBatches.forEach(this::addBatch);
     return true;
   }
 
   void addBatch(HeldBatch batch) {
-    batches.add(batch);
     if (workers.isEmpty()) {
       workerIndexByShard.putAll(assignWorkers.get());
+      parallelWorkerCount = Collections.max(workerIndexByShard.values()) + 1;
       loadContextAfter(windowStartMs);
     }
     meter.addBatch(batch);
-    workers
-        .computeIfAbsent(workerIndexByShard.get(batch.shardIndex), _ -> createWorker())
-        .addBatch(batch.messages);
+    Integer index = workerIndexByShard.get(batch.shardIndex);
+    WorkerQueue worker = workers.computeIfAbsent(index, _ -> createWorker());
+    if (worker.getBatches().contains(batch)) {
+      return;
+    }
+    if (worker.isQueried()) {
+      // The batch missed the freeze of an earlier attempt.
+      WorkerQueue replacement = createWorker();
+      worker.close();
+      worker.getBatches().forEach(replacement::addBatch);
+      workers.put(index, replacement);
+      worker = replacement;
+    }
+    worker.addBatch(batch);
   }
 
   OwnerLoad computeLoad() {
@@ -138,26 +153,22 @@ final class LocalAnalysis {
    * query comes first.
    */
   void takePartialSummary(Consumer<byte[]> onSummary) {
-    if (workers.isEmpty() || queried) {
+    List<WorkerQueue> counting =
+        workers.values().stream().filter(worker -> !worker.isQueried()).toList();
+    if (counting.isEmpty()) {
       onSummary.accept(new byte[0]);
     } else if (context == null || !context.hasAllRoutes()) {
       onAllRoutes = () -> takePartialSummary(onSummary);
       cancelPartialRequest = () -> onSummary.accept(new byte[0]);
     } else {
       cancelPartialRequest = () -> {};
-      partialAttempt = attempt;
-      requestFromWorkers(
-          worker -> worker.takePartialSummary().orElse(new byte[0]),
-          answers -> {
-            answers.stream().filter(answer -> answer.length > 0).forEach(partialSummaries::add);
-            mergeSummaries(List.copyOf(partialSummaries), onSummary);
-          });
+      gatherSummaries(counting, WorkerQueue::takePartialSummary, onSummary);
     }
   }
 
   /** Passes the workers' merged answers to {@code onSummary}, or no bytes if there are none. */
   void answerQuery(byte[] query, Consumer<byte[]> onSummary) {
-    queried = true;
+
     cancelPartialRequest.run();
     cancelPartialRequest = () -> {};
     if (workers.isEmpty()) {
@@ -179,28 +190,24 @@ final class LocalAnalysis {
               services.loop().getMonotonicMs() - startMs);
           onSummary.accept(summary);
         };
-    requestFromWorkers(
-        worker -> worker.answer(query),
-        answers -> {
-          if (partialAttempt != attempt) {
-            answers.addAll(partialSummaries);
-          }
-          partialSummaries.clear();
-          mergeSummaries(answers, onMerged);
-        });
+    gatherSummaries(
+        List.copyOf(workers.values()),
+        (worker, callback) -> worker.answerQuery(query, callback),
+        onMerged);
   }
 
-  private void requestFromWorkers(
-      Function<WindowWorker, byte[]> function, Consumer<List<byte[]>> onAnswers) {
-    List<byte[]> answers = new ArrayList<>();
-    int workerCount = workers.size();
-    for (WorkerQueue worker : workers.values()) {
-      worker.submitRequest(
-          function,
+  private void gatherSummaries(
+      List<WorkerQueue> sources,
+      BiConsumer<WorkerQueue, Consumer<List<byte[]>>> request,
+      Consumer<byte[]> onMerged) {
+    List<List<byte[]>> answers = new ArrayList<>();
+    for (WorkerQueue worker : sources) {
+      request.accept(
+          worker,
           answer -> {
             answers.add(answer);
-            if (answers.size() == workerCount) {
-              onAnswers.accept(answers);
+            if (answers.size() == sources.size()) {
+              mergeSummaries(answers.stream().flatMap(List::stream).toList(), onMerged);
             }
           });
     }

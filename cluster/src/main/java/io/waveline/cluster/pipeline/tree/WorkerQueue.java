@@ -2,11 +2,14 @@ package io.waveline.cluster.pipeline.tree;
 
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.step.WindowWorker;
+import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -17,7 +20,8 @@ final class WorkerQueue {
   /** About 20 ms of work, so that a query of an earlier window does not wait long for a core. */
   private static final int MAX_TASK_BYTES = 1 << 20;
 
-  private record Request(Function<WindowWorker, byte[]> function, Consumer<byte[]> callback) {}
+  private record Request(
+      Function<ResumableWorker, List<byte[]>> function, Consumer<List<byte[]>> callback) {}
 
   private final NodeServices services;
   private final LongSupplier attempt;
@@ -26,12 +30,14 @@ final class WorkerQueue {
   private final List<Consumer<WindowWorker>> updates = new ArrayList<>();
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable WindowContext firstContext;
+  private final Set<HeldBatch> addedBatches = new LinkedHashSet<>();
+  private boolean queried;
   private boolean running;
   private boolean paused;
   private boolean closed;
 
   /** Created and used on the compute pool. */
-  private @Nullable WindowWorker worker;
+  private @Nullable ResumableWorker worker;
 
   WorkerQueue(NodeServices services, LongSupplier attempt, CostMeter costs) {
     this.services = services;
@@ -39,8 +45,18 @@ final class WorkerQueue {
     this.costs = costs;
   }
 
-  void addBatch(byte[] batch) {
-    batches.add(batch);
+  Set<HeldBatch> getBatches() {
+    return addedBatches;
+  }
+
+  boolean isQueried() {
+    return queried;
+  }
+
+  /** Requires that there was no query. */
+  void addBatch(HeldBatch batch) {
+    addedBatches.add(batch);
+    batches.add(batch.messages);
     startTask();
   }
 
@@ -58,9 +74,18 @@ final class WorkerQueue {
     startTask();
   }
 
-  /** Applies {@code function} after all queued batches and earlier requests. */
-  void submitRequest(Function<WindowWorker, byte[]> function, Consumer<byte[]> callback) {
-    requests.add(new Request(function, callback));
+  /** Requires that there was no query. */
+  void takePartialSummary(Consumer<List<byte[]>> callback) {
+    long requestAttempt = attempt.getAsLong();
+    requests.add(new Request(target -> target.takePartialSummary(requestAttempt), callback));
+    startTask();
+  }
+
+  /** Requires the complete context. */
+  void answerQuery(byte[] query, Consumer<List<byte[]>> callback) {
+    long requestAttempt = attempt.getAsLong();
+    queried = true;
+    requests.add(new Request(target -> target.answerQuery(requestAttempt, query), callback));
     startTask();
   }
 
@@ -94,13 +119,14 @@ final class WorkerQueue {
             attempt.getAsLong(),
             context.startMs(),
             () -> {
-              WindowWorker target =
+              ResumableWorker target =
                   worker != null
                       ? worker
-                      : services.stepFactory().createWorker(context, services.counterPool());
+                      : new ResumableWorker(
+                          services.stepFactory().createWorker(context, services.counterPool()));
               worker = target;
-              taskUpdates.forEach(update -> update.accept(target));
-              return request == null ? new byte[0] : request.function.apply(target);
+              taskUpdates.forEach(update -> update.accept(target.getWorker()));
+              return request == null ? List.<byte[]>of() : request.function.apply(target);
             },
             answer -> {
               running = false;
