@@ -100,7 +100,8 @@ public final class Yaml {
     }
   }
 
-  private static String describeFailure(JacksonException failure) {
+  /** Returns the cause of a mapping or syntax error, without the names of classes. */
+  public static String describeFailure(JacksonException failure) {
     return switch (failure) {
       case UnrecognizedPropertyException unknown ->
           "unknown key; expected one of " + unknown.getKnownPropertyIds();

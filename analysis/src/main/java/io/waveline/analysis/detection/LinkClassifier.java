@@ -33,8 +33,11 @@ final class LinkClassifier {
   private static final double WINDOWS_PER_MINUTE = 60_000.0 / Windows.LENGTH_MS;
   private static final int MAX_EXAMPLE_COUNT = 20;
 
-  /** A Poisson count with this mean is below a tenth of it with probability 5e-5. */
-  private static final double MIN_EXPECTED_COUNT = 10;
+  /** A Poisson count is below a tenth of its mean with a probability of at most exp(-0.67 mean). */
+  private static final double STOP_EVIDENCE_PER_RECORD = 0.67;
+
+  /** The chance that any link of a healthy fabric appears stopped in a window. */
+  private static final double FALSE_STOP_PROBABILITY = 0.05;
 
   private static final double STOPPED_SHARE = 0.1;
 
@@ -74,7 +77,9 @@ final class LinkClassifier {
         .forEach(maskedDevices::set);
     expectedByGroup = new float[4 * topology.getSwitchCount()];
     observedByGroup = new float[4 * topology.getSwitchCount()];
-    minExpectedCount = MIN_EXPECTED_COUNT * observation.counts().getTraceStride();
+    minExpectedCount =
+        computeMinExpectedCount(topology.getDirectedLinkCount())
+            * observation.counts().getTraceStride();
     dominantCause = findUnusableCause(records, 0.5);
     stoppedCause =
         Objects.requireNonNullElse(
@@ -100,6 +105,11 @@ final class LinkClassifier {
           topology.getLinkCount(), hasRecords ? Cause.INCOMPLETE_WINDOW : Cause.NO_RECORDS);
     }
     return new LinkClassifier(observation, records, state, positions).groupLinks();
+  }
+
+  /** Returns the least mean count from which one window can show that records have stopped. */
+  static double computeMinExpectedCount(int directedLinkCount) {
+    return StrictMath.log(directedLinkCount / FALSE_STOP_PROBABILITY) / STOP_EVIDENCE_PER_RECORD;
   }
 
   static double getRecordsPerMinute(LinkBaselines baselines, int link) {

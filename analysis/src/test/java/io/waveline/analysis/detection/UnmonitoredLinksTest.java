@@ -57,6 +57,19 @@ class UnmonitoredLinksTest {
   }
 
   @Test
+  void doesNotTakeChanceForStoppedRecordsOnALargeFabric() {
+    int directedLinkCount = 624_000;
+    double meanCount = LinkClassifier.computeMinExpectedCount(directedLinkCount);
+    double probability = Math.exp(-meanCount);
+    double tailProbability = 0;
+    for (int count = 0; count < meanCount / 10; count++) {
+      tailProbability += probability;
+      probability *= meanCount / (count + 1);
+    }
+    assertThat(directedLinkCount * tailProbability).isLessThan(0.05);
+  }
+
+  @Test
   void reportsLinksThatOnlyALinkSetCanName() {
     fabric.statedHash = EcmpHash.OPAQUE;
     assertThat(countLinksAfter(8)).isEmpty();

@@ -23,18 +23,22 @@ public final class FabricSearch {
   public FabricSearch(Topology topology, String text) {
     this.topology = topology;
     query = text.strip().toLowerCase(Locale.ROOT);
-    boolean isAddressPart = query.matches("[0-9a-f]*[.:][0-9a-f.:]*");
-    String addressQuery = normalizeAddress(query);
     Optional<Prefix> prefix = parsePrefix(query);
+    for (int device = 0; prefix.isPresent() && device < topology.getDeviceCount(); device++) {
+      matchingDevices.set(device, hasAddressIn(device, prefix.get()));
+    }
+    exactDevices.or(matchingDevices);
+
+    boolean isAddressPart = exactDevices.isEmpty() && query.matches("[0-9a-f]*[.:][0-9a-f.:]*");
     for (int device = 0; device < topology.getDeviceCount(); device++) {
       String name = topology.getDeviceName(device);
-      String address =
-          isAddressPart ? Objects.toString(topology.getDevice(device).address(), "") : "";
       if (containsQuery(name)
-          || address.contains(addressQuery)
-          || (prefix.isPresent() && hasAddressIn(device, prefix.get()))) {
+          || (isAddressPart
+              && Objects.toString(topology.getDevice(device).address(), "").contains(query))) {
         matchingDevices.set(device);
-        exactDevices.set(device, name.equalsIgnoreCase(query) || address.equals(addressQuery));
+      }
+      if (name.equalsIgnoreCase(query)) {
+        exactDevices.set(device);
       }
     }
   }
@@ -78,18 +82,13 @@ public final class FabricSearch {
 
   private static Optional<Prefix> parsePrefix(String text) {
     try {
-      return Optional.of(Prefix.parse(text));
+      if (text.contains("/")) {
+        return Optional.of(Prefix.parse(text));
+      }
+      IpAddress address = IpAddress.parse(text);
+      return Optional.of(Prefix.containing(address, address.isIpv4() ? 32 : 128));
     } catch (IllegalArgumentException notAPrefix) {
       return Optional.empty();
-    }
-  }
-
-  /** An IPv6 address has many spellings. */
-  private static String normalizeAddress(String text) {
-    try {
-      return IpAddress.parse(text).toString();
-    } catch (IllegalArgumentException notAnAddress) {
-      return text;
     }
   }
 }

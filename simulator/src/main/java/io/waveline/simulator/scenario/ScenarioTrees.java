@@ -9,8 +9,6 @@ import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectMapper;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
-import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads, merges and binds the YAML trees of a scenario. */
@@ -29,15 +27,7 @@ final class ScenarioTrees {
               .filter(step -> !step.equals("effect"))
               .map(step -> "/" + step)
               .collect(Collectors.joining());
-      String cause =
-          switch (failure) {
-            case UnrecognizedPropertyException unknown ->
-                "unknown key; expected one of " + unknown.getKnownPropertyIds();
-            case ValueInstantiationException invalid when invalid.getCause() != null ->
-                invalid.getCause().getMessage();
-            default -> failure.getOriginalMessage();
-          };
-      throw new InvalidKeyException(path + relativePath, String.valueOf(cause));
+      throw new InvalidKeyException(path + relativePath, Yaml.describeFailure(failure));
     }
   }
 

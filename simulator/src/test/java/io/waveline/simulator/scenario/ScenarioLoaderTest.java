@@ -56,6 +56,8 @@ class ScenarioLoaderTest {
           duration_s: 5;fabric:;  planes: 2;  plane: 2          | file:4: fabric.plane: unknown key
           duration_s: 5;fabric:;  planes: 0                     | file:2: fabric: planes is 0; expected 1 to 16
           duration_s: 5;traffic: {utilization: {uniform: [2]}}  | file:2: traffic.utilization: uniform needs [low, high]
+          export: {protocol: jflow}                             | file:1: export.protocol: expected one of [ipfix,
+          export: {variants: [proxy]}                           | file:1: export.variants: expected a mapping
           events:;  - type: loss;  - type: fire                 | file:3: events.1.type: type 'fire' is not one of
           events:;  - type: loss;    loss_rate: 2               | file:2: events.0: loss_rate is 2; expected 0 to 1
           events:;  - type: drain;    loss_rate: 0.1            | file:3: events.0.loss_rate: unknown key

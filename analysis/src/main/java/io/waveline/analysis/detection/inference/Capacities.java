@@ -6,6 +6,7 @@ import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.InputProblem.Kind;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The capacity against which a link's load is judged. No link is more than full for long, and no
@@ -24,6 +25,11 @@ public final class Capacities {
   private static final double MAX_LINK_UTILIZATION = 1.5;
   private static final double ORDINARY_LINK_UTILIZATION = 0.4;
   private static final int MAX_SAMPLE_SIZE = 4096;
+
+  /** A sampled long flow stands for many, so this share of the links can appear overloaded. */
+  private static final double MAX_NOISY_LINK_SHARE = 0.002;
+
+  private static final double MAX_NOISY_UTILIZATION = 10;
 
   private final Topology topology;
   private final LinkBaselines baselines;
@@ -61,12 +67,20 @@ public final class Capacities {
 
   /** Reports the speeds that are in another unit, or that the usual loads contradict. */
   public void addProblems(InputProblem.Collector problems) {
+    long overloadedCount =
+        IntStream.range(0, topology.getLinkCount())
+            .filter(link -> getStatedUtilization(link) > MAX_LINK_UTILIZATION)
+            .count();
+    double maxUtilization =
+        (double) overloadedCount > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
+            ? MAX_LINK_UTILIZATION
+            : MAX_NOISY_UTILIZATION;
     for (int link = 0; link < topology.getLinkCount(); link++) {
       if (LinkSpeeds.hasOtherUnit(topology, link)) {
         problems.addSubject(
             Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
       }
-      if (getStatedUtilization(link) > MAX_LINK_UTILIZATION) {
+      if (overloadedCount > 0 && getStatedUtilization(link) > maxUtilization) {
         problems.addSubject(
             Kind.OVERLOADED_LINKS, topology.getLinkId(link), getStatedUtilization(link));
       }

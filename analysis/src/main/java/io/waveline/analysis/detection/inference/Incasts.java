@@ -14,7 +14,9 @@ final class Incasts {
 
   static final double FLOOD_UTILIZATION = 0.6;
 
-  /** A host link this full, from this many new flows, is flooded even if it always has been. */
+  /**
+   * A host link this full is flooded even if it always has been, if most of its flows are inbound.
+   */
   private static final double FULL_UTILIZATION = 0.85;
 
   private static final int MIN_FLOOD_ARRIVAL_COUNT = 20;
@@ -66,7 +68,11 @@ final class Incasts {
       return false;
     }
     double usual = observation.capacities().getUsualUtilization(directedLink);
-    return (utilization >= FULL_UTILIZATION && usual >= FLOOD_UTILIZATION)
+    return (utilization >= FULL_UTILIZATION
+            && usual >= FLOOD_UTILIZATION
+            && isSurge(
+                observation.counts().getArrivalCount(directedLink),
+                SURGE_FACTOR * observation.counts().getArrivalCount(directedLink ^ 1)))
         || (utilization >= usual + MIN_BURST_UTILIZATION && hasSurge(directedLink, observation));
   }
 }
