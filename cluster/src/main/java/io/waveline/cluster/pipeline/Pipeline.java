@@ -195,6 +195,7 @@ public final class Pipeline {
     services.membership().getLeaderId().ifPresent(this::reportProblems);
     leader.advance(NodeServices.TICK_MS);
     services.segments().setRepairThrottled(owner.hasBacklog());
+    services.segments().setWorkBacklogMs(analyses.estimateBacklogMs());
     lookup.evictUnusedWindows();
     server.closeDeadConnections();
   }

@@ -3,7 +3,11 @@ package io.waveline.cluster.segment;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Estimates how long a peer would take to sync one more copy from this node. */
+/**
+ * Estimates how long a peer would take to sync one more copy from this node. Its backlog of
+ * analysis counts too: copies take a fifth of a busy owner's time, and move more cheaply than
+ * shards.
+ */
 final class HolderDelays {
   /** Estimates below this are equal, so that copies stay on their usual holders. */
   private static final long NEGLIGIBLE_DELAY_MS = 250;
@@ -18,6 +22,7 @@ final class HolderDelays {
     int pendingCount;
     long smoothedDelayMs;
     long measuredAtMs;
+    long workBacklogMs;
 
     long getDelayMs(long nowMs) {
       long remainingMs = Math.max(0, measuredAtMs + MEASUREMENT_LIFETIME_MS - nowMs);
@@ -35,10 +40,14 @@ final class HolderDelays {
     peer.pendingCount++;
   }
 
+  void recordWorkBacklog(int peerId, long backlogMs) {
+    peers.computeIfAbsent(peerId, _ -> new Peer()).workBacklogMs = backlogMs;
+  }
+
   void recordEnd(int peerId, long startMs, long nowMs) {
     Peer peer = peers.computeIfAbsent(peerId, _ -> new Peer());
     peer.pendingCount--;
-    peer.smoothedDelayMs = (peer.smoothedDelayMs + nowMs - startMs) / 2;
+    peer.smoothedDelayMs = (peer.smoothedDelayMs + nowMs - startMs + peer.workBacklogMs) / 2;
     peer.measuredAtMs = nowMs;
   }
 

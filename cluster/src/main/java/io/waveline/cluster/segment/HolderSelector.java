@@ -75,6 +75,10 @@ final class HolderSelector {
         && (failureMs == null || loop.getMonotonicMs() - failureMs >= BACKOFF_MS);
   }
 
+  void recordWorkBacklog(int memberId, long backlogMs) {
+    delays.recordWorkBacklog(memberId, backlogMs);
+  }
+
   void recordFailure(int memberId) {
     failureTimesMs.put(memberId, loop.getMonotonicMs());
   }

@@ -56,7 +56,7 @@ public final class SegmentStore {
     dataLog = new SegmentLog(environment, SegmentKind.DATA, retention, nextWindowMs);
     indexLog = new SegmentLog(environment, SegmentKind.INDEX, retention, nextWindowMs);
     selector = new HolderSelector(loop, membership);
-    transport = new SegmentTransport(loop, messenger, this::getLog);
+    transport = new SegmentTransport(loop, messenger, this::getLog, selector::recordWorkBacklog);
     repair = new SegmentRepair(loop, localId, transport, selector, this::getLog);
     transport.start(repair::acceptOffer);
     loop.scheduleRepeating(
@@ -145,6 +145,11 @@ public final class SegmentStore {
   /** Makes the members of {@code zones} a last resort for new copies. */
   public void setUnreachableZones(List<String> zones) {
     selector.setUnreachableZones(zones);
+  }
+
+  /** Sets how far this node is behind with its analysis. Peers then prefer other holders. */
+  public void setWorkBacklogMs(long backlogMs) {
+    transport.setWorkBacklogMs(backlogMs);
   }
 
   public void setRepairThrottled(boolean throttled) {

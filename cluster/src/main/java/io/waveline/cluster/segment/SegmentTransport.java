@@ -31,9 +31,18 @@ final class SegmentTransport {
   private final EventLoop loop;
   private final PeerMessenger messenger;
   private final Function<SegmentKind, SegmentLog> logs;
+  private final BiConsumer<Integer, Long> onWorkBacklog;
+  private long workBacklogMs;
 
+  /**
+   * {@code onWorkBacklog} gets a holder's id, and the backlog in ms that it reports with a write.
+   */
   SegmentTransport(
-      EventLoop loop, PeerMessenger messenger, Function<SegmentKind, SegmentLog> logs) {
+      EventLoop loop,
+      PeerMessenger messenger,
+      Function<SegmentKind, SegmentLog> logs,
+      BiConsumer<Integer, Long> onWorkBacklog) {
+    this.onWorkBacklog = onWorkBacklog;
     this.loop = loop;
     this.messenger = messenger;
     this.logs = logs;
@@ -43,6 +52,10 @@ final class SegmentTransport {
   void start(BiConsumer<Integer, List<SegmentId>> onOffer) {
     messenger.setHandler(Channel.SEGMENT, message -> handleMessage(message, onOffer));
     messenger.setHandler(Channel.INDEX, message -> handleMessage(message, onOffer));
+  }
+
+  void setWorkBacklogMs(long backlogMs) {
+    workBacklogMs = backlogMs;
   }
 
   /** Passes whether {@code holderId} has synced the segment to {@code onDone}. */
@@ -56,7 +69,14 @@ final class SegmentTransport {
         holderId,
         id.kind() == SegmentKind.INDEX ? Channel.INDEX : Channel.SEGMENT,
         WRITE_TIMEOUT_MS + content.estimateMaxTransferMs(),
-        response -> onDone.accept(response.createReader().readBoolean()),
+        response -> {
+          BinaryReader reader = response.createReader();
+          boolean synced = reader.readBoolean();
+          if (synced) {
+            onWorkBacklog.accept(holderId, reader.readVarLong());
+          }
+          onDone.accept(synced);
+        },
         () -> onDone.accept(false),
         Stream.concat(Stream.of(header), content.parts().stream()).toArray(byte[][]::new));
   }
@@ -109,7 +129,17 @@ final class SegmentTransport {
     checksum.update(message.frame(), reader.getPosition(), reader.getRemaining());
     if ((int) checksum.getValue() == expectedChecksum) {
       Content content = new Content(id, List.of(message.frame()), reader.getPosition());
-      logs.apply(id.kind()).append(content, synced -> message.respond(synced ? SUCCESS : FAILURE));
+      logs.apply(id.kind())
+          .append(
+              content,
+              synced ->
+                  message.respond(
+                      synced
+                          ? new BinaryWriter()
+                              .writeRaw(SUCCESS)
+                              .writeVarLong(workBacklogMs)
+                              .toByteArray()
+                          : FAILURE));
     } else {
       message.respond(FAILURE);
     }

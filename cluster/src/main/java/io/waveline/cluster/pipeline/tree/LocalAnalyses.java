@@ -35,7 +35,7 @@ public final class LocalAnalyses {
 
   private final NavigableMap<Long, LocalAnalysis> analyses = new TreeMap<>();
 
-  private final CostMeter costs = new CostMeter();
+  private final CostMeter costs;
   private long attempt;
   private List<Assignment.Shard> shards = List.of();
 
@@ -48,6 +48,7 @@ public final class LocalAnalyses {
   public LocalAnalyses(NodeServices services, ShardOwner owner) {
     this.services = services;
     this.owner = owner;
+    costs = new CostMeter(services.loop());
     owner.setBatchListener(this::addBatch);
   }
 
@@ -77,6 +78,12 @@ public final class LocalAnalyses {
         analyses.remove(entry.getKey());
       }
     }
+  }
+
+  /** Returns the time that the workers need for the batches that wait only for them. */
+  public long estimateBacklogMs() {
+    return costs.estimateDurationMs(
+        analyses.values().stream().mapToLong(LocalAnalysis::countReadyBytes).sum());
   }
 
   /** Starts the work on a window that is still filling. */

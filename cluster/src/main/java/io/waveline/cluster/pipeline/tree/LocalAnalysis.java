@@ -144,6 +144,10 @@ final class LocalAnalysis {
     return meter.computeLoad(services.localId(), workMs);
   }
 
+  long countReadyBytes() {
+    return workers.values().stream().mapToLong(WorkerQueue::countReadyBytes).sum();
+  }
+
   long countBytes() {
     return meter.countBytes();
   }

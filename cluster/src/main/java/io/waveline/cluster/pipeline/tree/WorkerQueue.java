@@ -4,12 +4,15 @@ import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.flow.FlowMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -26,7 +29,15 @@ final class WorkerQueue {
   private final NodeServices services;
   private final LongSupplier attempt;
   private final CostMeter costs;
-  private final Deque<byte[]> batches = new ArrayDeque<>();
+
+  /**
+   * By the time up to which their first message needs routes. The worker would count all that wait
+   * for a second's routes in one long task, and no longer from the cache.
+   */
+  private final NavigableMap<Long, Deque<byte[]>> batches = new TreeMap<>();
+
+  private long routedMs = Long.MIN_VALUE;
+
   private final List<Consumer<WindowWorker>> updates = new ArrayList<>();
   private final Deque<Request> requests = new ArrayDeque<>();
   private @Nullable WindowContext firstContext;
@@ -56,7 +67,12 @@ final class WorkerQueue {
   /** Requires that there was no query. */
   void addBatch(HeldBatch batch) {
     addedBatches.add(batch);
-    batches.add(batch.messages);
+    long exportTimeMs = new FlowMessage().wrap(batch.messages, 0).getExportTimeMs();
+    batches
+        .computeIfAbsent(
+            services.state().getSettings(batch.windowStartMs).getTracedToMs(exportTimeMs),
+            _ -> new ArrayDeque<>())
+        .add(batch.messages);
     startTask();
   }
 
@@ -66,6 +82,8 @@ final class WorkerQueue {
   }
 
   void setContext(WindowContext context) {
+    routedMs =
+        context.hasAllRoutes() ? Long.MAX_VALUE : Math.max(routedMs, context.routing().getToMs());
     if (firstContext == null) {
       firstContext = context;
     } else {
@@ -95,8 +113,23 @@ final class WorkerQueue {
     startTask();
   }
 
+  /** Also ends the measurement of a running task, which never finishes if it throws. */
   void close() {
+    if (running && !closed) {
+      costs.finishTask(0);
+    }
     closed = true;
+  }
+
+  long countReadyBytes() {
+    return batches.headMap(routedMs, true).values().stream()
+        .flatMap(Deque::stream)
+        .mapToLong(batch -> batch.length)
+        .sum();
+  }
+
+  private boolean hasReadyBatch() {
+    return batches.floorKey(routedMs) != null;
   }
 
   private void startTask() {
@@ -104,15 +137,15 @@ final class WorkerQueue {
     if (running
         || closed
         || context == null
-        || (requests.isEmpty() && (paused || (batches.isEmpty() && updates.isEmpty())))) {
+        || (requests.isEmpty() && (paused || (!hasReadyBatch() && updates.isEmpty())))) {
       return;
     }
     long byteCount = moveBatchesToUpdates();
-    Request request = batches.isEmpty() ? requests.poll() : null;
+    Request request = hasReadyBatch() ? null : requests.poll();
     List<Consumer<WindowWorker>> taskUpdates = List.copyOf(updates);
     updates.clear();
     running = true;
-    long startMs = services.loop().getMonotonicMs();
+    costs.startTask();
     services
         .stepExecutor()
         .offload(
@@ -130,7 +163,9 @@ final class WorkerQueue {
             },
             answer -> {
               running = false;
-              costs.addTask(byteCount, services.loop().getMonotonicMs() - startMs);
+              if (!closed) {
+                costs.finishTask(byteCount);
+              }
               if (request != null) {
                 request.callback.accept(answer);
               }
@@ -141,8 +176,12 @@ final class WorkerQueue {
   /** Selects the batches of one task, and returns their size. */
   private long moveBatchesToUpdates() {
     long byteCount = 0;
-    while (!batches.isEmpty() && byteCount < MAX_TASK_BYTES) {
-      byte[] batch = batches.remove();
+    while (hasReadyBatch() && byteCount < MAX_TASK_BYTES) {
+      Deque<byte[]> earliest = batches.firstEntry().getValue();
+      byte[] batch = earliest.remove();
+      if (earliest.isEmpty()) {
+        batches.pollFirstEntry();
+      }
       byteCount += batch.length;
       updates.add(target -> target.addBatch(batch));
     }
