@@ -1,13 +1,17 @@
 package io.waveline.analysis.detection.attribution;
 
+import io.waveline.analysis.detection.attribution.causes.AddressFilter;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.Cause.Comparison;
 import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
 import io.waveline.analysis.detection.attribution.causes.Congestion;
+import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
+import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.OppositeQueue;
+import io.waveline.analysis.detection.attribution.causes.PausingProcess;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
@@ -43,6 +47,10 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                   new WideService(),
                   new SlowHost(),
                   new SlowServices(),
+                  new ConnectionFilter(),
+                  new AddressFilter(),
+                  new ConnectionOverhead(),
+                  new PausingProcess(),
                   new UnknownCause()))
           .toList();
 

@@ -30,6 +30,12 @@ record LinkFlowFactory(
   /** With this time between its packets, a long record is idle or stalled, and not a transfer. */
   private static final float MIN_IDLE_PACKET_GAP_MS = 100;
 
+  /** A SYN with options in VXLAN or Geneve, over IPv6 inside and outside. */
+  private static final float MAX_TUNNELED_SYN_OCTETS = 170;
+
+  /** Just below the first timeout of a handshake (RFC 6298). */
+  private static final float MIN_SYN_RETRY_MS = 900;
+
   /** A receiver acknowledges every second full segment (RFC 5681). */
   private static final float DATA_PACKETS_PER_ACK = 2;
 
@@ -121,7 +127,7 @@ record LinkFlowFactory(
           record.getCrossingProbability(link, isHostLink() && channel >= 2 ? 3 - channel : channel);
       traits |= probability > 0 ? 1 << channel : 0;
     }
-    if (record.level() == Severity.STALLED_LEVEL) {
+    if (record.level() == Severity.STALLED_LEVEL || isTunneledAttempt(record)) {
       traits |= LinkFlow.UNANSWERED;
     } else if (record.durationMs() >= LONG_RECORD_MS) {
       traits |=
@@ -137,6 +143,16 @@ record LinkFlowFactory(
         | (record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? LinkFlow.PACKET_SAMPLED : 0)
         | (record.getBand() > Severity.MILD ? LinkFlow.OUTLIER : 0)
         | (isServedByHost(record) ? LinkFlow.SERVED_BY_HOST : 0);
+  }
+
+  /** Returns whether a slow record without TCP flags has only the retransmissions of a SYN. */
+  private static boolean isTunneledAttempt(OutlierFlow record) {
+    return record.getBand() > Severity.MILD
+        && !record.hasFlag(
+            OutlierFlow.TCP_FLAGS | OutlierFlow.PACKET_SAMPLED | OutlierFlow.ACK_ONLY)
+        && record.octets() <= MAX_TUNNELED_SYN_OCTETS * record.packets()
+        && record.durationMs()
+            >= MIN_SYN_RETRY_MS * Math.max(1, Math.scalb(0.5, record.packets()) - 1);
   }
 
   private int findHostTraits(List<OutlierFlow> connection, double longestMs) {
@@ -169,13 +185,15 @@ record LinkFlowFactory(
     return isHostLink() && record.getCrossingProbability(link, isSourceServer(record) ? 0 : 1) > 0;
   }
 
-  /** A SYN goes to the server. Otherwise the server has the service port, or else the lower one. */
+  /**
+   * The server has the service port, so that a flow's role does not depend on its outcome. Without
+   * one, the server receives the SYN, or else has the lower port.
+   */
   private static boolean isSourceServer(OutlierFlow record) {
     int sourcePort = record.ports() >>> Short.SIZE;
-    return record.level() != Severity.STALLED_LEVEL
-        && (record.servicePort() == 0
-            ? sourcePort < (record.ports() & 0xffff)
-            : sourcePort == record.servicePort());
+    return record.servicePort() == 0
+        ? record.level() != Severity.STALLED_LEVEL && sourcePort < (record.ports() & 0xffff)
+        : sourcePort == record.servicePort();
   }
 
   /** It depends on the flow's paths only, and not on whether the flow is slow. */

@@ -5,15 +5,12 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.BLOCKIN
 import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
 import static io.waveline.analysis.detection.attribution.model.Parameter.MS_PER_MEGABYTE;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
-import static io.waveline.analysis.detection.attribution.model.Parameter.SWITCHES_PER_SECOND;
 import static io.waveline.analysis.detection.attribution.model.Parameter.TIMEOUT_RATE;
 
 import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
-import io.waveline.analysis.detection.attribution.model.Parameter;
-import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.OptionalLong;
@@ -26,29 +23,16 @@ import java.util.stream.Stream;
  *
  * @param pathFit the best of the {@link PathHarms}, which is {@code fit} unless flows are blocked
  */
-public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit) {
+public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage) {
   /** An estimate of the link faults of a week in a fabric of 200,000 hosts. */
   public static final double WEEKLY_COUNT = 200;
 
   private static final double ONSET_EVIDENCE = 20;
 
-  /** The log odds against established connections leaving no record of their stall. */
-  private static final double NEW_CONNECTIONS_EVIDENCE = 2;
-
-  /**
-   * No switch sees the attempts that a host makes behind a blocked link, only those of its clients.
-   */
-  private static final Mechanism OUTAGE =
-      addModelError(
-          addOutage(
-              Mechanism.create(Scope.BOTH_DIRECTIONS, Scope.UP, Scope.DOWN, Scope.HOST_AS_SERVER)
-                  .withRequired(BLOCKING)
-                  .withPrior(harm -> harm.getValue(BLOCKING) == 1 ? -NEW_CONNECTIONS_EVIDENCE : 0)
-                  .withOptional(SWITCHES_PER_SECOND)));
-
   public static LinkFault fitFlows(FlowSelection flows) {
     Fit path = PathHarms.fitFlows(flows);
-    return new LinkFault(flows, Fit.selectBest(Stream.of(path, flows.fitMechanism(OUTAGE))), path);
+    Outage outage = Outage.fitFlows(flows);
+    return new LinkFault(flows, Fit.selectBest(Stream.of(path, outage.fit())), path, outage);
   }
 
   public boolean hurtsMostFlows() {
@@ -69,16 +53,6 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit) {
       return harm.isIntermittent() ? Symptom.FLAPPING : Symptom.BLACKHOLE;
     }
     return PathHarms.findSymptom(harm);
-  }
-
-  /**
-   * Adds the parameters of blocking: which flows it hits, for how long, and whether they resume.
-   */
-  static Mechanism addOutage(Mechanism mechanism) {
-    return mechanism
-        .withRange(Parameter.WAIT_MS, 100, Double.MAX_VALUE)
-        .withOptional(SHARE)
-        .withOptional(Parameter.RESUMED_SHARE);
   }
 
   /** Lets a mechanism leave a few of the flows slow by an arbitrary factor. */

@@ -1,6 +1,5 @@
 package io.waveline.analysis.detection.attribution.causes;
 
-import static io.waveline.analysis.detection.attribution.model.Parameter.BLOCKING;
 import static io.waveline.analysis.detection.attribution.model.Parameter.CONSTANT_WAIT;
 import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
@@ -17,16 +16,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A host that is starved, pauses, refuses connections or opens them to nowhere. */
+/** A host that is starved or pauses. */
 public final class SlowHost implements Cause {
   /** A host that stops for longer, in every service and again and again, has a flapping link. */
   private static final double MAX_PAUSE_MS = 300;
 
   /** The log odds against one constant wait in every service and role, which latency mimics. */
   private static final double CONSTANT_WAIT_EVIDENCE = 20;
-
-  /** The log odds against all of its listeners dropping connection attempts at once. */
-  private static final double ALL_PORTS_FILTERED_EVIDENCE = 6;
 
   /** The log odds against a CPU quota, whose waits and ceiling resemble those of a reduced rate. */
   private static final double QUOTA_EVIDENCE = 4;
@@ -61,22 +57,7 @@ public final class SlowHost implements Cause {
                   .withRequired(WAIT_MS)
                   .withRequired(CONSTANT_WAIT)
                   .withPrior(
-                      harm -> harm.scope() == Scope.BOTH_DIRECTIONS ? -CONSTANT_WAIT_EVIDENCE : 0),
-              // A process that exits also ends its established connections.
-              LinkFault.addOutage(Mechanism.create(Scope.HOST_AS_SERVER).withRange(BLOCKING, 2, 2))
-                  .withRange(SHARE, 1, 1)
-                  .withRange(Parameter.RESUMED_SHARE, 0, 0.5)
-                  .withPrior(_ -> -ALL_PORTS_FILTERED_EVIDENCE),
-              LinkFault.addOutage(
-                      ONE_ROLE.withRange(BLOCKING, 1, 1).withOptional(SWITCHES_PER_SECOND))
-                  .withPrior(
-                      harm ->
-                          harm.scope() == Scope.HOST_AS_CLIENT
-                              ? 0
-                              : harm.isIntermittent()
-                                  ? Double.NEGATIVE_INFINITY
-                                  : -ALL_PORTS_FILTERED_EVIDENCE
-                                      + SlowServices.computeFilterLogWeight(harm)))
+                      harm -> harm.scope() == Scope.BOTH_DIRECTIONS ? -CONSTANT_WAIT_EVIDENCE : 0))
           .map(LinkFault::addModelError)
           .toList();
 
@@ -115,11 +96,6 @@ public final class SlowHost implements Cause {
   }
 
   private static String describeHarm(Harm harm) {
-    if (harm.getValue(BLOCKING) > 0) {
-      return harm.scope() == Scope.HOST_AS_CLIENT
-          ? "only connections that the host opens get no answer, as in a scan"
-          : "only new connections to the host get no answer";
-    }
     if (harm.isIntermittent()) {
       return "the slow flows come in bursts, as from pauses of the host";
     }

@@ -1,6 +1,5 @@
 package io.waveline.analysis.detection.attribution.causes;
 
-import static io.waveline.analysis.detection.attribution.model.Parameter.BLOCKING;
 import static io.waveline.analysis.detection.attribution.model.Parameter.CONSTANT_WAIT;
 import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
 import static io.waveline.analysis.detection.attribution.model.Parameter.MS_PER_MEGABYTE;
@@ -9,7 +8,6 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS
 
 import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
-import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
@@ -38,9 +36,6 @@ public final class SlowServices implements Cause {
   /** The log odds against services losing or delaying packets, as behind a tenant's policer. */
   private static final double PATH_HARM_EVIDENCE = 24;
 
-  /** The log odds against a listener that steadily drops only a minority of the attempts. */
-  private static final double PARTIAL_FILTER_EVIDENCE = 11;
-
   private static final Mechanism ALL_FLOWS = Mechanism.create(Scope.BOTH_DIRECTIONS);
 
   private static final List<Mechanism> MECHANISMS =
@@ -49,8 +44,7 @@ public final class SlowServices implements Cause {
               ALL_FLOWS.withRequired(WAIT_MS).withOptional(SHARE),
               ALL_FLOWS.withRequired(WAIT_MS).withRequired(CONSTANT_WAIT),
               PathHarms.ANY_DIRECTION.withRequired(MS_PER_MEGABYTE).withRange(SHARE, 0.1, 1),
-              LinkFault.addOutage(Mechanism.create(Scope.HOST_AS_SERVER).withRange(BLOCKING, 1, 1))
-                  .withPrior(SlowServices::computeFilterLogWeight))
+              ConnectionFilter.LISTENERS)
           .map(LinkFault::addModelError)
           .toList();
 
@@ -112,10 +106,6 @@ public final class SlowServices implements Cause {
                         ? "in the way that one fault predicts"
                         : "above all port " + slowest.port),
             slowest.port));
-  }
-
-  static double computeFilterLogWeight(Harm harm) {
-    return harm.getValue(SHARE) <= 0.5 ? -PARTIAL_FILTER_EVIDENCE : 0;
   }
 
   /** Gives each service the best of no harm, the harm of {@code shared}, and a harm of its own. */

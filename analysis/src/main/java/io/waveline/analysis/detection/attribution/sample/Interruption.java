@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * An interval in which flows to a host stalled and the host started none.
+ * An interval in which flows to a host stalled and none that it sent succeeded.
  *
  * @param isOngoing whether the host has not been heard since
  */
@@ -12,11 +12,8 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
   /** Exporters' clocks differ, so the bounds are uncertain by this much. */
   private static final long BOUNDARY_ERROR_MS = 600;
 
-  /** A record that the host sends outweighs this many stalled flows. */
+  /** A flow that the host sends or answers in time outweighs this many stalled flows. */
   private static final int SENT_FLOW_WEIGHT = 3;
-
-  /** A slow flow counts as stalled from TCP's usual minimum timeout on. */
-  private static final float MIN_STALL_MS = 200;
 
   /** Returns the run of a host link's {@code flows} with most stalled and fewest sent flows. */
   public static Optional<Interruption> findLongest(List<LinkFlow> flows) {
@@ -25,14 +22,18 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
     int sum = 0;
     int first = 0;
     long lastSentMs = 0;
+    long lastSuccessMs = 0;
     for (int index = 0; index < flows.size(); index++) {
       LinkFlow flow = flows.get(index);
-      if (isStartedWithHost(flow)) {
-        sum -= SENT_FLOW_WEIGHT;
+      if (Stalls.isStartedWithHost(flow)) {
         lastSentMs = Math.max(lastSentMs, flow.startMs());
-      } else if (flow.hasTrait(LinkFlow.UNANSWERED)
-          || (flow.hasTrait(LinkFlow.OUTLIER) && flow.durationMs() >= MIN_STALL_MS)) {
+      }
+      if (Stalls.isStartedWithHost(flow) ? Stalls.isBlocked(flow) : Stalls.isStalled(flow)) {
         sum++;
+      } else if ((Stalls.isStartedWithHost(flow) || Stalls.isAcknowledged(flow))
+          && !Stalls.isContinued(flow)) {
+        sum -= SENT_FLOW_WEIGHT;
+        lastSuccessMs = flow.startMs();
       }
       if (sum <= 0) {
         sum = 0;
@@ -47,22 +48,20 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
     }
     long fromMs = longest.getFirst().getExposureMs();
     long toMs = longest.getLast().getExposureMs();
+    boolean isSilent = lastSentMs <= (fromMs + toMs) / 2;
+    if (!isSilent && lastSuccessMs <= toMs - BOUNDARY_ERROR_MS) {
+      // The host is running, and its flows have not recovered.
+      return Optional.empty();
+    }
     return Optional.of(
-        new Interruption(
-            fromMs,
-            toMs,
-            lastSentMs <= (fromMs + toMs) / 2 && toMs - fromMs > 2 * BOUNDARY_ERROR_MS));
-  }
-
-  /** A late answer shows that the host was running at the flow's end, but not at its start. */
-  private static boolean isStartedWithHost(LinkFlow flow) {
-    return flow.hasTrait(LinkFlow.SENT_BY_HOST) && !flow.hasTrait(LinkFlow.ANSWERED_LATE);
+        new Interruption(fromMs, toMs, isSilent && toMs - fromMs > 2 * BOUNDARY_ERROR_MS));
   }
 
   /** Returns whether a host that stopped for this interval accounts for the flow's being slow. */
   public boolean explainsFlow(LinkFlow flow) {
     boolean isSentWithin =
-        isStartedWithHost(flow)
+        Stalls.isStartedWithHost(flow)
+            && !Stalls.isStalled(flow)
             && flow.startMs() > fromMs + BOUNDARY_ERROR_MS
             && flow.startMs() < toMs - BOUNDARY_ERROR_MS;
     return (flow.hasTrait(LinkFlow.UNANSWERED) ? flow.startMs() : flow.getEndMs())

@@ -1,0 +1,167 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import static io.waveline.analysis.detection.attribution.model.Parameter.BLOCKING;
+import static io.waveline.analysis.detection.attribution.model.Parameter.RESUMED_SHARE;
+
+import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.attribution.sample.Stalls;
+import io.waveline.analysis.detection.scoring.FastLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.DoubleStream;
+
+/**
+ * A firewall or a security group that excludes some peers or their subnets. The flows of one such
+ * group then share their outcome, whereas a link blocks a flow by its hash or its time.
+ */
+public final class AddressFilter implements Cause {
+  /** The share of a group's flows whose outcome differs from the group's. */
+  private static final double EXCEPTION_SHARE = 0.03;
+
+  /**
+   * The log odds against a rule for some subnets, and for some hosts. The second is high enough for
+   * an alarm where no peer has two flows, since no partial blackhole could be named there
+   * otherwise.
+   */
+  private static final double SUBNET_EVIDENCE = 4;
+
+  private static final double PEER_EVIDENCE = 11;
+
+  /** The log odds against a rule that also stops the connections that the host opens. */
+  private static final double BOTH_ROLES_EVIDENCE = 7;
+
+  private static final Mechanism INBOUND_RULE =
+      Outage.createMechanism(Scope.HOST_AS_SERVER).withRange(RESUMED_SHARE, 0, 0.5);
+
+  @Override
+  public String getName() {
+    return "a filter on some addresses";
+  }
+
+  @Override
+  public double getWeeklyCount() {
+    return 4000;
+  }
+
+  @Override
+  public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
+    if (!suspect.isHostLink() || fault.fit().harm().getValue(BLOCKING) == 0) {
+      return Optional.empty();
+    }
+    List<LinkFlow> flows = listExposedFlows(fault);
+    double evidence =
+        compareGroups(
+            flows.stream().filter(flow -> flow.hasTrait(LinkFlow.SERVED_BY_HOST)).toList());
+    if (!isRuledOut(evidence)) {
+      evidence +=
+          Math.max(0, fault.compareWith(fault.flows().refineFit(INBOUND_RULE, fault.fit())));
+    }
+    evidence =
+        Math.min(
+            evidence,
+            BOTH_ROLES_EVIDENCE
+                + compareGroups(
+                    flows.stream().filter(flow -> flow.hasTrait(LinkFlow.NEW_CONNECTION)).toList())
+                + fault.outage().recurrence().stallEvidence());
+    return Optional.of(
+        new Comparison(
+            evidence,
+            Category.HOST,
+            isRuledOut(evidence)
+                ? "the blocked flows do not follow their peers' addresses"
+                : "some peers or racks get no answer, and the others do"));
+  }
+
+  /** Returns the evidence that one port of one peer both answers and does not. */
+  static double computeEndpointEvidence(LinkFault fault) {
+    return computeMixingEvidence(
+        listExposedFlows(fault), flow -> flow.peer() << Short.SIZE | flow.servicePort());
+  }
+
+  private static double compareGroups(List<LinkFlow> flows) {
+    return Math.min(
+        SUBNET_EVIDENCE + computeMixingEvidence(flows, LinkFlow::endpointGroup),
+        PEER_EVIDENCE + computeMixingEvidence(flows, LinkFlow::peer));
+  }
+
+  /** Returns the flows that may be connection attempts, from the time of the stalls. */
+  private static List<LinkFlow> listExposedFlows(LinkFault fault) {
+    long onsetMs = fault.findOnsetMs().orElse(0);
+    List<LinkFlow> flows = fault.flows().listFlows();
+    long endMs =
+        flows.stream().filter(Stalls::isStalled).mapToLong(LinkFlow::startMs).max().orElse(0);
+    return flows.stream()
+        .filter(flow -> flow.startMs() >= onsetMs && flow.startMs() <= endMs)
+        .filter(flow -> flow.mayContainHandshake() && !Stalls.isContinued(flow))
+        .toList();
+  }
+
+  /**
+   * Returns the log-likelihood ratio of independent outcomes over outcomes by group. A record
+   * without TCP flags may be of an open connection, which a stateful filter spares.
+   */
+  private static double computeMixingEvidence(List<LinkFlow> flows, ToIntFunction<LinkFlow> group) {
+    Map<Integer, Outcomes> groups = new TreeMap<>();
+    Outcomes all = new Outcomes();
+    for (LinkFlow flow : flows) {
+      groups.computeIfAbsent(group.applyAsInt(flow), _ -> new Outcomes()).addFlow(flow);
+      all.addFlow(flow);
+    }
+    double blockedShare =
+        (0.5 + groups.values().stream().filter(Outcomes::hasStalls).count()) / (1 + groups.size());
+    double grouped =
+        DoubleStream.of(0.1, 0.3, 0.6, 1 - EXCEPTION_SHARE)
+            .map(
+                newShare ->
+                    groups.values().stream()
+                        .mapToDouble(outcomes -> outcomes.computeMixture(blockedShare, newShare))
+                        .reduce(0, Double::sum))
+            .max()
+            .orElseThrow();
+    return all.computeLogLikelihood(all.getStalledShare(0), all.getStalledShare(1)) - grouped;
+  }
+
+  /** Counts of flows: at index 0 of connection attempts, and at 1 of flows without TCP flags. */
+  private static final class Outcomes {
+    private final double[] stalledCounts = new double[2];
+    private final double[] otherCounts = new double[2];
+
+    void addFlow(LinkFlow flow) {
+      int index = flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 0 : 1;
+      (Stalls.isStalled(flow) ? stalledCounts : otherCounts)[index]++;
+    }
+
+    boolean hasStalls() {
+      return stalledCounts[0] + stalledCounts[1] > 0;
+    }
+
+    double getStalledShare(int index) {
+      return (0.5 + stalledCounts[index]) / (1 + stalledCounts[index] + otherCounts[index]);
+    }
+
+    double computeLogLikelihood(double... stalledShares) {
+      double sum = 0;
+      for (int index = 0; index < stalledShares.length; index++) {
+        sum +=
+            stalledCounts[index] * FastLog.log(stalledShares[index])
+                + otherCounts[index] * FastLog.log(1 - stalledShares[index]);
+      }
+      return sum;
+    }
+
+    double computeMixture(double blockedShare, double newShare) {
+      double blocked =
+          FastLog.log(blockedShare) + computeLogLikelihood(1 - EXCEPTION_SHARE, newShare);
+      double background = EXCEPTION_SHARE * blockedShare;
+      double admitted =
+          FastLog.log(1 - blockedShare) + computeLogLikelihood(background, background);
+      return Math.max(blocked, admitted)
+          + FastLog.log(1 + StrictMath.exp(-Math.abs(blocked - admitted)));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import static io.waveline.analysis.detection.attribution.model.Parameter.BLOCKING;
+import static io.waveline.analysis.detection.attribution.model.Parameter.RESUMED_SHARE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.SWITCHES_PER_SECOND;
+import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
+
+import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.attribution.sample.Stalls;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Connection attempts fail for a reason at the hosts: a scan, a firewall, a full accept queue or
+ * connection table, or listeners that have exited.
+ */
+public final class ConnectionFilter implements Cause {
+  /**
+   * The log odds against a filter that rejects all retransmissions of some attempts and accepts
+   * other attempts at once, as a hash does. {@link AddressFilter} and {@link SlowServices} cover
+   * the filters that select by address or port.
+   */
+  private static final double HASH_EVIDENCE = 18;
+
+  /** The grids let the share of accepted retransmissions fall short by this factor. */
+  private static final double RESUMED_TOLERANCE = 0.45;
+
+  /** The log odds against all of a host's processes exiting without a reset. */
+  private static final double EXIT_EVIDENCE = 4;
+
+  /** The log odds against a firewall that has lost the state of the open connections. */
+  private static final double LOST_STATE_EVIDENCE = 13;
+
+  /** The log odds against all ports dropping in the same bursts. An accept queue has one port. */
+  private static final double BURST_EVIDENCE = 4;
+
+  static final Mechanism LISTENERS = createMechanism(Scope.HOST_AS_SERVER);
+
+  private static final Mechanism INBOUND =
+      Outage.createMechanism(Scope.HOST_AS_SERVER)
+          .withRange(BLOCKING, 2, 2)
+          .withRange(SWITCHES_PER_SECOND, 0, 0.01);
+
+  private static final List<Mechanism> MECHANISMS =
+      List.of(
+          LISTENERS.withPrior(harm -> harm.isIntermittent() ? -BURST_EVIDENCE : 0),
+          createSteadyMechanism(Scope.BOTH_DIRECTIONS).withRange(RESUMED_SHARE, 0.9, 1),
+          INBOUND
+              .withRange(SHARE, 1, 1)
+              .withRange(RESUMED_SHARE, 0, 0.5)
+              .withPrior(_ -> -EXIT_EVIDENCE));
+
+  @Override
+  public String getName() {
+    return "a scan, a firewall or a full connection table";
+  }
+
+  @Override
+  public double getWeeklyCount() {
+    return 10_000;
+  }
+
+  @Override
+  public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
+    if (!suspect.isHostLink() || fault.flows().listFlows().stream().noneMatch(Stalls::isStalled)) {
+      return Optional.empty();
+    }
+    Fit fit = fitFlows(fault);
+    double evidence = fault.compareWith(fit);
+    return Optional.of(
+        new Comparison(
+            evidence,
+            Category.HOST,
+            isRuledOut(evidence)
+                ? "they would spare open connections, and treat a retransmitted attempt like a new one"
+                : fit.harm().scope() == Scope.HOST_AS_CLIENT
+                    ? "only connections that the host opens get no answer, as in a scan"
+                    : "only new connections get no answer, or a late one"));
+  }
+
+  private static Fit fitFlows(LinkFault fault) {
+    FlowSelection flows = fault.flows();
+    Fit similar = fault.outage().fit();
+    Fit scan =
+        flows
+            .refineFit(createSteadyMechanism(Scope.HOST_AS_CLIENT), similar)
+            .addLogPrior(
+                -Math.clamp(AddressFilter.computeEndpointEvidence(fault), 0, HASH_EVIDENCE));
+    Fit lostState =
+        flows
+            .scaleExposures(flow -> flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 0 : 1)
+            .refineFit(INBOUND.withRange(RESUMED_SHARE, 0.9, 1), similar)
+            .addLogPrior(-LOST_STATE_EVIDENCE);
+    return Fit.selectBest(
+        Stream.concat(
+            MECHANISMS.stream().map(mechanism -> flows.refineFit(mechanism, similar)),
+            Stream.of(scan, lostState)));
+  }
+
+  private static Mechanism createSteadyMechanism(Scope scope) {
+    return createMechanism(scope).withRange(SWITCHES_PER_SECOND, 0, 0.01);
+  }
+
+  private static Mechanism createMechanism(Scope scope) {
+    return Outage.createMechanism(scope)
+        .withRange(BLOCKING, 1, 1)
+        .withPrior(ConnectionFilter::computeLogWeight);
+  }
+
+  /**
+   * A filter that drops at random accepts a retransmission as often as a first attempt, and one
+   * that drops in bursts accepts it after the burst. A client can try any share of dead addresses.
+   */
+  private static double computeLogWeight(Harm harm) {
+    double waitSeconds = harm.getValue(WAIT_MS) / 1000;
+    double firstRetryShare = harm.getValue(RESUMED_SHARE) / (1 + waitSeconds * waitSeconds);
+    boolean isHash =
+        firstRetryShare < RESUMED_TOLERANCE * (1 - harm.getValue(SHARE))
+            || (harm.isIntermittent() && harm.getValue(RESUMED_SHARE) < 0.5);
+    return isHash && harm.scope() != Scope.HOST_AS_CLIENT ? -HASH_EVIDENCE : 0;
+  }
+}

@@ -1,0 +1,46 @@
+package io.waveline.analysis.detection.attribution.sample;
+
+/** What a flow shows about whether its link passed packets when it began. */
+public final class Stalls {
+  /** A slow flow counts as stalled from TCP's usual minimum timeout on. */
+  private static final float MIN_STALL_MS = 200;
+
+  /** A queue also causes timeouts, but few of them in a handshake, whose timeout is 1 s. */
+  private static final float MIN_BLOCKED_MS = 900;
+
+  private Stalls() {}
+
+  public static boolean isStalled(LinkFlow flow) {
+    return flow.hasTrait(LinkFlow.UNANSWERED)
+        || (flow.hasTrait(LinkFlow.OUTLIER) && !isShort(flow));
+  }
+
+  /** Returns whether the flow stalled for longer than one lost segment explains. */
+  static boolean isBlocked(LinkFlow flow) {
+    return flow.hasTrait(LinkFlow.UNANSWERED)
+        || (isStalled(flow) && flow.durationMs() >= MIN_BLOCKED_MS);
+  }
+
+  static boolean isShort(LinkFlow flow) {
+    return flow.durationMs() < MIN_STALL_MS;
+  }
+
+  /** A TCP record that ends before any retransmission was acknowledged, unless it was cut. */
+  static boolean isAcknowledged(LinkFlow flow) {
+    return isShort(flow)
+        && !flow.hasTrait(LinkFlow.UNANSWERED)
+        && (flow.hasTrait(LinkFlow.NEW_CONNECTION)
+            || (flow.hasTrait(LinkFlow.REUSED_CONNECTION) && flow.dataPackets() > 1));
+  }
+
+  /** Returns whether the record's start is only that of a slice of a long connection. */
+  public static boolean isContinued(LinkFlow flow) {
+    return flow.hasTrait(LinkFlow.SLICE)
+        || (flow.hasTrait(LinkFlow.CENSORED) && !flow.hasTrait(LinkFlow.OUTLIER));
+  }
+
+  /** A late answer shows that the host was running at the flow's end, but not at its start. */
+  static boolean isStartedWithHost(LinkFlow flow) {
+    return flow.hasTrait(LinkFlow.SENT_BY_HOST) && !flow.hasTrait(LinkFlow.ANSWERED_LATE);
+  }
+}

@@ -1,0 +1,116 @@
+package io.waveline.analysis.detection.attribution;
+
+import static io.waveline.analysis.detection.attribution.TestLink.ONSET_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.attribution.Attribution.Alternative;
+import io.waveline.analysis.detection.attribution.TestLink.Flow;
+import io.waveline.analysis.detection.attribution.causes.AddressFilter;
+import io.waveline.analysis.detection.attribution.causes.Cause;
+import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
+import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
+import io.waveline.analysis.detection.attribution.causes.PausingProcess;
+import io.waveline.analysis.verdict.Symptom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stalled flows on a host link: the faults, and the causes at the host that resemble them. */
+class BlockingCausesTest {
+  private final TestLink link = new TestLink();
+
+  @Test
+  void findsAPartialBlackholeThatShowsOnlyInAttemptsToTheHost() {
+    link.impairFlows(flow -> isAttempt(flow) && flow.drawFraction() < 0.5, Flow::blockPackets);
+
+    assertFault(Symptom.BLACKHOLE);
+  }
+
+  @Test
+  void attributesAttemptsThatSucceedWhenRetransmittedToAFilter() {
+    link.impairFlows(
+        flow -> isAttempt(flow) && flow.drawFraction() < 0.3, flow -> flow.durationMs += 1000);
+
+    assertCause(ConnectionFilter.class);
+  }
+
+  @Test
+  void attributesBlockedSubnetsToAFilter() {
+    link.impairFlows(flow -> isAttempt(flow) && flow.peer < 16, Flow::blockPackets);
+
+    assertOnlyCause(AddressFilter.class);
+  }
+
+  @Test
+  void attributesBlockedPeersInAllRacksToAFilter() {
+    link.impairFlows(flow -> flow.peer % 3 == 0, Flow::blockPackets);
+
+    assertOnlyCause(AddressFilter.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {200, 600})
+  void attributesAnIdleTimeoutToTheHost(double timeoutMs) {
+    link.impairFlows(flow -> flow.isNew, flow -> flow.durationMs += timeoutMs);
+
+    assertCause(ConnectionOverhead.class);
+  }
+
+  @Test
+  void findsFlappingByTheFlowsThatTheHostDidNotSend() {
+    link.impairFlows(
+        flow -> getRemainingPauseMs(flow) > 0,
+        flow -> {
+          flow.isExported = flow.isServed && !flow.isUpward;
+          flow.durationMs += getRemainingPauseMs(flow) > 1000 ? 3000 : 1000;
+        });
+
+    assertFault(Symptom.FLAPPING);
+    assertThat(link.attributeCause().fault().outage().recurrence().silenceEvidence())
+        .isGreaterThan(Math.log(Cause.MIN_ODDS));
+  }
+
+  @Test
+  void attributesRequestsThatWaitInBurstsToTheProcess() {
+    link.impairFlows(flow -> flow.isServed, flow -> flow.durationMs += getRemainingPauseMs(flow));
+
+    assertCause(PausingProcess.class);
+    assertThat(link.attributeCause().fault().outage().recurrence().silenceEvidence()).isZero();
+  }
+
+  @Test
+  void takesNoEvidenceFromOnePauseThatTheRecordsOfTheHostSpan() {
+    link.impairFlows(
+        flow -> (flow.startMs - ONSET_MS) / 7000 == 1, flow -> flow.durationMs += 7000);
+
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
+
+  private static boolean isAttempt(Flow flow) {
+    return flow.isServed && flow.isNew;
+  }
+
+  private static double getRemainingPauseMs(Flow flow) {
+    return Math.max(0, 1500 - (flow.startMs - ONSET_MS + 2500) % 5000);
+  }
+
+  private void assertFault(Symptom expected) {
+    Attribution attribution = link.attributeCause();
+    assertThat(attribution.alternatives()).allMatch(Alternative::isRuledOut);
+    assertThat(attribution.fault().getSymptom()).isEqualTo(expected);
+  }
+
+  private void assertCause(Class<? extends Cause> expected) {
+    Alternative best = link.attributeCause().alternatives().getFirst();
+    assertThat(best.cause()).isInstanceOf(expected);
+    assertThat(best.computeLogOdds()).isNegative();
+  }
+
+  private void assertOnlyCause(Class<? extends Cause> expected) {
+    assertThat(link.attributeCause().alternatives())
+        .filteredOn(alternative -> !alternative.isRuledOut())
+        .extracting(Alternative::cause)
+        .singleElement()
+        .isInstanceOf(expected);
+  }
+}
