@@ -46,13 +46,14 @@ final class OutlierStore {
   /** Holds a whole chunk, in less than half of the smallest region of the G1 collector. */
   private static final int PAGE_ENTRY_COUNT = 7 * FlowBatch.CAPACITY / 4;
 
-  /** With twelve hops for each entry. */
-  static final int PAGE_BYTES = PAGE_ENTRY_COUNT * (ENTRY_LENGTH + 12) * Integer.BYTES;
+  private static final int TYPICAL_HOP_COUNT = 10;
+
+  static final int PAGE_BYTES = PAGE_ENTRY_COUNT * (ENTRY_LENGTH + TYPICAL_HOP_COUNT) * Integer.BYTES;
 
   /** The arrays are valid up to their ends. */
   static final class Page {
     final int[] entries = new int[PAGE_ENTRY_COUNT * ENTRY_LENGTH];
-    int[] hops = {};
+    int[] hops = new int[PAGE_ENTRY_COUNT * TYPICAL_HOP_COUNT];
     int entryEnd;
     int hopEnd;
   }
