@@ -1,8 +1,8 @@
 package io.waveline.analysis;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,13 +21,14 @@ public record Parallelism(Executor executor, int threadCount) {
   public static final Parallelism NONE = new Parallelism(Runnable::run, 1);
 
   /**
-   * The first passes of each range function run on one thread. Until a tight loop is optimized it updates profiling counters, and threads that share those are slower together than one alone.
+   * The first passes of each range function run on one thread. Until a tight loop is optimized it
+   * updates profiling counters, and threads that share those are slower together than one alone.
    */
-private static final int SERIAL_PASS_COUNT = 3;
+  private static final int SERIAL_PASS_COUNT = 3;
 
-private static final Map<Class<?>, Integer> PASS_COUNTS = new ConcurrentHashMap<>();
+  private static final Map<Class<?>, Integer> PASS_COUNTS = new ConcurrentHashMap<>();
 
-/** Computes a result from the indexes from {@code start} up to {@code end}. */
+  /** Computes a result from the indexes from {@code start} up to {@code end}. */
   public interface RangeFunction<T> {
     T applyToRange(int start, int end);
   }
@@ -85,14 +86,33 @@ private static final Map<Class<?>, Integer> PASS_COUNTS = new ConcurrentHashMap<
   }
 
   /** Cuts the indexes below {@code count} at the multiples of {@code rangeLength}. */
-public <T> List<T> mapRanges(int count, int rangeLength, RangeFunction<T> function) { return countPass(function).computeRanges(count, rangeLength, function); }
+  public <T> List<T> mapRanges(int count, int rangeLength, RangeFunction<T> function) {
+    return countPass(function).computeRanges(count, rangeLength, function);
+  }
 
-/** Like {@link #mapRanges}, without results. */
-public void forEachRange(int count, int rangeLength, RangeConsumer consumer) { countPass(consumer).computeRanges(count, rangeLength, (start, end) -> { consumer.acceptRange(start, end); return end; }); }
+  /** Like {@link #mapRanges}, without results. */
+  public void forEachRange(int count, int rangeLength, RangeConsumer consumer) {
+    countPass(consumer)
+        .computeRanges(
+            count,
+            rangeLength,
+            (start, end) -> {
+              consumer.acceptRange(start, end);
+              return end;
+            });
+  }
 
-/** Returns the parallelism for the next pass of {@code function}. */
-private Parallelism countPass(Object function) { return PASS_COUNTS.merge(function.getClass(), 1, Integer::sum) <= SERIAL_PASS_COUNT ? NONE : this; }
+  /** Returns the parallelism for the next pass of {@code function}. */
+  private Parallelism countPass(Object function) {
+    return PASS_COUNTS.merge(function.getClass(), 1, Integer::sum) <= SERIAL_PASS_COUNT
+        ? NONE
+        : this;
+  }
 
-private <T> List<T> computeRanges(int count, int rangeLength, RangeFunction<T> function) {
-return mapElements(IntStream.range(0, Math.ceilDiv(count, rangeLength)).boxed().toList(), range -> function.applyToRange(range * rangeLength, Math.min(count, (range + 1) * rangeLength))); }
+  private <T> List<T> computeRanges(int count, int rangeLength, RangeFunction<T> function) {
+    return mapElements(
+        IntStream.range(0, Math.ceilDiv(count, rangeLength)).boxed().toList(),
+        range ->
+            function.applyToRange(range * rangeLength, Math.min(count, (range + 1) * rangeLength)));
+  }
 }

@@ -26,7 +26,7 @@ public final class DatasetAnalysis implements Closeable {
   private final RouteFeedReader routes;
   private final FeedAnalysis feed;
   private long uncollectedRecordCount;
-private long liveBytes;
+  private long liveBytes;
 
   /** {@code warnings} receives the problems of capture files, possibly on another thread. */
   public DatasetAnalysis(
@@ -71,12 +71,19 @@ private long liveBytes;
    */
   private void collectGarbage(long recordCount) {
     uncollectedRecordCount += recordCount;
-    if (uncollectedRecordCount >= RECORDS_PER_COLLECTION && getUsedHeapBytes() > liveBytes + liveBytes / 2) { uncollectedRecordCount = 0; System.gc(); liveBytes = getUsedHeapBytes();}
+    if (uncollectedRecordCount >= RECORDS_PER_COLLECTION
+        && getUsedHeapBytes() > liveBytes + liveBytes / 2) {
+      uncollectedRecordCount = 0;
+      System.gc();
+      liveBytes = getUsedHeapBytes();
+    }
   }
 
-  private static long getUsedHeapBytes() { return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory(); }
+  private static long getUsedHeapBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
 
-/** Describes the skipped datagrams. Call it after the last window. */
+  /** Describes the skipped datagrams. Call it after the last window. */
   public List<String> formatWarnings() {
     return feed.formatWarnings();
   }

@@ -27,12 +27,22 @@ public record ErasureCode(int dataCount, int contentLength) {
 
   /** Returns the fragments with the given indexes, which must be ascending. */
   public List<byte[]> encodeFragments(byte[] content, int... indexes) {
+    return encodeFragments(List.of(content), indexes);
+  }
+
+  /** Encodes the concatenation of {@code parts}. */
+  public List<byte[]> encodeFragments(List<byte[]> parts, int... indexes) {
     int blockBytes = Byte.SIZE * Long.BYTES * getPacketWords();
     int length = Math.ceilDiv(contentLength, dataCount * blockBytes) * blockBytes;
-    List<byte[]> fragments = new ArrayList<>();
-    for (int index = 0; index < dataCount; index++) {
-      int start = Math.min(contentLength, index * length);
-      fragments.add(Arrays.copyOfRange(content, start, start + length));
+    List<byte[]> fragments = Stream.generate(() -> new byte[length]).limit(dataCount).toList();
+    int position = 0;
+    for (byte[] part : parts) {
+      for (int offset = 0; offset < part.length; ) {
+        int count = Math.min(part.length - offset, length - position % length);
+        System.arraycopy(part, offset, fragments.get(position / length), position % length, count);
+        offset += count;
+        position += count;
+      }
     }
     List<int[]> parityRows =
         IntStream.of(indexes)
@@ -115,9 +125,14 @@ public record ErasureCode(int dataCount, int contentLength) {
       if (subset == lowestBit) {
         source.get(sums[subset]);
       } else {
-        Arrays.fill(sums[subset], 0);
-        addPackets(sums[subset], sums[lowestBit], sums[subset - lowestBit]);
+        setSum(sums[subset], sums[lowestBit], sums[subset - lowestBit]);
       }
+    }
+  }
+
+  private static void setSum(long[] sum, long[] first, long[] second) {
+    for (int word = 0; word < sum.length; word++) {
+      sum[word] = first[word] ^ second[word];
     }
   }
 

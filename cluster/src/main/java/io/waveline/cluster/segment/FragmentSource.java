@@ -1,22 +1,19 @@
 package io.waveline.cluster.segment;
 
 import io.waveline.cluster.blob.ErasureCode;
-import io.waveline.common.BinaryWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Supplies a different fragment of one segment for each write. */
 final class FragmentSource {
-  private final byte[] segment;
+  private final List<byte[]> segment;
   private final Deque<SegmentContent> unused;
   private int nextIndex = SegmentFragment.HOLDER_COUNT;
 
   FragmentSource(SegmentContent content) {
-    BinaryWriter joined =
-        new BinaryWriter(content.parts().stream().mapToInt(part -> part.length).sum());
-    content.parts().forEach(joined::writeRaw);
-    segment = joined.getBuffer();
+    segment = content.parts();
     unused =
         new ArrayDeque<>(
             SegmentFragment.encodeFragments(segment, IntStream.range(0, nextIndex).toArray()));

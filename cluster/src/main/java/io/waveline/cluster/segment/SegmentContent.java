@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 /**
  * A new segment: the concatenation of {@code parts}, which is never materialized.
  *
- * @param hash names the segment, and is checked whenever it is read
+ * @param hash names the segment, or heads a fragment, and is checked whenever it is read
  * @param checksum the CRC-32C with which holders check what they receive, at a fraction of the cost
  */
 public record SegmentContent(List<byte[]> parts, ContentHash hash, int checksum) {
@@ -18,17 +18,20 @@ public record SegmentContent(List<byte[]> parts, ContentHash hash, int checksum)
   private static final long MIN_BYTES_PER_MS = 10_000;
 
   public static SegmentContent of(List<byte[]> parts) {
+    return new SegmentContent(parts, computeHash(parts), computeChecksum(parts));
+  }
+
+  static ContentHash computeHash(List<byte[]> parts) {
     HashStream128 stream = Hashing.xxh3_128().hashStream();
-    CRC32C checksum = new CRC32C();
-    for (byte[] part : parts) {
-      checksum.update(part);
-      stream.putBytes(part);
-    }
+    parts.forEach(stream::putBytes);
     HashValue128 hash = stream.get();
-    return new SegmentContent(
-        parts,
-        new ContentHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits()),
-        (int) checksum.getValue());
+    return new ContentHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+
+  static int computeChecksum(List<byte[]> parts) {
+    CRC32C checksum = new CRC32C();
+    parts.forEach(checksum::update);
+    return (int) checksum.getValue();
   }
 
   /** Returns the time that a copy takes on the slowest usable network and disk. */

@@ -21,14 +21,13 @@ record SegmentFragment(int index, int segmentLength, byte[] content) {
   private static final int HASH_BYTES = 2 * Long.BYTES;
 
   /** Returns the stored form of the fragments with these indexes. */
-  static List<SegmentContent> encodeFragments(byte[] segment, int... indexes) {
-    List<byte[]> contents =
-        new ErasureCode(DATA_COUNT, segment.length).encodeFragments(segment, indexes);
+  static List<SegmentContent> encodeFragments(List<byte[]> segment, int... indexes) {
+    int length = segment.stream().mapToInt(part -> part.length).sum();
+    List<byte[]> contents = new ErasureCode(DATA_COUNT, length).encodeFragments(segment, indexes);
     return IntStream.range(0, indexes.length)
         .mapToObj(
             position ->
-                new SegmentFragment(indexes[position], segment.length, contents.get(position))
-                    .encode())
+                new SegmentFragment(indexes[position], length, contents.get(position)).encode())
         .toList();
   }
 
@@ -50,8 +49,10 @@ record SegmentFragment(int index, int segmentLength, byte[] content) {
             .writeVarLong(segmentLength)
             .writeVarLong(content.length)
             .toByteArray();
-    BinaryWriter hash = new BinaryWriter(HASH_BYTES);
-    SegmentContent.of(List.of(header, content)).hash().writeTo(hash);
-    return SegmentContent.of(List.of(hash.getBuffer(), header, content));
+    ContentHash hash = SegmentContent.computeHash(List.of(header, content));
+    BinaryWriter encodedHash = new BinaryWriter(HASH_BYTES);
+    hash.writeTo(encodedHash);
+    List<byte[]> parts = List.of(encodedHash.getBuffer(), header, content);
+    return new SegmentContent(parts, hash, SegmentContent.computeChecksum(parts));
   }
 }

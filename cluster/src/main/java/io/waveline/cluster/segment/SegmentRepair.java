@@ -135,7 +135,8 @@ final class SegmentRepair {
                       id,
                       result,
                       segment ->
-                          SegmentFragment.encodeFragments(segment, reader.selectUnusedIndex())
+                          SegmentFragment.encodeFragments(
+                                  List.of(segment), reader.selectUnusedIndex())
                               .getFirst()
                               .parts()));
         } else {

@@ -115,10 +115,12 @@ final class OutlierRecorder {
   /** Returns the end of the hops in {@code page}. */
   private int writePaths(int outlierCount, OutlierStore.Page page) {
     int end = page.hopEnd;
-for (int position = 0; position < outlierCount; position++) {
+    for (int position = 0; position < outlierCount; position++) {
       int flow = outlierFlows[position];
-      if (end + 2 * PathColumns.MAX_HOP_COUNT > page.hops.length) { page.hops = Arrays.copyOf(page.hops, end + HOP_CAPACITY_STEP); }
-end = traced.getPaths(flow, 0).copyHops(flow, 0, page.hops, end);
+      if (end + 2 * PathColumns.MAX_HOP_COUNT > page.hops.length) {
+        page.hops = Arrays.copyOf(page.hops, end + HOP_CAPACITY_STEP);
+      }
+      end = traced.getPaths(flow, 0).copyHops(flow, 0, page.hops, end);
       end = traced.getPaths(flow, 1).copyHops(flow, 1, page.hops, end);
       page.entries[page.entryEnd + position * OutlierStore.ENTRY_LENGTH + OutlierStore.END_HOP] =
           end;

@@ -48,7 +48,8 @@ final class OutlierStore {
 
   private static final int TYPICAL_HOP_COUNT = 10;
 
-  static final int PAGE_BYTES = PAGE_ENTRY_COUNT * (ENTRY_LENGTH + TYPICAL_HOP_COUNT) * Integer.BYTES;
+  static final int PAGE_BYTES =
+      PAGE_ENTRY_COUNT * (ENTRY_LENGTH + TYPICAL_HOP_COUNT) * Integer.BYTES;
 
   /** The arrays are valid up to their ends. */
   static final class Page {
