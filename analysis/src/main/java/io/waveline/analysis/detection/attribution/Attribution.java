@@ -9,6 +9,7 @@ import io.waveline.analysis.detection.attribution.causes.Congestion;
 import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
 import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
+import io.waveline.analysis.detection.attribution.causes.CpuQuota;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.OppositeQueue;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
@@ -46,6 +47,7 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                   new CollidingFlows(),
                   new WideService(),
                   new SlowHost(),
+                  new CpuQuota(),
                   new SlowServices(),
                   new ConnectionFilter(),
                   new AddressFilter(),
@@ -57,11 +59,8 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
   /** Another cause displaces a ceiling only by this many nats for each outlier. */
   private static final double MIN_DECISIVE_EVIDENCE = 0.07;
 
-  /**
-   * Packet sampling sees only large flows, which loss and a slow host delay alike. Another cause
-   * then needs this share of the fault's evidence.
-   */
-  private static final double MIN_DECISIVE_SAMPLED_SHARE = 0.4;
+  /** Packet sampling gives a slow flow less evidence, of which another cause needs this share. */
+  private static final double MIN_DECISIVE_SAMPLED_SHARE = 0.03;
 
   /** One cause and how it compares with the fault. */
   public record Alternative(Cause cause, Comparison comparison) {

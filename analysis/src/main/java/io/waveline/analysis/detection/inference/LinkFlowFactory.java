@@ -112,6 +112,7 @@ record LinkFlowFactory(
         record.servicePort(),
         HostPairs.hashHostPair(record) & 0x3fff,
         findEndpointGroup(record),
+        record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? (int) record.packets() : 0,
         crossingProbability,
         (float) estimateOtherCauseProbability(record),
         Math.min(

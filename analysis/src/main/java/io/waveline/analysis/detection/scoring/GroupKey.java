@@ -47,6 +47,11 @@ public final class GroupKey {
     return (int) (key >>> PORT_SHIFT) & 0xffff;
   }
 
+  /** Returns the result of {@link HostProfile#computeDistanceClass}. */
+  public static int getDistanceClass(long key) {
+    return ((int) (key >>> PATH_CLASS_SHIFT) & 0xffff) >>> HostProfile.SPEED_CLASS_BITS;
+  }
+
   public static int getSizeClass(long key) {
     return (int) (key & SIZE_MASK);
   }
@@ -60,7 +65,7 @@ public final class GroupKey {
   }
 
   /** Returns the group of all services with this key's path and size class. */
-  static long getSizePool(long key) {
+  public static long getSizePool(long key) {
     return (key & ((1L << SERVICE_SHIFT) - 1)) | SIZE_POOL;
   }
 

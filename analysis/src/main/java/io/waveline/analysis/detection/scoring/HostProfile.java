@@ -14,7 +14,7 @@ public final class HostProfile {
 
   static final int MAX_SPEED_CLASS = 7;
 
-  private static final int SPEED_CLASS_BITS = 4;
+  static final int SPEED_CLASS_BITS = 4;
   private static final int SPEED_CLASS_SHIFT = 8;
   private static final int SWITCH_SHIFT = 12;
   private static final int POD_SHIFT = 32;

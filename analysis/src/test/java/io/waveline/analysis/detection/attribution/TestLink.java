@@ -109,6 +109,7 @@ final class TestLink {
           port,
           peer,
           peer / 4,
+          0,
           1,
           0,
           1);

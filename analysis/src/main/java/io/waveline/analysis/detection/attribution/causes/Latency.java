@@ -39,7 +39,7 @@ final class Latency {
   private static final double WINDOW_EXPONENT = 2;
 
   private static final Mechanism DELAYS =
-      PathHarms.ALL
+      PathHarms.UNIFORM
           .withRange(DELAY_MS, PathHarms.MIN_NOTABLE_DELAY_MS, Double.MAX_VALUE)
           .withRange(ROUNDS_PER_MEGABYTE, 0, 1 / MIN_SOCKET_WINDOW_MEGABYTES)
           .withRange(Parameter.TIMEOUT_RATE, 0, PathHarms.USUAL_TIMEOUT_RATE);

@@ -125,10 +125,12 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
             : "about " + Figures.formatPercent(harm.getValue(SHARE)) + " of the flows";
     return switch (getSymptom()) {
       case LOSS ->
-          "packets are lost: about %s of the small flows wait for a retransmission timeout%s"
-              .formatted(
-                  Figures.formatPercent(harm.getValue(TIMEOUT_RATE) * harm.getValue(SHARE)),
-                  harm.getValue(MS_PER_MEGABYTE) > 0 ? ", and large flows are slowed" : "");
+          SquareRootLaw.containsHarm(harm)
+              ? "packets are lost: the longer the path of a flow, the lower its throughput"
+              : "packets are lost: about %s of the small flows wait for a retransmission timeout%s"
+                  .formatted(
+                      Figures.formatPercent(harm.getValue(TIMEOUT_RATE) * harm.getValue(SHARE)),
+                      harm.getValue(MS_PER_MEGABYTE) > 0 ? ", and large flows are slowed" : "");
       case LATENCY ->
           "%s lose about %s ms in each round trip"
               .formatted(subject, Figures.formatNumber(harm.getValue(DELAY_MS)));

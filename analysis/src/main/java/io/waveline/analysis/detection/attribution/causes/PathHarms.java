@@ -62,7 +62,8 @@ final class PathHarms {
   /** The log odds against a harm that starts and stops within seconds. */
   private static final double INTERMITTENCE_EVIDENCE = 10;
 
-  static final Mechanism ALL =
+  /** The harms whose ceiling is the same at every distance. */
+  static final Mechanism UNIFORM =
       LinkFault.addModelError(
           ANY_DIRECTION
               .withOptional(MS_PER_MEGABYTE)
@@ -82,6 +83,9 @@ final class PathHarms {
               .withOptional(SHARE)
               .withOptional(SWITCHES_PER_SECOND)
               .withPrior(PathHarms::computeLogWeight));
+
+  static final Mechanism ALL =
+      UNIFORM.withOptional(Parameter.REMOTE_ROUND_TRIP).withOptional(Parameter.RACK_ROUND_TRIP);
 
   /** The harms of a full queue. A share of the flows may meet it, if it fills in short bursts. */
   static final Mechanism QUEUE =
@@ -145,13 +149,17 @@ final class PathHarms {
   }
 
   static Fit fitFlows(FlowSelection flows) {
+    return SquareRootLaw.extendFit(flows, fitUniformHarm(flows));
+  }
+
+  private static Fit fitUniformHarm(FlowSelection flows) {
     Fit best =
         Fit.selectBest(
             STARTS.stream()
                 .map(flows::fitMechanism)
                 .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
                 .limit(REFINED_START_COUNT)
-                .map(start -> flows.refineFit(ALL, start, Parameter.ROUNDS_PER_MEGABYTE)));
+                .map(start -> flows.refineFit(UNIFORM, start, Parameter.ROUNDS_PER_MEGABYTE)));
     if (best.harm().getValue(DELAY_MS) < MIN_NOTABLE_DELAY_MS) {
       return best;
     }
@@ -160,8 +168,8 @@ final class PathHarms {
             Stream.concat(
                 Stream.of(best),
                 Stream.of(Scope.UP, Scope.DOWN)
-                    .map(direction -> refineDirection(flows, ALL, best, direction))
-                    .map(directed -> flows.refineFit(ALL, directed))));
+                    .map(direction -> refineDirection(flows, UNIFORM, best, direction))
+                    .map(directed -> flows.refineFit(UNIFORM, directed))));
     return Latency.simplifyFit(flows, queue);
   }
 
@@ -216,10 +224,12 @@ final class PathHarms {
   }
 
   static Symptom findSymptom(Harm harm) {
-    if (computeTimeoutExcess(harm) > 1) {
-      return Symptom.LOSS;
+    if (Latency.containsHarm(harm)) {
+      return Symptom.LATENCY;
     }
-    return Latency.containsHarm(harm) ? Symptom.LATENCY : Symptom.REDUCED_RATE;
+    return computeTimeoutExcess(harm) > 1 || SquareRootLaw.containsHarm(harm)
+        ? Symptom.LOSS
+        : Symptom.REDUCED_RATE;
   }
 
   static String describeCeiling(Harm harm) {

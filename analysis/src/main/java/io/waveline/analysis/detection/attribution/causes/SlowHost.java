@@ -81,12 +81,17 @@ public final class SlowHost implements Cause {
     return Optional.of(
         new Comparison(
             evidence,
-            fit.harm().getValue(Parameter.MS_PER_MEGABYTE) > 0
-                ? Category.HOST_CEILING
-                : Category.HOST,
+            mayBeCeiling(fit.harm(), fault) ? Category.HOST_CEILING : Category.HOST,
             isRuledOut(evidence)
                 ? "a busy host would slow its flows by one factor or one wait, whatever their size"
                 : describeHarm(fit.harm())));
+  }
+
+  /** Packet sampling sees only large flows, to which a factor in one direction is a ceiling. */
+  private static boolean mayBeCeiling(Harm harm, LinkFault fault) {
+    return harm.getValue(Parameter.MS_PER_MEGABYTE) > 0
+        || (fault.flows().isPacketSampled()
+            && (harm.scope() == Scope.UP || harm.scope() == Scope.DOWN));
   }
 
   private static double computePauseLogWeight(Harm harm) {

@@ -36,6 +36,12 @@ public final class SlowServices implements Cause {
   /** The log odds against services losing or delaying packets, as behind a tenant's policer. */
   private static final double PATH_HARM_EVIDENCE = 24;
 
+  /**
+   * The log odds against a constant wait between sampled data packets, rather than before the
+   * first.
+   */
+  private static final double SAMPLED_CONSTANT_WAIT_EVIDENCE = 16;
+
   private static final Mechanism ALL_FLOWS = Mechanism.create(Scope.BOTH_DIRECTIONS);
 
   private static final List<Mechanism> MECHANISMS =
@@ -72,7 +78,7 @@ public final class SlowServices implements Cause {
             .map(
                 service -> {
                   FlowSelection own = flows.filterFlows(flow -> flow.getService() == service);
-                  return new Service(service >> 1, own, own.fitMechanisms(MECHANISMS));
+                  return new Service(service >> 1, own, fitService(own));
                 })
             .sorted(Comparator.comparingDouble(service -> -service.fit.computeLogPosterior()))
             .toList();
@@ -106,6 +112,14 @@ public final class SlowServices implements Cause {
                         ? "in the way that one fault predicts"
                         : "above all port " + slowest.port),
             slowest.port));
+  }
+
+  private static Fit fitService(FlowSelection flows) {
+    double waitLogWeight = flows.isPacketSampled() ? -SAMPLED_CONSTANT_WAIT_EVIDENCE : 0;
+    return Fit.selectBest(
+        MECHANISMS.stream()
+            .map(flows::fitMechanism)
+            .map(fit -> fit.addLogPrior(waitLogWeight * fit.harm().getValue(CONSTANT_WAIT))));
   }
 
   /** Gives each service the best of no harm, the harm of {@code shared}, and a harm of its own. */

@@ -6,6 +6,7 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.Optional;
@@ -20,6 +21,12 @@ public final class UnsampledLoad implements Cause {
 
   /** The prior falls with this power of the timeouts that a queue's delay does not account for. */
   private static final double TIMEOUT_EXPONENT = 6;
+
+  /** A timeout shows if it lasts as long as this many of the smallest transfers at the ceiling. */
+  private static final double MIN_TIMEOUT_TRANSFERS = 8;
+
+  /** A shaper's prior falls with this power of the factor between near and far flows. */
+  private static final double DISTANCE_EXPONENT = 8;
 
   /** A ceiling in both directions or without a queue takes a shaper, which is this much rarer. */
   private static final double SHAPER_EVIDENCE = 4;
@@ -49,7 +56,10 @@ public final class UnsampledLoad implements Cause {
                 .load()
                 .queueDepths()
                 .isKnownDelay(harm.getValue(DELAY_MS), suspect.speedGbps());
-    if (!suspect.isHostLink() && !isKnownDelay) {
+    // No shaper stops and releases all flows again and again.
+    if (suspect.isHostLink()
+        ? fault.flows().isPacketSampled() && fault.getSymptom() == Symptom.FLAPPING
+        : !isKnownDelay) {
       return Optional.empty();
     }
     if (mayMissFlows && harm.isIntermittent()) {
@@ -106,6 +116,8 @@ public final class UnsampledLoad implements Cause {
   /** The queue meets all flows. */
   private static double compareTimeouts(Suspect suspect, LinkFault fault, boolean mayMissFlows) {
     double lineMs = suspect.getMsPerMegabyte();
+    double smallMegabytes =
+        1e-6 * fault.flows().listFlows().stream().mapToDouble(LinkFlow::dataOctets).min().orElse(0);
     return PathHarms.compareWithQueue(
         fault,
         fault.flows(),
@@ -116,15 +128,27 @@ public final class UnsampledLoad implements Cause {
                 fault.pathFit().harm().getValue(Parameter.ARBITRARY_SHARE))
             .withPrior(
                 harm -> {
+                  if ((!mayMissFlows || harm.scope() == Scope.BOTH_DIRECTIONS)
+                      && !SquareRootLaw.isPossibleAtHost(harm)) {
+                    return -DISTANCE_EXPONENT * FastLog.log(harm.getDistanceFactor())
+                        - SHAPER_EVIDENCE;
+                  }
+                  // A timeout that is shorter than every transfer only fits the spread of the
+                  // ceiling.
+                  double timeoutExcess =
+                      harm.getValue(Parameter.TIMEOUT_MS)
+                              < MIN_TIMEOUT_TRANSFERS
+                                  * smallMegabytes
+                                  * harm.getCeilingMsPerMegabyte()
+                          ? 0
+                          : PathHarms.computeTimeoutExcess(harm);
                   boolean isShaper =
                       !mayMissFlows
                           || harm.scope() == Scope.BOTH_DIRECTIONS
                           || harm.getValue(DELAY_MS) < lineMs;
                   return (isShaper ? -SHAPER_EVIDENCE : 0)
                       - TIMEOUT_EXPONENT
-                          * FastLog.log(
-                              Math.max(1, PathHarms.computeTimeoutExcess(harm))
-                                  / harm.getValue(SHARE));
+                          * FastLog.log(Math.max(1, timeoutExcess) / harm.getValue(SHARE));
                 }));
   }
 }

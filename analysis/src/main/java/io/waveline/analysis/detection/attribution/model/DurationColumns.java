@@ -9,6 +9,7 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS
 
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.GroupKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class DurationColumns {
   private static final float TOLERANCE = 1.15f;
 
   private static final float UNBOUNDED_MS = 1e12f;
+  private static final float MAX_UNCUT_WAIT_MS = 3000;
 
   /** The slowest share of a peer group, which its application rather than the host limits. */
   private static final float PACED_SHARE = 0.15f;
@@ -63,6 +65,10 @@ final class DurationColumns {
       return Math.min(0.9f, squaringCount / 4f);
     }
 
+    float getLogVariance() {
+      return (float) (Math.PI * Math.PI / 3) / (1 << (2 * squaringCount));
+    }
+
     float getShareWithin(float timeMs, float medianMs) {
       if (timeMs <= 0) {
         return 0;
@@ -76,7 +82,23 @@ final class DurationColumns {
   }
 
   private record Ceiling(
-      float msPerOctet, Spread spread, float delayMs, Spread delaySpread, float handshakeRounds) {}
+      float msPerOctet,
+      Spread spread,
+      float delayMs,
+      Spread delaySpread,
+      float handshakeRounds,
+      float rackFactor,
+      float remoteFactor) {
+    float getMsPerOctet(LinkFlow flow) {
+      return msPerOctet
+          * switch (GroupKey.getDistanceClass(flow.groupKey())) {
+            case 0 -> rackFactor;
+            case 1 -> (1 + rackFactor) / 2;
+            case 2 -> 1;
+            default -> remoteFactor;
+          };
+    }
+  }
 
   private interface Distribution {
     float getShareWithin(int flow, float durationMs);
@@ -156,7 +178,9 @@ final class DurationColumns {
             harm.getValue(Parameter.VARYING_CEILING) > 0 ? Spread.WIDE : Spread.MEDIUM,
             (float) harm.getValue(DELAY_MS),
             getDelaySpread(harm),
-            (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS)),
+            (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS),
+            (float) harm.getValue(Parameter.RACK_ROUND_TRIP),
+            (float) harm.getValue(Parameter.REMOTE_ROUND_TRIP)),
         this::createTransfers);
   }
 
@@ -164,9 +188,9 @@ final class DurationColumns {
     return createColumn(
         (index, durationMs) -> {
           LinkFlow flow = flows[index];
-          float transferMs = ceiling.msPerOctet * flow.dataOctets();
-          if (ceiling.spread == Spread.WIDE && flow.hasTrait(LinkFlow.PACKET_SAMPLED)) {
-            return getSampledTransferShare(index, durationMs, transferMs);
+          float transferMs = ceiling.getMsPerOctet(flow) * flow.dataOctets();
+          if (durations[index].span instanceof SampledSpan span) {
+            return span.getTransferShare(durationMs, transferMs, ceiling.spread.getLogVariance());
           }
           if (transferMs <= ceiling.delayMs) {
             return 1;
@@ -196,19 +220,6 @@ final class DurationColumns {
     return harm.getValue(Parameter.HANDSHAKE_ROUNDS) == 0 ? Spread.MEDIUM : Spread.NARROW;
   }
 
-  /**
-   * Packet sampling spreads the durations at a ceiling as it spreads the healthy ones. The result
-   * is conditional on the healthy duration being within {@code durationMs} too.
-   */
-  private float getSampledTransferShare(int flow, float durationMs, float transferMs) {
-    float factor = Math.max(1, transferMs / durations[flow].findDurationMs(0.5f));
-    return Math.min(
-        1,
-        durations[flow].getShareWithin(durationMs / factor)
-            / (1 - PACED_SHARE)
-            / Math.max(Float.MIN_NORMAL, durations[flow].getShareWithin(durationMs)));
-  }
-
   /** Returns the durations of flows that wait for the retransmission timeout of {@code harm}. */
   float[] getTimedOut(Harm harm) {
     float timeoutMs = (float) harm.getValue(TIMEOUT_MS);
@@ -225,7 +236,16 @@ final class DurationColumns {
 
   /** Returns the probability that a wait of about {@code waitMs} has ended at a column's point. */
   float getShareAfterWait(int point, float waitMs) {
-    return Spread.MEDIUM.getShareWithin(pointsMs[point], waitMs);
+    return durations[point / POINT_COUNT].span instanceof SampledSpan span
+        ? span.getTimedOutShare(pointsMs[point], waitMs, Spread.MEDIUM.getLogVariance())
+        : Spread.MEDIUM.getShareWithin(pointsMs[point], waitMs);
+  }
+
+  /** Returns the size with which a flow's timeouts grow. */
+  float countTimeoutUnits(int flow) {
+    return durations[flow].span instanceof SampledSpan span
+        ? span.countTimeoutUnits(flows[flow])
+        : flows[flow].dataPackets();
   }
 
   private float[] createSlowed(Harm harm) {
@@ -317,6 +337,14 @@ final class DurationColumns {
   private float getSumShare(int flow, float durationMs, float addedMs, Spread spread) {
     if (durations[flow].isStream()) {
       return durations[flow].getShareWithin(durationMs / (1 + addedMs / flows[flow].durationMs()));
+    }
+    if (durations[flow].span instanceof SampledSpan span) {
+      // The active timeout cuts off long spans, whose narrow spread is therefore not that of a
+      // wait.
+      return span.getWaitedShare(
+          durationMs,
+          addedMs,
+          (addedMs > MAX_UNCUT_WAIT_MS ? Spread.WIDE : spread).getLogVariance());
     }
     return durations[flow].getShareWithin(durationMs - addedMs * spread.getLowShare())
         * spread.getShareWithin(subtractHealthyTime(flow, durationMs), addedMs);

@@ -296,7 +296,7 @@ public final class FlowModel {
   private float[] computeTimeoutWeights(double growth) {
     float[] weights = new float[flows.size()];
     for (int index = 0; index < weights.length; index++) {
-      weights[index] = (float) StrictMath.pow(flows.get(index).dataPackets(), growth);
+      weights[index] = (float) StrictMath.pow(columns.countTimeoutUnits(index), growth);
     }
     return weights;
   }

@@ -18,6 +18,11 @@ public record Harm(Scope scope, IntList indexes) {
     return parameter.getValue(getIndex(parameter));
   }
 
+  /** Returns the factor by which the ceiling is lower on the longest paths than on the shortest. */
+  public double getDistanceFactor() {
+    return getValue(Parameter.REMOTE_ROUND_TRIP) / getValue(Parameter.RACK_ROUND_TRIP);
+  }
+
   public boolean isIntermittent() {
     return getIndex(Parameter.SWITCHES_PER_SECOND) > 0;
   }

@@ -5,6 +5,7 @@ import io.waveline.analysis.detection.scoring.GroupKey;
 import io.waveline.analysis.detection.scoring.LogThroughput;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distribution of the time that one flow would have taken on a healthy path. Peer groups hold
@@ -24,6 +25,9 @@ public final class HealthyDuration {
   private final int correction;
   private final boolean isStream;
 
+  /** Null unless the flow is packet-sampled. */
+  final @Nullable SampledSpan span;
+
   /**
    * In its size class, a long record is ranked by its duration alone. Where such durations are
    * usual, a slice belongs to a stream, and is ranked by its throughput among other slices.
@@ -31,8 +35,12 @@ public final class HealthyDuration {
   public HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions) {
     ThroughputDistribution sizeClass = distributions.apply(flow.groupKey());
     float classOctets = Math.scalb(2f, GroupKey.getSizeClass(flow.groupKey()));
+    boolean hasThroughput =
+        !flow.hasTrait(LinkFlow.PACKET_SAMPLED)
+            || flow.sampledPacketCount() >= SampledSpan.PRECISE_SAMPLE_COUNT;
     isStream =
         flow.hasTrait(LinkFlow.SLICE)
+            && hasThroughput
             && sizeClass.getShareBelow(
                     LogThroughput.encode(2000 * classOctets / flow.durationMs())
                         + flow.correction())
@@ -46,6 +54,8 @@ public final class HealthyDuration {
     octetsPerSecondMs = 1000 * (isRankedByDuration ? classOctets : flow.rankedOctets());
     resolutionMs = flow.resolutionMs();
     correction = flow.correction();
+    span =
+        flow.hasTrait(LinkFlow.PACKET_SAMPLED) ? new SampledSpan(flow, this, distributions) : null;
   }
 
   boolean isStream() {

@@ -56,6 +56,14 @@ public enum Parameter {
   /** 1 if the ceiling varies widely between flows, as it does with their round-trip times. */
   VARYING_CEILING(0, 1),
 
+  /**
+   * The factors on {@link #MS_PER_MEGABYTE} within a rack and between regions. Loss limits a flow's
+   * window, and so its throughput in inverse proportion to its round-trip time.
+   */
+  RACK_ROUND_TRIP(1, 0.6, 0.35),
+
+  REMOTE_ROUND_TRIP(createGrid(1, 4, 1000, 2.4)),
+
   /** The probability that a flow of one packet waits for a retransmission timeout. */
   TIMEOUT_RATE(createGrid(0, 0.0004, 1, 2.1)),
 

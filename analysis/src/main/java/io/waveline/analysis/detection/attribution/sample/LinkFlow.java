@@ -15,6 +15,7 @@ import io.waveline.common.BinaryWriter;
  * @param servicePort the server's port, or 0 if neither port is a known service
  * @param peer identifies the other host on a host link, and the pair of hosts on a core link
  * @param endpointGroup the rack switch of the other host on a host link; the server on a core link
+ * @param sampledPacketCount the packets in a packet-sampled record, and otherwise 0
  * @param crossingProbability below 1 behind an opaque hash
  * @param otherCauseProbability the probability that a cause on another link slowed the flow
  * @param normalShare the probability that the flow is sampled if it is not in the slow tail of its
@@ -33,6 +34,7 @@ public record LinkFlow(
     int servicePort,
     int peer,
     int endpointGroup,
+    int sampledPacketCount,
     float crossingProbability,
     float otherCauseProbability,
     float normalShare) {
@@ -120,6 +122,7 @@ public record LinkFlow(
         .writeVarLong(servicePort)
         .writeVarLong(peer)
         .writeVarLong(endpointGroup)
+        .writeVarLong(sampledPacketCount)
         .writeFloat(durationMs)
         .writeFloat(resolutionMs)
         .writeFloat(rankedOctets)
@@ -138,6 +141,7 @@ public record LinkFlow(
     int servicePort = reader.readVarInt();
     int peer = reader.readVarInt();
     int endpointGroup = reader.readVarInt();
+    int sampledPacketCount = reader.readVarInt();
     return new LinkFlow(
         startMs,
         reader.readFloat(),
@@ -151,6 +155,7 @@ public record LinkFlow(
         servicePort,
         peer,
         endpointGroup,
+        sampledPacketCount,
         reader.readFloat(),
         reader.readFloat(),
         reader.readFloat());

@@ -1,0 +1,80 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
+import static io.waveline.analysis.detection.attribution.model.Parameter.MS_PER_MEGABYTE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.RACK_ROUND_TRIP;
+import static io.waveline.analysis.detection.attribution.model.Parameter.REMOTE_ROUND_TRIP;
+
+import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.detection.attribution.model.Scope;
+import java.util.stream.Stream;
+
+/**
+ * Tells loss from a shaper by the flows' distances. Loss limits TCP's window, so its ceiling is
+ * inversely proportional to the round-trip time. A shaper gives near and far flows the same rate.
+ */
+final class SquareRootLaw {
+  /** Slow start, and the queue of an overloaded shaper, slow remote flows by less than this. */
+  private static final double MIN_REMOTE_FACTOR = 8;
+
+  /**
+   * Flows within a rack also have faster hosts and fewer queues, which gains them less than this.
+   */
+  private static final double MAX_RACK_FACTOR = 0.5;
+
+  /** The window of jumbo frames at a loss of 0.05%. */
+  private static final double MAX_WINDOW_MEGABYTES = 0.5;
+
+  /** The distances count if they gain this many nats, and the second value for each flow. */
+  private static final double MIN_EVIDENCE = 4;
+
+  private static final double MIN_EVIDENCE_PER_FLOW = 0.006;
+
+  private static final Mechanism START =
+      PathHarms.ANY_DIRECTION
+          .withRequired(MS_PER_MEGABYTE)
+          .withOptional(REMOTE_ROUND_TRIP)
+          .withOptional(RACK_ROUND_TRIP)
+          .withOptional(Parameter.VARYING_CEILING);
+
+  private SquareRootLaw() {}
+
+  static boolean containsHarm(Harm harm) {
+    return (harm.getValue(REMOTE_ROUND_TRIP) >= MIN_REMOTE_FACTOR
+            || harm.getValue(RACK_ROUND_TRIP) <= MAX_RACK_FACTOR)
+        && harm.getValue(DELAY_MS) < MAX_WINDOW_MEGABYTES * harm.getValue(MS_PER_MEGABYTE);
+  }
+
+  /** Returns whether a host can cause the harm's ceiling, by a shaper or by its receive window. */
+  static boolean isPossibleAtHost(Harm harm) {
+    return !containsHarm(harm)
+        || (harm.scope() == Scope.DOWN && harm.getValue(DELAY_MS) < PathHarms.MIN_NOTABLE_DELAY_MS);
+  }
+
+  /**
+   * Returns a steady ceiling that falls with the distance if that fits far better than {@code fit}.
+   */
+  static Fit extendFit(FlowSelection flows, Fit fit) {
+    if (fit.harm().isIntermittent()) {
+      return fit;
+    }
+    Fit start = flows.fitMechanism(START);
+    if (!containsHarm(start.harm())) {
+      return fit;
+    }
+    Fit extended =
+        Fit.selectBest(
+            Stream.of(
+                flows.refineFit(PathHarms.ALL, start, Parameter.TIMEOUT_RATE, Parameter.TIMEOUT_MS),
+                flows.refineFit(PathHarms.ALL, fit, REMOTE_ROUND_TRIP, Parameter.TIMEOUT_MS)));
+    return containsHarm(extended.harm())
+            && flows.compareFits(extended, fit)
+                >= MIN_EVIDENCE + MIN_EVIDENCE_PER_FLOW * flows.indexes().length
+        ? extended
+        : fit;
+  }
+}
