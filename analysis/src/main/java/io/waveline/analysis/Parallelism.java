@@ -45,7 +45,8 @@ public record Parallelism(Executor executor, int threadCount) {
     }
     List<ForkJoinTask<T>> tasks =
         inputs.stream().map(input -> ForkJoinTask.<T>adapt(() -> function.apply(input))).toList();
-    AtomicInteger nextIndex = new AtomicInteger();
+    // The caller cannot help a task that it waits for, so it takes the first, which may be divided.
+    AtomicInteger nextIndex = new AtomicInteger(1);
     Runnable runner =
         () -> {
           for (int index = nextIndex.getAndIncrement();
@@ -57,6 +58,7 @@ public record Parallelism(Executor executor, int threadCount) {
     for (int thread = 1; thread < Math.min(threadCount, tasks.size()); thread++) {
       executor.execute(runner);
     }
+    tasks.getFirst().quietlyInvoke();
     runner.run();
     tasks.forEach(ForkJoinTask::quietlyJoin);
     return tasks.stream().map(ForkJoinTask::join).toList();

@@ -30,6 +30,7 @@ final class AttemptPlanner {
   private static final double LOCALIZER_CORE_COUNT = 0.25;
   private static final double LEADER_CORE_COUNT = 0.5;
   private static final double MIN_LOCALIZER_SPEED = 0.4;
+  private static final double PRESENT_LOCALIZER_WEIGHT = 1.9;
 
   /** New ranges make senders resend everything, so they must reduce the cost by this factor. */
   private static final double MIN_RECUT_GAIN = 1.3;
@@ -220,8 +221,8 @@ final class AttemptPlanner {
   }
 
   /**
-   * Prefers a follower, then one that is not slow, then the present localizer, whose code is
-   * compiled, then more or faster cores.
+   * Prefers a follower, then one that is not slow, then more cores, then faster ones. The present
+   * localizer, whose code is compiled, gives way to twice its cores.
    */
   private int selectLocalizer(
       @Nullable Assignment previous,
@@ -231,8 +232,12 @@ final class AttemptPlanner {
     Comparator<LiveMember> preference =
         Comparator.<LiveMember, Boolean>comparing(node -> node.member().id() != leaderId)
             .thenComparing(node -> speeds.getSpeed(toNode(node)) >= MIN_LOCALIZER_SPEED)
-            .thenComparing(node -> previous != null && previous.getLocalizer().equals(toNode(node)))
-            .thenComparingInt(LiveMember::coreCount)
+            .thenComparingDouble(
+                node ->
+                    node.coreCount()
+                        * (previous != null && previous.getLocalizer().equals(toNode(node))
+                            ? PRESENT_LOCALIZER_WEIGHT
+                            : 1))
             .thenComparingDouble(node -> speeds.getSpeed(toNode(node)));
     return IntStream.range(0, live.size())
         .filter(index -> !excludedIds.contains(live.get(index).member().id()))

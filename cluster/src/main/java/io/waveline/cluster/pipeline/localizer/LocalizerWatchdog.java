@@ -9,9 +9,29 @@ import io.waveline.common.Windows;
 public final class LocalizerWatchdog {
   private static final long INITIAL_TIMEOUT_MS = 20_000;
 
+  /** A machine counts as slowed down if the same work takes this multiple of its shortest time. */
+  private static final double MAX_SLOWDOWN = 3.5;
+
+  /** Shorter work delays a window by less than a new localizer would. */
+  private static final long MIN_SLOW_DURATION_MS = 400;
+
+  private static final int MAX_SLOW_WINDOW_COUNT = 3;
+
+  private double lowestByteCostMs = Double.POSITIVE_INFINITY;
+  private int slowWindowCount;
   private long timeoutMs = INITIAL_TIMEOUT_MS;
   private long waitMs;
   private int attemptsSinceCommit;
+
+  /** Records the time to decode a checkpoint, which depends on neither traffic nor faults. */
+  void recordPreparation(long checkpointBytes, long durationMs) {
+    double byteCostMs = (double) Math.max(1, durationMs) / (double) checkpointBytes;
+    lowestByteCostMs = Math.min(lowestByteCostMs, byteCostMs);
+    slowWindowCount =
+        durationMs >= MIN_SLOW_DURATION_MS && byteCostMs > MAX_SLOWDOWN * lowestByteCostMs
+            ? slowWindowCount + 1
+            : 0;
+  }
 
   void addWait(long elapsedMs) {
     waitMs += elapsedMs;
@@ -22,7 +42,8 @@ public final class LocalizerWatchdog {
    * timeout, or a window that is slow everywhere would pass from one node to the next.
    */
   boolean isExpired() {
-    return waitMs >= timeoutMs + INITIAL_TIMEOUT_MS * attemptsSinceCommit / 2;
+    return slowWindowCount >= MAX_SLOW_WINDOW_COUNT
+        || waitMs >= timeoutMs + INITIAL_TIMEOUT_MS * attemptsSinceCommit / 2;
   }
 
   public void recordCommit() {
@@ -40,6 +61,7 @@ public final class LocalizerWatchdog {
     if (isExpired()) {
       waitMs = 0;
       timeoutMs *= 2;
+      slowWindowCount = 0;
     }
     attemptsSinceCommit++;
   }

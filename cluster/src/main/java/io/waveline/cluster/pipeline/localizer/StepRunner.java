@@ -42,6 +42,8 @@ final class StepRunner {
   private final long attempt;
   private final StepFailures failures;
   private final LoadTracker loads;
+  private final LocalizerWatchdog watchdog;
+  private final boolean isDedicated;
   private final boolean requestsPartialCounts;
   private final BooleanSupplier mayWorkAhead;
   private final Deque<WindowCommit> queue = new ArrayDeque<>();
@@ -74,12 +76,15 @@ final class StepRunner {
       TreeNode root,
       Assignment assignment,
       LoadTracker loads,
+      LocalizerWatchdog watchdog,
       BooleanSupplier mayWorkAhead) {
     this.mayWorkAhead = mayWorkAhead;
     this.nextInput = new InputCheckpoint(services.segments());
     this.services = services;
     this.root = root;
     this.loads = loads;
+    this.watchdog = watchdog;
+    this.isDedicated = assignment.findDedicatedLocalizerId() >= 0;
     this.requestsPartialCounts =
         assignment.listParticipants().size() >= MIN_PARTIAL_COUNT_PARTICIPANTS;
     this.attempt = assignment.attempt();
@@ -179,6 +184,7 @@ final class StepRunner {
     if (checkpoint != null && context != null) {
       nextCheckpoint = null;
       nextContext = null;
+      long startedMs = services.loop().getMonotonicMs();
       offload(
           context.startMs(),
           () ->
@@ -191,6 +197,10 @@ final class StepRunner {
                           services.loop().getComputeExecutor(),
                           services.loop().getComputeThreadCount())),
           step -> {
+            if (isDedicated) {
+              watchdog.recordPreparation(
+                  checkpoint.length, services.loop().getMonotonicMs() - startedMs);
+            }
             // The first query of a frozen window carries the model itself.
             if (queue.isEmpty()) {
               announceModel(context.startMs(), step.getModel());

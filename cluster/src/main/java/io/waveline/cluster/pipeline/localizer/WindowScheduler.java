@@ -74,7 +74,8 @@ public final class WindowScheduler {
     this.senders =
         new SenderTracker(assignment.attempt(), state.getSenders(), assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);
-    this.steps = new StepRunner(services, root, assignment, loads, () -> !followsFailedAttempt());
+    this.steps =
+        new StepRunner(services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
     this.gaps =
         new GapPublisher(
             services,
@@ -184,7 +185,9 @@ public final class WindowScheduler {
       // The prepared step is that of a gap's first window.
       openWindowMs = state.getNextWindowStartMs();
       steps.close();
-      steps = new StepRunner(services, root, assignment, loads, () -> !followsFailedAttempt());
+      steps =
+          new StepRunner(
+              services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
       steps.start();
     }
     for (long startMs = findOpenWindowMs(); canFreeze(startMs); startMs = openWindowMs) {

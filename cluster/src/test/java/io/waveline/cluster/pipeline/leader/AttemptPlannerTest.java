@@ -11,6 +11,7 @@ import io.waveline.common.ContentHash;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AttemptPlannerTest {
@@ -43,6 +44,23 @@ class AttemptPlannerTest {
                 .filter(shard -> shard.ownerIndex() != 0)
                 .map(Shard::endSwitch)
                 .toList());
+  }
+
+  @Test
+  void givesLocalizersRoleToMemberWithTwiceItsCores() {
+    Assignment first = createPlanner().planAttempt(1, null, MEMBERS, Set.of(), 0).assignment();
+    List<LiveMember> members =
+        Stream.concat(
+                MEMBERS.stream(),
+                Stream.of(new LiveMember(ControlCluster.createMember(5), 1, 2, false, 3)))
+            .toList();
+    assertThat(
+            createPlanner()
+                .planAttempt(2, first, members, Set.of(), 0)
+                .assignment()
+                .getLocalizer()
+                .id())
+        .isEqualTo(5);
   }
 
   private static AttemptPlanner createPlanner() {
