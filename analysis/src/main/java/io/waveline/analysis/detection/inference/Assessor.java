@@ -64,8 +64,7 @@ final class Assessor {
                 evidence ->
                     new SampledSuspect(
                         evidence,
-                        Suspects.describeSuspect(
-                            evidence, queues, watchlist.queueDepths, observation),
+                        Suspects.describeSuspect(evidence, queues, watchlist, observation),
                         Objects.requireNonNull(evidence.candidate.sample).listFlows()));
     Map<Integer, Integer> flowCounts =
         FitBudget.allocateFlowCounts(

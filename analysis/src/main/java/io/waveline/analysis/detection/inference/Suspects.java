@@ -1,6 +1,5 @@
 package io.waveline.analysis.detection.inference;
 
-import io.waveline.analysis.detection.attribution.causes.QueueDepths;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.analysis.detection.inference.SiblingEvidence.Vote;
@@ -31,7 +30,7 @@ final class Suspects {
   }
 
   static Suspect describeSuspect(
-      WindowEvidence evidence, NearbyQueues queues, QueueDepths depths, Observation observation) {
+      WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
     Suspects builder = new Suspects(evidence.candidate, observation);
     long nowMs = observation.context().getEndMs();
     long onsetMs = builder.episode.onsetMs;
@@ -41,7 +40,7 @@ final class Suspects {
         nowMs,
         onsetMs == Episode.NO_TIME ? nowMs : onsetMs,
         builder.describeCounts(),
-        builder.describeLoad(evidence, depths),
+        builder.describeLoad(evidence, watchlist),
         builder.describeSiblings(),
         queues.findQueue(evidence));
   }
@@ -75,18 +74,27 @@ final class Suspects {
         stalledCount / usualCount);
   }
 
-  private Suspect.Load describeLoad(WindowEvidence evidence, QueueDepths depths) {
+  private Suspect.Load describeLoad(WindowEvidence evidence, Watchlist watchlist) {
+    boolean hasSpareCapacity =
+        episode.onsetMs != Episode.NO_TIME
+            && new PortLoad(
+                    watchlist.switches.describePorts(link, topology),
+                    observation.capacities(),
+                    episode.onsetMs)
+                .hasSpareCapacity();
     long sliceLatencyMs = observation.getSliceLatencyMs(link);
     return new Suspect.Load(
         List.of(describeDirection(0), describeDirection(1)),
         sliceLatencyMs,
         observation.capacities().isLoadTrusted(link)
             && observation.context().getEndMs() - episode.lastUncoveredMs >= sliceLatencyMs,
-        depths,
-        evidence.members.stream()
-            .mapToInt(member -> member.flow.record.samplingInterval())
-            .max()
-            .orElse(Integer.MAX_VALUE));
+        watchlist.queueDepths,
+        hasSpareCapacity
+            ? 1
+            : evidence.members.stream()
+                .mapToInt(member -> member.flow.record.samplingInterval())
+                .max()
+                .orElse(Integer.MAX_VALUE));
   }
 
   private Suspect.Direction describeDirection(int direction) {

@@ -30,10 +30,7 @@ final class SwitchAttribution {
   /** A port's interval only overlaps a loss, so this share of the loss rate counts as all of it. */
   private static final double MIN_DISCARDED_SHARE = 0.2;
 
-  /** An interval shows the load after an onset if it lasts this long beyond it. */
-  private static final long MIN_OVERLAP_MS = 4000;
-
-  /** An advisory waits this long after the onset for the samples that could settle its cause. */
+  /** A conclusion waits this long after the onset for the samples that could settle its cause. */
   private static final long SAMPLE_TIMEOUT_MS = 40_000;
 
   private final Assessment assessment;
@@ -144,13 +141,20 @@ final class SwitchAttribution {
     return ports.traffic().get(loss.directedLink() & 1).stream()
             .anyMatch(
                 traffic ->
-                    isFullSince(traffic, loss.onsetMs())
+                    describeLoadSince(loss.onsetMs()).isFull(traffic)
                         || traffic.computeDiscardRate() >= MIN_DISCARDED_SHARE * loss.lossRate())
         || lowLoadMs < observation.getSliceLatencyMs(candidate.link)
         || loss.latestMs() < switches.getLowLoadStartMs(loss)
         || candidate.isCongested()
         || hasSymptom(Symptom.LATENCY)
         || hasSymptom(Symptom.REDUCED_RATE);
+  }
+
+  /** A fault that wins before any long flow is exported has a harm that no queue causes. */
+  private boolean mayBeUnsampledLoad() {
+    return (hasSymptom(Symptom.REDUCED_RATE) || hasSymptom(Symptom.LATENCY))
+        && observation.context().getEndMs() - flowConclusion.onsetMs()
+            >= observation.getSliceLatencyMs(candidate.link);
   }
 
   private boolean hasSymptom(Symptom symptom) {
@@ -160,17 +164,8 @@ final class SwitchAttribution {
         .isPresent();
   }
 
-  private boolean isFullSince(PortTraffic traffic, long onsetMs) {
-    Capacities capacities = observation.capacities();
-    double usual = capacities.getUsualUtilization(traffic.directedLink());
-    double utilization =
-        traffic.estimateUtilizationSince(
-            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS),
-            usual,
-            capacities.getSpeedGbps(candidate.link));
-    return traffic.toMs() > onsetMs
-        && utilization
-            >= Math.max(SwitchEvidence.BUSY_UTILIZATION, usual + SwitchEvidence.BUSY_RISE);
+  private PortLoad describeLoadSince(long onsetMs) {
+    return new PortLoad(ports, observation.capacities(), onsetMs);
   }
 
   private Conclusion concludeFromLoss(PacketLoss loss) {
@@ -214,14 +209,11 @@ final class SwitchAttribution {
       return Optional.of(replaceCause(Kind.OTHER_CAUSE, "the port is down"));
     }
     long onsetMs = flowConclusion.onsetMs();
-    List<PortTraffic> intervals =
-        ports.traffic().stream()
-            .flatMap(List::stream)
-            .filter(traffic -> traffic.toMs() >= onsetMs + MIN_OVERLAP_MS)
-            .toList();
+    PortLoad load = describeLoadSince(onsetMs);
+    List<PortTraffic> intervals = load.listIntervals();
     boolean isSilent = assessment.hasObjection(Category.SILENT_HOST);
     if ((isSilent ? ports.latestSampleMs() <= onsetMs : intervals.isEmpty())
-        && (!isFault || hasSymptom(Symptom.REDUCED_RATE))
+        && (!isFault || mayBeUnsampledLoad())
         && switches.ports.isPolled(candidate.link)
         && observation.context().getEndMs() - onsetMs < SAMPLE_TIMEOUT_MS) {
       return Optional.of(
@@ -235,7 +227,7 @@ final class SwitchAttribution {
             && intervals.stream()
                 .anyMatch(
                     traffic ->
-                        isFullSince(traffic, onsetMs)
+                        load.isFull(traffic)
                             && !(isFault
                                 && !hasSymptom(Symptom.FLAPPING)
                                 && observation.getUtilization(traffic.directedLink())

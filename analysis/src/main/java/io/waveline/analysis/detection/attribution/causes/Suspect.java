@@ -46,7 +46,8 @@ public record Suspect(
    *
    * @param sliceLatencyMs the time from the start of a long flow to the export of its first slice
    * @param isComplete false if nearby records are missing, or their sampling interval is in doubt
-   * @param samplingInterval the largest one of the slow flows in this window
+   * @param samplingInterval the largest one of the slow flows in this window, or 1 if port counters
+   *     show that no unsampled flows fill the link
    */
   public record Load(
       List<Direction> directions,

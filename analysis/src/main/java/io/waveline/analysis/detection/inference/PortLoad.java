@@ -1,0 +1,38 @@
+package io.waveline.analysis.detection.inference;
+
+import io.waveline.analysis.detection.ports.LinkPorts;
+import io.waveline.analysis.detection.ports.PortTraffic;
+import java.util.List;
+
+/** What a link's port counters show of its load since {@code onsetMs}, sampled or not. */
+record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
+  /** An interval shows the load after an onset if it lasts this long beyond it. */
+  private static final long MIN_OVERLAP_MS = 4000;
+
+  /** Returns the intervals that show the load after the onset. */
+  List<PortTraffic> listIntervals() {
+    return ports.traffic().stream()
+        .flatMap(List::stream)
+        .filter(traffic -> traffic.toMs() >= onsetMs + MIN_OVERLAP_MS)
+        .toList();
+  }
+
+  /** Returns whether both directions are known to have had spare capacity and no discards. */
+  boolean hasSpareCapacity() {
+    List<PortTraffic> intervals = listIntervals();
+    return intervals.stream().map(PortTraffic::directedLink).distinct().count() == 2
+        && intervals.stream().noneMatch(traffic -> isFull(traffic) || traffic.discardCount() > 0);
+  }
+
+  boolean isFull(PortTraffic traffic) {
+    double usual = capacities.getUsualUtilization(traffic.directedLink());
+    double utilization =
+        traffic.estimateUtilizationSince(
+            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS),
+            usual,
+            capacities.getSpeedGbps(traffic.directedLink() >> 1));
+    return traffic.toMs() > onsetMs
+        && utilization
+            >= Math.max(SwitchEvidence.BUSY_UTILIZATION, usual + SwitchEvidence.BUSY_RISE);
+  }
+}
