@@ -189,7 +189,8 @@ final class DurationColumns {
         (index, durationMs) -> {
           LinkFlow flow = flows[index];
           float transferMs = ceiling.getMsPerOctet(flow) * flow.dataOctets();
-          if (durations[index].span instanceof SampledSpan span) {
+          SampledSpan span = durations[index].span;
+          if (span != null) {
             return span.getTransferShare(durationMs, transferMs, ceiling.spread.getLogVariance());
           }
           if (transferMs <= ceiling.delayMs) {
@@ -236,16 +237,16 @@ final class DurationColumns {
 
   /** Returns the probability that a wait of about {@code waitMs} has ended at a column's point. */
   float getShareAfterWait(int point, float waitMs) {
-    return durations[point / POINT_COUNT].span instanceof SampledSpan span
+    SampledSpan span = durations[point / POINT_COUNT].span;
+    return span != null
         ? span.getTimedOutShare(pointsMs[point], waitMs, Spread.MEDIUM.getLogVariance())
         : Spread.MEDIUM.getShareWithin(pointsMs[point], waitMs);
   }
 
   /** Returns the size with which a flow's timeouts grow. */
   float countTimeoutUnits(int flow) {
-    return durations[flow].span instanceof SampledSpan span
-        ? span.countTimeoutUnits(flows[flow])
-        : flows[flow].dataPackets();
+    SampledSpan span = durations[flow].span;
+    return span != null ? span.countTimeoutUnits(flows[flow]) : flows[flow].dataPackets();
   }
 
   private float[] createSlowed(Harm harm) {
@@ -338,7 +339,8 @@ final class DurationColumns {
     if (durations[flow].isStream()) {
       return durations[flow].getShareWithin(durationMs / (1 + addedMs / flows[flow].durationMs()));
     }
-    if (durations[flow].span instanceof SampledSpan span) {
+    SampledSpan span = durations[flow].span;
+    if (span != null) {
       // The active timeout cuts off long spans, whose narrow spread is therefore not that of a
       // wait.
       return span.getWaitedShare(
