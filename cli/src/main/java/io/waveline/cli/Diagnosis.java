@@ -26,6 +26,7 @@ final class Diagnosis {
     @JsonProperty("note")
     boolean isNote() {
       return check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
+          || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())
           || check.equals(GapCause.LINK_SETS.getLabel());
     }

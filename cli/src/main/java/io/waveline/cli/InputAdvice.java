@@ -80,6 +80,11 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d switches have ECMP groups in which no reported interface confirms a link's position",
               "%s",
               "If their next_hops are not in the order of the hardware's group, an alarm names a sibling of the faulty link; such alarms carry a caveat. To confirm the order, export egress interfaces from them.");
+      case IRREGULAR_UPLINKS ->
+          new InputAdvice(
+              "%,d switches number their uplinks in another order than most switches with the same neighbors",
+              "%s",
+              "Compare their ifindexes in links.csv with their LLDP tables. If two are exchanged, a fault on one of those links can raise an alarm on the other.");
       case SEQUENCE_NUMBERS ->
           new InputAdvice(
               "%,d exporters never change their sequence number, so coverage may omit their lost datagrams",

@@ -36,6 +36,7 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     /** The value is the recent share of records. */
     CONTRADICTED_PORTS,
     UNCONFIRMED_ECMP_ORDER,
+    IRREGULAR_UPLINKS,
     SEQUENCE_NUMBERS,
     IRREGULAR_SEQUENCE_NUMBERS,
     /** The value is the window's share of samples. */

@@ -83,6 +83,30 @@ class LocalizationTest {
   }
 
   @Test
+  void namesOnlyTheUplinksOfASwitchWhoseWrongSeedSpreadsABlackhole() {
+    fabric.reportsInterfaces = false;
+    warmUp();
+    for (int window = 0; window < 8; window++) {
+      // The flows within the rack show that its switch works.
+      for (int index = 0; index < 180; index++) {
+        fabric.extraFlows.add(fabric.new Flow(12 + index % 6, 12 + (index + 1) % 6));
+      }
+      fabric.runWindows(
+          1,
+          flow ->
+              flow.isStalled =
+                  flow.source / TestFabric.HOSTS_PER_RACK == 2
+                      && flow.destination / TestFabric.HOSTS_PER_RACK != 2
+                      && flow.key.sourcePort() % TestFabric.SPINE_COUNT == 0);
+    }
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .containsExactly(
+            "LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3] raised");
+  }
+
+  @Test
   void keepsTiedLinksOneSuspectForLongerThanBaselinesRemember() {
     fabric.statedHash = EcmpHash.OPAQUE;
     fabric.reportsInterfaces = false;

@@ -68,7 +68,10 @@ public final class Inference {
 
     List<OutlierFlow> records = summary.decodeFlows();
     ReportedHops reportedHops =
-        new ReportedHops(summary.getLinkReports(), observation.getTopology());
+        new ReportedHops(
+            summary.getLinkReports(),
+            watchlist.ports.findContradictedSwitches().keySet(),
+            observation.getTopology());
     List<WindowEvidence> evidences =
         Explainer.explainOutliers(
             List.copyOf(watchlist.candidates.values()),

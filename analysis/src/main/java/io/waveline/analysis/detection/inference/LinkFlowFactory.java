@@ -21,7 +21,6 @@ import java.util.Optional;
  */
 record LinkFlowFactory(
     int link,
-    WindowEvidence evidence,
     SampleRequest request,
     Map<Integer, WindowEvidence> causesByLink,
     Observation observation) {
@@ -59,7 +58,6 @@ record LinkFlowFactory(
         .min(
             Comparator.comparing((OutlierFlow record) -> record.hasFlag(OutlierFlow.ACK_ONLY))
                 .thenComparingDouble(record -> -record.octets()))
-        .filter(record -> !isOutlierOfOtherCause(record))
         .flatMap(
             record ->
                 Optional.of(describeFlow(record, findHostTraits(connection, longestMs)))
@@ -201,31 +199,18 @@ record LinkFlowFactory(
   private double estimateOtherCauseProbability(OutlierFlow record) {
     double probability = 0;
     for (int band = 0; band < Severity.BAND_COUNT; band++) {
-      probability += sumCauseRates(record, band, false);
+      probability += sumCauseRates(record, band);
     }
     return probability;
   }
 
-  /**
-   * Returns whether other causes made most outliers of the record's band on its paths. In their
-   * first windows and behind an opaque hash they are not masked, and their mechanism would be taken
-   * for the candidate's.
-   */
-  private boolean isOutlierOfOtherCause(OutlierFlow record) {
-    int band = record.getBand();
-    return band > Severity.MILD
-        && sumCauseRates(record, band, false)
-            > sumCauseRates(record, band, true) + observation.model().getBandRate(link, band)
-        && !isHostLink();
-  }
-
-  /** Returns the rate that the candidate, or the other causes, add to {@code band} on the paths. */
-  private double sumCauseRates(OutlierFlow record, int band, boolean isOwn) {
+  /** Returns the rate that the other causes add to {@code band} on the paths. */
+  private double sumCauseRates(OutlierFlow record, int band) {
     double rate = 0;
     for (int index = 0; index < record.hops().length; index++) {
       int hop = record.hops()[index];
-      WindowEvidence cause = isOwn ? evidence : causesByLink.get(hop >> 2);
-      if (cause != null && (hop >> 2 == link) == isOwn) {
+      WindowEvidence cause = causesByLink.get(hop >> 2);
+      if (cause != null && hop >> 2 != link) {
         rate +=
             cause.rates[Episode.getCell(hop & 3, band)]
                 * record.weights()[index]

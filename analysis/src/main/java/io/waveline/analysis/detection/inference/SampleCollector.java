@@ -7,14 +7,18 @@ import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.rounds.SampleRequest;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.Windows;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 
 /** Adds one window's flows and load to the sample of one candidate. */
 final class SampleCollector {
@@ -22,6 +26,7 @@ final class SampleCollector {
   /** The share of the link that one flow takes from which it is a bulk transfer. */
   private static final double MIN_BULK_SHARE = 0.005;
 
+  private final WindowEvidence evidence;
   private final Candidate candidate;
   private final SampleRequest request;
   private final Observation observation;
@@ -33,9 +38,10 @@ final class SampleCollector {
       SampleRequest request,
       Map<Integer, WindowEvidence> causesByLink,
       Observation observation) {
+    this.evidence = evidence;
     candidate = evidence.candidate;
     this.request = request;
-    factory = new LinkFlowFactory(candidate.link, evidence, request, causesByLink, observation);
+    factory = new LinkFlowFactory(candidate.link, request, causesByLink, observation);
     this.observation = observation;
   }
 
@@ -96,6 +102,8 @@ final class SampleCollector {
     for (int direction = 0; direction < 2; direction++) {
       addLoad(sample.getLoad(direction), direction);
     }
+    IntSet explainedHashes = findExplainedHashes();
+    records.removeIf(record -> explainedHashes.contains(record.hash()));
     List<LinkFlow> flows = new ArrayList<>();
     for (int first = 0, end = 0; first < records.size(); first = end) {
       while (end < records.size() && records.get(end).hash() == records.get(first).hash()) {
@@ -111,6 +119,28 @@ final class SampleCollector {
           .ifPresent(flows::add);
     }
     sample.addWindow(flows, maxFlowCount);
+  }
+
+  /**
+   * Returns the flow hashes of a core link's deep outliers that other causes explain. Those are not
+   * masked in their first windows or behind an opaque hash, and their mechanism would be taken for
+   * the candidate's.
+   */
+  private IntSet findExplainedHashes() {
+    return observation.getTopology().isHostLink(candidate.link)
+        ? IntSet.of()
+        : IntOpenHashSet.toSet(
+            evidence.members.stream()
+                .filter(member -> member.flow.record.getBand() > Severity.MILD)
+                .collect(
+                    Collectors.toMap(
+                        member -> member.flow.record.hash(),
+                        member -> member.unexplainedShare,
+                        Math::max))
+                .entrySet()
+                .stream()
+                .filter(entry -> entry.getValue() < 0.5)
+                .mapToInt(Map.Entry::getKey));
   }
 
   /**

@@ -50,16 +50,20 @@ final class SiblingEvidence {
 
   /**
    * A sibling that gets an alarm had a fault of its own. It may have made the others look slow,
-   * which those without flows of their own could never refute, so that evidence is discarded.
+   * which those that {@code lacksOwnFlows} selects by index could never refute, so that evidence is
+   * discarded.
    */
-  void addEvidence(int group, float[] increments) {
+  void addEvidence(int group, float[] increments, IntPredicate lacksOwnFlows) {
     boolean hasNewAlarm =
         IntStream.range(0, sums[group].length)
             .anyMatch(
                 index -> increments[index] == NOT_COMPARED && sums[group][index] != NOT_COMPARED);
     sums[group] = Arrays.copyOf(sums[group], increments.length);
     for (int index = 0; index < increments.length; index++) {
-      float sum = hasNewAlarm ? Math.max(0, sums[group][index]) : sums[group][index];
+      float sum =
+          hasNewAlarm && lacksOwnFlows.test(index)
+              ? Math.max(0, sums[group][index])
+              : sums[group][index];
       sums[group][index] =
           increments[index] == NOT_COMPARED
               ? NOT_COMPARED

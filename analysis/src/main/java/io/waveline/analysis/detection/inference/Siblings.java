@@ -194,7 +194,26 @@ final class Siblings {
         increments[index] = SiblingEvidence.NOT_COMPARED;
       }
     }
-    candidate.episode.siblings.addEvidence(group, increments);
+    candidate.episode.siblings.addEvidence(
+        group,
+        increments,
+        index ->
+            sharesMostOutliers(
+                directedLinks[index] >> 1,
+                shared.getOrDefault(directedLinks[index] >> 1, noCounts),
+                firstBand));
+  }
+
+  private boolean sharesMostOutliers(int link, float[] shared, int firstBand) {
+    double balance = 0;
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      for (int band = firstBand; band < BAND_COUNT; band++) {
+        balance +=
+            2 * shared[Episode.getCell(channel, band)]
+                - observation.counts().getOutlierCount(link, channel, band);
+      }
+    }
+    return balance > 0;
   }
 
   /**

@@ -19,8 +19,11 @@ public final class LocationEvidence {
   /** The gain that must remain when another link is the cause, in nats. */
   private static final double MARGIN = 6;
 
-  /** The same if the other link has the higher gain, so that there would be two faults. */
-  private static final double SECOND_FAULT_MARGIN = 14;
+  /**
+   * The same if the other link has the higher gain, so that a second fault must rule out chance by
+   * itself.
+   */
+  private static final double SECOND_FAULT_MARGIN = 24;
 
   private static final int HALVING_WINDOWS = 24;
 

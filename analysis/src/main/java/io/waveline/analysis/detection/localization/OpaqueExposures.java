@@ -5,6 +5,7 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import java.util.stream.IntStream;
@@ -47,37 +48,34 @@ final class OpaqueExposures {
   }
 
   /**
-   * A slow flow that may cross both links counts by how much more of the candidate's flows are
-   * slow.
+   * The slow flows of a channel that may cross both links count by how far its rate exceeds what
+   * the rival can cause among them.
    */
   private static double computeCrossingGain(
       WindowEvidence evidence, WindowEvidence rival, Observation observation) {
     int link = evidence.candidate.link;
-    double[] ownRates = new double[CHANNEL_COUNT];
-    for (Member member : evidence.members) {
-      ownRates[member.channel] +=
-          member.responsibility
-              * evidence.getScale(member)
-              / Math.max(1, evidence.getTestedCount(member.getCell()));
-    }
     double[] rivalRates = estimateMaxRates(rival);
     double gain = 0;
-    for (Member member : evidence.members) {
-      int directions = findPossibleDirections(member, rival.candidate.link);
-      if (directions != 0) {
-        int band = member.flow.record.getBand();
-        double nullRate = observation.model().getBandRate(link, band);
-        double rivalRate =
-            Math.max((directions & 1) * rivalRates[0], (directions >> 1) * rivalRates[1]);
-        gain +=
-            member.responsibility
-                * evidence.getScale(member)
-                * FastLog.log(
-                    Math.max(
-                        1,
-                        (Math.min(1, ownRates[member.channel]) + nullRate)
-                            / (rivalRate + nullRate)))
-                / observation.model().getDispersion(link, band);
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      double ownRate = 0;
+      double count = 0;
+      double nullRateSum = 0;
+      double rivalRateSum = 0;
+      for (Member member : evidence.members) {
+        double slowCount =
+            member.channel == channel ? member.responsibility * evidence.getScale(member) : 0;
+        ownRate += slowCount / Math.max(1, evidence.getTestedCount(member.getCell()));
+        if (slowCount > 0 && mayCross(member, rival.candidate.link)) {
+          int band = member.flow.record.getBand();
+          double weight = slowCount / observation.model().getDispersion(link, band);
+          count += weight;
+          nullRateSum += weight * observation.model().getBandRate(link, band);
+          rivalRateSum += weight * computeMaxRate(member, rival.candidate.link, rivalRates);
+        }
+      }
+      double ownRateSum = count * Math.min(1, ownRate);
+      if (ownRateSum > rivalRateSum) {
+        gain += count * FastLog.log((ownRateSum + nullRateSum) / (rivalRateSum + nullRateSum));
       }
     }
     return gain;
@@ -111,7 +109,7 @@ final class OpaqueExposures {
     double[] unexplainedCounts = new double[counts.length];
     double[] squaredCounts = new double[counts.length];
     for (Member member : evidence.members) {
-      if (member.weight > 0 && findPossibleDirections(member, rivalLink) == 0) {
+      if (member.weight > 0 && !mayCross(member, rivalLink)) {
         double count = member.weight * evidence.getScale(member);
         counts[member.getCell()] += count;
         squaredCounts[member.getCell()] += count * member.weight;
@@ -143,16 +141,33 @@ final class OpaqueExposures {
     return gain;
   }
 
-  /** Returns a bit for each direction in which the member's data or ACKs may cross {@code link}. */
-  private static int findPossibleDirections(Member member, int link) {
+  private static boolean mayCross(Member member, int link) {
     int[] hops = member.flow.record.hops();
-    int directions = 0;
     for (int index = 0; index < hops.length; index++) {
       if (hops[index] >> 2 == link && member.flow.weights[index] > 0) {
-        directions |= 1 << (hops[index] & 1);
+        return true;
       }
     }
-    return directions;
+    return false;
+  }
+
+  /**
+   * Returns the highest probability that {@code link}, with {@code rates} by direction, hurts the
+   * member. The first hash of the opposite path is independent of the member's own path, and so
+   * sends half of such flows over one link at most.
+   */
+  private static double computeMaxRate(Member member, int link, double[] rates) {
+    int[] hops = member.flow.record.hops();
+    double rate = 0;
+    for (int index = 0; index < hops.length; index++) {
+      int weight = member.flow.weights[index];
+      if (hops[index] >> 2 == link && weight > 0) {
+        boolean isIndependent =
+            weight < LinkRows.FULL_WEIGHT && ((hops[index] ^ member.channel) & 2) != 0;
+        rate = Math.max(rate, rates[hops[index] & 1] / (isIndependent ? 2 : 1));
+      }
+    }
+    return rate;
   }
 
   /** Returns the most scored flows that have the outliers of {@code counts} in {@code channel}. */

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.localization;
 
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.ParallelLinks;
+import io.waveline.analysis.detection.inference.SlowTiers;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.PortCheck;
@@ -53,14 +54,16 @@ public final class Positions {
             location,
             findCrossedLinks(evidence.candidate, evidenceByLink),
             "links of one switch have the same impairment in opposite directions, as one cable has if links.csv exchanges their interfaces");
+    location =
+        addLinks(
+            location,
+            listGroups(SlowTiers.findSpreadDirections(evidence.candidate, topology)),
+            "the links of one switch to one tier are slow alike, as one faulty link makes them if the switch's hash or routes are misstated");
     if (contradictedSwitches.isEmpty()) {
       return location;
     }
     IntStream ownGroups =
-        IntStream.of(2 * link, 2 * link + 1)
-            .filter(this::isContradicted)
-            .flatMap(directedLink -> PossiblePaths.listGroupLinks(topology, directedLink))
-            .map(directedLink -> directedLink >> 1);
+        listGroups(IntStream.of(2 * link, 2 * link + 1).filter(this::isContradicted));
     return addLinks(
         location,
         IntStream.concat(ownGroups, findAlternatives(evidence, this::listUncontradictedHops)),
@@ -92,12 +95,18 @@ public final class Positions {
                 : "."));
   }
 
-  /** Adds the contradicted switches, and those whose stated hash selects among unreported links. */
+  /**
+   * Adds the contradicted and the irregular switches, and those whose stated hash selects among
+   * unreported links.
+   */
   public void addProblems(InputProblem.Collector problems) {
     contradictedSwitches.forEach(
         (device, share) ->
             problems.addSubject(
                 InputProblem.Kind.CONTRADICTED_PORTS, topology.getDeviceName(device), share));
+    for (int device : UplinkOrders.findIrregularSwitches(topology)) {
+      problems.addSubject(InputProblem.Kind.IRREGULAR_UPLINKS, topology.getDeviceName(device), 0);
+    }
     for (int device = 0; device < topology.getSwitchCount(); device++) {
       if (!reportsEgress(device)
           && topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE
@@ -114,6 +123,12 @@ public final class Positions {
         && !isConfirmed(2 * link)
         && topology.getDevice(topology.getSourceDevice(2 * link)).ecmpHash() == EcmpHash.OPAQUE
         && PossiblePaths.listGroupLinks(topology, 2 * link).anyMatch(other -> other != 2 * link);
+  }
+
+  private IntStream listGroups(IntStream directedLinks) {
+    return directedLinks
+        .flatMap(directedLink -> PossiblePaths.listGroupLinks(topology, directedLink))
+        .map(directedLink -> directedLink >> 1);
   }
 
   private boolean hasUnconfirmedGroup(int device) {

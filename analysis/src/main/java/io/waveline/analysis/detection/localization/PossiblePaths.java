@@ -72,6 +72,16 @@ final class PossiblePaths {
         .map(link -> link >> 1);
   }
 
+  /** Returns the possible links of the hops of the member's path that are not known. */
+  IntStream findUncertainLinks(Member member) {
+    int role = member.channel >> 1;
+    return traceFlow(member.flow, role, listKnownHops(member.flow, role)).stream()
+        .map(LinkBundle::directedLinks)
+        .filter(links -> links.length > 1)
+        .flatMapToInt(IntStream::of)
+        .map(link -> link >> 1);
+  }
+
   private List<LinkBundle> traceFlow(SlowFlow flow, int role, IntStream knownHops) {
     if (tracer == null) {
       BitSet switches = new BitSet();

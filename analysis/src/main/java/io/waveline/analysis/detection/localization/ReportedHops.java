@@ -9,17 +9,32 @@ import io.waveline.analysis.detection.rounds.ReportKeys;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
+import java.util.Set;
 
 /** The true hops of flows behind opaque hashes, from the interfaces in their other records. */
 public final class ReportedHops {
   private final CounterMap linkReports;
   private final long[] reportKeys;
   private final Topology topology;
+  private final Set<Integer> contradictedSwitches;
 
-  public ReportedHops(CounterMap linkReports, Topology topology) {
+  /**
+   * Ignores the links of {@code contradictedSwitches}, whose interfaces the inventory misstates.
+   */
+  public ReportedHops(
+      CounterMap linkReports, Set<Integer> contradictedSwitches, Topology topology) {
+    this.contradictedSwitches = contradictedSwitches;
     this.topology = topology;
     this.linkReports = linkReports;
-    reportKeys = linkReports.getSortedKeys();
+    reportKeys =
+        Arrays.stream(linkReports.getSortedKeys())
+            .filter(key -> isTrusted(ReportKeys.getHop(key) >> 2))
+            .toArray();
+  }
+
+  private boolean isTrusted(int link) {
+    return !contradictedSwitches.contains(topology.getSourceDevice(2 * link))
+        && !contradictedSwitches.contains(topology.getTargetDevice(2 * link));
   }
 
   /**

@@ -248,7 +248,7 @@ final class RivalFits {
         shares.keySet().intStream().filter(link -> shares.get(link) >= UNWATCHED_SHARE);
     IntStream.concat(
             sharedLinks,
-            evidence.isSelected() && evidence.isOpaque()
+            evidence.isSelected() && observation.counts().hasOpaqueFlows()
                 ? findUncertainLinks(evidence)
                 : IntStream.empty())
         .filter(link -> !evidenceByLink.containsKey(link))
@@ -256,17 +256,12 @@ final class RivalFits {
         .forEach(link -> evidence.comparisons.add(new Comparison(link, (float) gain, 0)));
   }
 
-  /** Returns the links that most slow flows may have crossed in place of the candidate. */
+  /** Returns the links that most slow flows may have crossed, at any hop of their path. */
   private IntStream findUncertainLinks(WindowEvidence evidence) {
     List<Member> sample = PossiblePaths.sampleSlowMembers(evidence);
     Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
     for (Member member : sample) {
-      if (member.weight < 1) {
-        paths
-            .findAlternatives(
-                evidence, member, PossiblePaths.listKnownHops(member.flow, member.channel >> 1))
-            .forEach(link -> counts.addTo(link, 1));
-      }
+      paths.findUncertainLinks(member).forEach(link -> counts.addTo(link, 1));
     }
     return counts
         .keySet()
