@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -81,8 +82,9 @@ public final class CpuQuota implements Cause {
         });
     double cosineSum = 0;
     double pairCount = 0;
-    for (long period : phasorsByPeriod.keySet()) {
-      Phasor first = phasorsByPeriod.get(period);
+    for (Map.Entry<Long, Phasor> entry : phasorsByPeriod.entrySet()) {
+      long period = entry.getKey();
+      Phasor first = entry.getValue();
       for (Phasor second :
           phasorsByPeriod.subMap(period + MIN_LAG, period + MAX_LAG + 1).values()) {
         cosineSum += first.real * second.real + first.imaginary * second.imaginary;
