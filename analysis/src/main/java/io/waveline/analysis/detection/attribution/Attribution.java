@@ -10,9 +10,12 @@ import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
 import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.CpuQuota;
+import io.waveline.analysis.detection.attribution.causes.FailingServers;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.detection.attribution.causes.NetworkStack;
 import io.waveline.analysis.detection.attribution.causes.OppositeQueue;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
+import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
@@ -53,6 +56,9 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                   new AddressFilter(),
                   new ConnectionOverhead(),
                   new PausingProcess(),
+                  new NetworkStack(),
+                  new FailingServers(),
+                  new SelectiveHarm(),
                   new UnknownCause()))
           .toList();
 

@@ -67,6 +67,10 @@ final class Accumulator {
     }
 
     candidate.quietWindowCount = isActive ? 0 : candidate.quietWindowCount + 1;
+    if (candidate.quietWindowCount == STALE_WINDOWS / 2 && candidate.alarm == null) {
+      // The next alarm must rule chance out with new flows.
+      candidate.limitScores(ONSET_SCORE);
+    }
     if (candidate.quietWindowCount == STALE_WINDOWS && candidate.getScore() >= ONSET_SCORE) {
       candidate.resetEvidence();
     } else if (previousScore == 0

@@ -32,8 +32,10 @@ record LinkFlowFactory(
   /** A SYN with options in VXLAN or Geneve, over IPv6 inside and outside. */
   private static final float MAX_TUNNELED_SYN_OCTETS = 170;
 
-  /** Just below the first timeout of a handshake (RFC 6298). */
+  /** The bounds of the first timeout of a handshake (RFC 6298). */
   private static final float MIN_SYN_RETRY_MS = 900;
+
+  private static final float MAX_SYN_RETRY_MS = 1100;
 
   /** A receiver acknowledges every second full segment (RFC 5681). */
   private static final float DATA_PACKETS_PER_ACK = 2;
@@ -126,7 +128,7 @@ record LinkFlowFactory(
           record.getCrossingProbability(link, isHostLink() && channel >= 2 ? 3 - channel : channel);
       traits |= probability > 0 ? 1 << channel : 0;
     }
-    if (record.level() == Severity.STALLED_LEVEL || isTunneledAttempt(record)) {
+    if (record.level() == Severity.STALLED_LEVEL || isRepeatedHandshake(record)) {
       traits |= LinkFlow.UNANSWERED;
     } else if (record.durationMs() >= LONG_RECORD_MS) {
       traits |=
@@ -144,14 +146,18 @@ record LinkFlowFactory(
         | (isServedByHost(record) ? LinkFlow.SERVED_BY_HOST : 0);
   }
 
-  /** Returns whether a slow record without TCP flags has only the retransmissions of a SYN. */
-  private static boolean isTunneledAttempt(OutlierFlow record) {
+  /**
+   * Returns whether a slow record has only the retransmissions of a tunneled SYN, or of a SYN-ACK.
+   * Their timeouts double, so their number determines the record's duration.
+   */
+  private static boolean isRepeatedHandshake(OutlierFlow record) {
+    double timeoutMs = record.durationMs() / Math.max(1, Math.scalb(0.5, record.packets()) - 1);
     return record.getBand() > Severity.MILD
-        && !record.hasFlag(
-            OutlierFlow.TCP_FLAGS | OutlierFlow.PACKET_SAMPLED | OutlierFlow.ACK_ONLY)
+        && !record.hasFlag(OutlierFlow.PACKET_SAMPLED)
+        && record.hasFlag(OutlierFlow.TCP_FLAGS) == record.hasFlag(OutlierFlow.SYN)
         && record.octets() <= MAX_TUNNELED_SYN_OCTETS * record.packets()
-        && record.durationMs()
-            >= MIN_SYN_RETRY_MS * Math.max(1, Math.scalb(0.5, record.packets()) - 1);
+        && timeoutMs >= MIN_SYN_RETRY_MS
+        && (timeoutMs <= MAX_SYN_RETRY_MS || !record.hasFlag(OutlierFlow.ACK_ONLY));
   }
 
   private int findHostTraits(List<OutlierFlow> connection, double longestMs) {

@@ -25,6 +25,7 @@ public final class GroupKey {
 
   private static final long SIZE_MASK = 63;
   private static final int SERVICE_SHIFT = 24;
+  private static final long REUSED_TCP = 3L << 30;
   private static final int PORT_SHIFT = 33;
   private static final long SIZE_POOL = 1L << 50;
   private static final long PATH_POOL = 1L << 51;
@@ -50,6 +51,19 @@ public final class GroupKey {
   /** Returns the result of {@link HostProfile#computeDistanceClass}. */
   public static int getDistanceClass(long key) {
     return ((int) (key >>> PATH_CLASS_SHIFT) & 0xffff) >>> HostProfile.SPEED_CLASS_BITS;
+  }
+
+  public static boolean isTcp(long key) {
+    return (key & REUSED_TCP) == 0 || isReusedTcp(key);
+  }
+
+  static boolean isReusedTcp(long key) {
+    return (key & REUSED_TCP) == REUSED_TCP;
+  }
+
+  /** Returns the group of the new TCP connections with this key's service, path and size. */
+  static long getNewConnections(long key) {
+    return key & ~REUSED_TCP;
   }
 
   public static int getSizeClass(long key) {

@@ -31,6 +31,8 @@ public final class PeerModel {
   /** A group borrows from neighboring size classes until it has this many records. */
   private static final int PREFERRED_RECORD_COUNT = 96;
 
+  private static final double MIN_REUSED_SHARE = 0.02;
+
   private static final double FLOOD_FACTOR = 1.8;
   private static final double FLOOD_SLACK = 6;
 
@@ -69,7 +71,7 @@ public final class PeerModel {
     List<Ranking> rankings = new ArrayList<>();
     groups.forEach(
         (key, histogram) -> {
-          float[] widened = borrowFromNeighbors(key, histogram);
+          float[] widened = borrowFromNeighbors(key, addNewConnections(key, histogram));
           if (sumCounts(widened) >= MIN_RECORD_COUNT) {
             rankings.add(rankGroup(key, densities.estimateDensity(key, widened), widened));
           }
@@ -88,6 +90,20 @@ public final class PeerModel {
       densitiesByKey.put(ranking.key, ranking.density);
     }
     return table;
+  }
+
+  /**
+   * Where a service hardly reuses connections, its records without a SYN may all be of stalled
+   * ones, which must not become their own peers.
+   */
+  private float[] addNewConnections(long key, float[] histogram) {
+    float[] others = GroupKey.isReusedTcp(key) ? groups.get(GroupKey.getNewConnections(key)) : null;
+    if (others == null || sumCounts(histogram) >= MIN_REUSED_SHARE * sumCounts(others)) {
+      return histogram;
+    }
+    float[] merged = histogram.clone();
+    addShifted(others, 0, merged);
+    return merged;
   }
 
   private Ranking rankGroup(long key, float[] density, float[] histogram) {

@@ -9,7 +9,10 @@ import io.waveline.analysis.detection.attribution.causes.AddressFilter;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
 import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
+import io.waveline.analysis.detection.attribution.causes.FailingServers;
+import io.waveline.analysis.detection.attribution.causes.NetworkStack;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
+import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.verdict.Symptom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,6 +87,58 @@ class BlockingCausesTest {
         flow -> (flow.startMs - ONSET_MS) / 7000 == 1, flow -> flow.durationMs += 7000);
 
     assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
+
+  @Test
+  void attributesAScanThatOutnumbersAllOtherFlowsToTheHost() {
+    link.impairFlows(
+        flow -> {
+          flow.blockPackets();
+          flow.isExported = flow.isNew && !flow.isServed;
+        });
+
+    assertCause(ConnectionFilter.class);
+  }
+
+  @Test
+  void attributesRequestsThatTimeOutToTheProcess() {
+    link.impairFlows(
+        flow -> flow.isServed && flow.drawFraction() < 0.15, flow -> flow.durationMs += 550);
+
+    assertCause(PausingProcess.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void attributesLossThatSparesNewOrOpenConnectionsToTheHost(boolean hitsNewConnections) {
+    link.impairFlows(flow -> flow.isNew == hitsNewConnections, flow -> flow.losePackets(0.05));
+
+    assertCause(SelectiveHarm.class);
+  }
+
+  @Test
+  void cannotTellADelayOfAHashOfTheFlowsFromAReceiveQueue() {
+    link.impairFlows(flow -> flow.drawFraction() < 0.25, flow -> flow.addLatency(8));
+
+    assertCause(NetworkStack.class);
+  }
+
+  @Test
+  void attributesTheStallsOfTwoServersOnACoreLinkToThem() {
+    link.isHostLink = false;
+    link.impairFlows(flow -> flow.peer < 8, Flow::blockPackets);
+
+    assertOnlyCause(FailingServers.class);
+  }
+
+  @Test
+  void waitsForMoreThanTenStalledFlowsOnACoreLink() {
+    link.isHostLink = false;
+    link.impairFlows(flow -> (flow.startMs - ONSET_MS) % 3000 == 0, Flow::blockPackets);
+    assertOnlyCause(FailingServers.class);
+
+    link.impairFlows(flow -> (flow.startMs - ONSET_MS) % 1000 == 0, Flow::blockPackets);
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
   }
 
   private static boolean isAttempt(Flow flow) {

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.attribution.sample.Stalls;
 import io.waveline.analysis.detection.scoring.FastLog;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,10 +78,25 @@ public final class AddressFilter implements Cause {
                 : "some peers or racks get no answer, and the others do"));
   }
 
-  /** Returns the evidence that one port of one peer both answers and does not. */
+  /** Returns the evidence that single ports of peers answer some attempts and not others. */
   static double computeEndpointEvidence(LinkFault fault) {
-    return computeMixingEvidence(
-        listExposedFlows(fault), flow -> flow.peer() << Short.SIZE | flow.servicePort());
+    List<LinkFlow> flows = listExposedFlows(fault);
+    ToIntFunction<LinkFlow> endpoint = flow -> flow.peer() << Short.SIZE | flow.servicePort();
+    long mixedCount =
+        groupFlows(flows, endpoint).stream()
+            .filter(
+                outcomes ->
+                    outcomes.hasStalls() && outcomes.otherCounts[0] + outcomes.otherCounts[1] > 0)
+            .count();
+    return Math.min((double) mixedCount, computeMixingEvidence(flows, endpoint));
+  }
+
+  private static Collection<Outcomes> groupFlows(
+      List<LinkFlow> flows, ToIntFunction<LinkFlow> group) {
+    Map<Integer, Outcomes> groups = new TreeMap<>();
+    flows.forEach(
+        flow -> groups.computeIfAbsent(group.applyAsInt(flow), _ -> new Outcomes()).addFlow(flow));
+    return groups.values();
   }
 
   private static double compareGroups(List<LinkFlow> flows) {
@@ -106,19 +122,16 @@ public final class AddressFilter implements Cause {
    * without TCP flags may be of an open connection, which a stateful filter spares.
    */
   private static double computeMixingEvidence(List<LinkFlow> flows, ToIntFunction<LinkFlow> group) {
-    Map<Integer, Outcomes> groups = new TreeMap<>();
+    Collection<Outcomes> groups = groupFlows(flows, group);
     Outcomes all = new Outcomes();
-    for (LinkFlow flow : flows) {
-      groups.computeIfAbsent(group.applyAsInt(flow), _ -> new Outcomes()).addFlow(flow);
-      all.addFlow(flow);
-    }
+    flows.forEach(all::addFlow);
     double blockedShare =
-        (0.5 + groups.values().stream().filter(Outcomes::hasStalls).count()) / (1 + groups.size());
+        (0.5 + groups.stream().filter(Outcomes::hasStalls).count()) / (1 + groups.size());
     double grouped =
         DoubleStream.of(0.1, 0.3, 0.6, 1 - EXCEPTION_SHARE)
             .map(
                 newShare ->
-                    groups.values().stream()
+                    groups.stream()
                         .mapToDouble(outcomes -> outcomes.computeMixture(blockedShare, newShare))
                         .reduce(0, Double::sum))
             .max()

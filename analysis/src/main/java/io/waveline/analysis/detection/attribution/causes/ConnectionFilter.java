@@ -30,7 +30,7 @@ public final class ConnectionFilter implements Cause {
   private static final double HASH_EVIDENCE = 18;
 
   /** The grids let the share of accepted retransmissions fall short by this factor. */
-  private static final double RESUMED_TOLERANCE = 0.45;
+  private static final double RESUMED_TOLERANCE = 0.4;
 
   /** The log odds against all of a host's processes exiting without a reset. */
   private static final double EXIT_EVIDENCE = 4;
@@ -72,7 +72,7 @@ public final class ConnectionFilter implements Cause {
     if (!suspect.isHostLink() || fault.flows().listFlows().stream().noneMatch(Stalls::isStalled)) {
       return Optional.empty();
     }
-    Fit fit = fitFlows(fault);
+    Fit fit = fitFlows(suspect, fault);
     double evidence = fault.compareWith(fit);
     return Optional.of(
         new Comparison(
@@ -85,14 +85,18 @@ public final class ConnectionFilter implements Cause {
                     : "only new connections get no answer, or a late one"));
   }
 
-  private static Fit fitFlows(LinkFault fault) {
+  private static Fit fitFlows(Suspect suspect, LinkFault fault) {
     FlowSelection flows = fault.flows();
     Fit similar = fault.outage().fit();
+    // A scan adds flows, and its probes may fail at ports that the host also uses.
+    double scanEvidence =
+        suspect.load().directions().stream().anyMatch(Suspect.Direction::hasArrivalSurge)
+            ? 0
+            : Math.clamp(AddressFilter.computeEndpointEvidence(fault), 0, HASH_EVIDENCE);
     Fit scan =
         flows
             .refineFit(createSteadyMechanism(Scope.HOST_AS_CLIENT), similar)
-            .addLogPrior(
-                -Math.clamp(AddressFilter.computeEndpointEvidence(fault), 0, HASH_EVIDENCE));
+            .addLogPrior(-scanEvidence);
     Fit lostState =
         flows
             .scaleExposures(flow -> flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 0 : 1)
@@ -120,7 +124,7 @@ public final class ConnectionFilter implements Cause {
    */
   private static double computeLogWeight(Harm harm) {
     double waitSeconds = harm.getValue(WAIT_MS) / 1000;
-    double firstRetryShare = harm.getValue(RESUMED_SHARE) / (1 + waitSeconds * waitSeconds);
+    double firstRetryShare = harm.getValue(RESUMED_SHARE) / (1 + waitSeconds);
     boolean isHash =
         firstRetryShare < RESUMED_TOLERANCE * (1 - harm.getValue(SHARE))
             || (harm.isIntermittent() && harm.getValue(RESUMED_SHARE) < 0.5);

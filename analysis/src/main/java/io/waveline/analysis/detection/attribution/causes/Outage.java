@@ -8,6 +8,7 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS
 
 import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.Recurrence;
@@ -23,7 +24,7 @@ public record Outage(Fit fit, Recurrence recurrence) {
    */
   private static final Mechanism ANY =
       createMechanism(Scope.BOTH_DIRECTIONS, Scope.UP, Scope.DOWN, Scope.HOST_AS_SERVER)
-          .withPrior(harm -> harm.getValue(BLOCKING) == 1 ? -NEW_CONNECTIONS_EVIDENCE : 0);
+          .withPrior(Outage::computeLogWeight);
 
   private static final Mechanism FLAPPING =
       ANY.withRequired(SWITCHES_PER_SECOND).withRange(SHARE, 0.75, 1);
@@ -37,6 +38,16 @@ public record Outage(Fit fit, Recurrence recurrence) {
             .withRange(WAIT_MS, 100, Double.MAX_VALUE)
             .withOptional(SHARE)
             .withOptional(RESUMED_SHARE));
+  }
+
+  /** A link that returns lets attempts succeed, or has stalled established connections too. */
+  private static double computeLogWeight(Harm harm) {
+    if (harm.getValue(BLOCKING) > 1) {
+      return 0;
+    }
+    return harm.isIntermittent() && harm.getValue(RESUMED_SHARE) < 0.5
+        ? Double.NEGATIVE_INFINITY
+        : -NEW_CONNECTIONS_EVIDENCE;
   }
 
   static Outage fitFlows(FlowSelection flows) {

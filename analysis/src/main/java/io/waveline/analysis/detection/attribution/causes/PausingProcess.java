@@ -1,18 +1,31 @@
 package io.waveline.analysis.detection.attribution.causes;
 
+import static io.waveline.analysis.detection.attribution.model.Parameter.BLOCKING;
+import static io.waveline.analysis.detection.attribution.model.Parameter.CONSTANT_WAIT;
+import static io.waveline.analysis.detection.attribution.model.Parameter.RESUMED_SHARE;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SWITCHES_PER_SECOND;
 import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
 
+import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.Stalls;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * A server process stops again and again, as for garbage collection. Its kernel still completes
- * handshakes, so a request waits for the end of the pause and not for a retransmission.
+ * A process makes some requests wait: all in bursts, as for garbage collection, or a share of them
+ * for one timeout. Its kernel still completes handshakes, so no wait ends with a retransmission.
  */
 public final class PausingProcess implements Cause {
+  /** The log odds against an application's timeout that is as short as TCP's. */
+  private static final double SHORT_TIMEOUT_EVIDENCE = 24;
+
+  private static final double MAX_SHORT_TIMEOUT_MS = 300;
+
   private static final Mechanism PAUSES =
       LinkFault.addModelError(
           Mechanism.create(Scope.HOST_AS_SERVER)
@@ -20,9 +33,19 @@ public final class PausingProcess implements Cause {
               .withRequired(SWITCHES_PER_SECOND)
               .withOptional(SHARE));
 
+  private static final Mechanism TIMEOUTS =
+      LinkFault.addModelError(
+          Mechanism.create(Scope.HOST_AS_SERVER, Scope.HOST_AS_CLIENT)
+              .withRange(WAIT_MS, 80, 4000)
+              .withRequired(CONSTANT_WAIT)
+              .withOptional(SHARE)
+              .withPrior(
+                  harm ->
+                      harm.getValue(WAIT_MS) < MAX_SHORT_TIMEOUT_MS ? -SHORT_TIMEOUT_EVIDENCE : 0));
+
   @Override
   public String getName() {
-    return "a process that pauses";
+    return "a process that pauses or times out";
   }
 
   @Override
@@ -32,21 +55,29 @@ public final class PausingProcess implements Cause {
 
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
-    if (!suspect.isHostLink() || !fault.fit().harm().isIntermittent()) {
+    FlowSelection flows = fault.flows();
+    if (!suspect.isHostLink()
+        || flows.listFlows().stream().noneMatch(Stalls::isStalled)
+        || hasUnansweredAttempts(fault.fit().harm())) {
       return Optional.empty();
     }
-    double evidence =
-        fault.compareWith(
-            fault
-                .flows()
-                .fitMechanism(PAUSES)
-                .addLogPrior(fault.outage().recurrence().getSharedEvidence()));
+    Fit fit = flows.fitMechanism(TIMEOUTS);
+    if (fault.fit().harm().isIntermittent()) {
+      double sharedEvidence = fault.outage().recurrence().getSharedEvidence();
+      fit = Fit.selectBest(Stream.of(fit, flows.fitMechanism(PAUSES).addLogPrior(sharedEvidence)));
+    }
+    double evidence = fault.compareWith(fit);
     return Optional.of(
         new Comparison(
             evidence,
             Category.HOST,
             isRuledOut(evidence)
                 ? "its kernel would still answer"
-                : "requests wait in bursts, without a sign of lost packets"));
+                : "some requests wait about %s ms, without a sign of lost packets"
+                    .formatted(Figures.formatNumber(fit.harm().getValue(WAIT_MS)))));
+  }
+
+  private static boolean hasUnansweredAttempts(Harm harm) {
+    return harm.getValue(BLOCKING) > 0 && harm.getValue(RESUMED_SHARE) < 0.5;
   }
 }

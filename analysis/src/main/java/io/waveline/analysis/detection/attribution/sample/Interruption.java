@@ -12,6 +12,11 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
   /** Exporters' clocks differ, so the bounds are uncertain by this much. */
   private static final long BOUNDARY_ERROR_MS = 600;
 
+  /**
+   * Connections survive a pause of the host, so that its records span it, for at most this long.
+   */
+  private static final long MAX_SPANNED_MS = 30_000;
+
   /** A flow that the host sends or answers in time outweighs this many stalled flows. */
   private static final int SENT_FLOW_WEIGHT = 3;
 
@@ -28,7 +33,9 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
       if (Stalls.isStartedWithHost(flow)) {
         lastSentMs = Math.max(lastSentMs, flow.startMs());
       }
-      if (Stalls.isStartedWithHost(flow) ? Stalls.isBlocked(flow) : Stalls.isStalled(flow)) {
+      if (Stalls.isStartedWithHost(flow)
+          ? Stalls.isBlocked(flow) && !flow.hasTrait(LinkFlow.PACKET_SAMPLED)
+          : Stalls.isStalled(flow)) {
         sum++;
       } else if ((Stalls.isStartedWithHost(flow) || Stalls.isAcknowledged(flow))
           && !Stalls.isContinued(flow)) {
@@ -48,8 +55,15 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
     }
     long fromMs = longest.getFirst().getExposureMs();
     long toMs = longest.getLast().getExposureMs();
+    boolean isSpanned =
+        longest.stream()
+                .filter(flow -> Stalls.isStartedWithHost(flow) && Stalls.isBlocked(flow))
+                .count()
+            > longest.size() / 4;
     boolean isSilent = lastSentMs <= (fromMs + toMs) / 2;
-    if (!isSilent && lastSuccessMs <= toMs - BOUNDARY_ERROR_MS) {
+    if (!isSilent
+        && (lastSuccessMs <= toMs - BOUNDARY_ERROR_MS
+            || (isSpanned && toMs - fromMs > MAX_SPANNED_MS))) {
       // The host is running, and its flows have not recovered.
       return Optional.empty();
     }

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.attribution.sample;
 
 import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,6 +21,9 @@ public record Recurrence(double stallEvidence, double silenceEvidence) {
 
   /** The log odds against a second, unrelated interruption of one host within the sample's time. */
   private static final double MAX_GAP_EVIDENCE = 20;
+
+  /** This many records with inexact times can split one gap. */
+  private static final int STRAY_FLOW_COUNT = 2;
 
   public static Recurrence measureGaps(List<LinkFlow> flows) {
     double silenceEvidence = sumEvidence(findGaps(flows, Stalls::isStartedWithHost));
@@ -48,10 +52,14 @@ public record Recurrence(double stallEvidence, double silenceEvidence) {
     while (!gaps.getLast().hasStalls()) {
       gaps.removeLast();
     }
-    if (!allGaps.getFirst().hasStalls()) {
-      gaps.sort(Comparator.comparingInt(gap -> -gap.stalledCount));
-    }
-    gaps.removeFirst();
+    int skipped =
+        allGaps.getFirst().hasStalls()
+            ? 0
+            : gaps.indexOf(Collections.max(gaps, Comparator.comparingInt(Gap::stalledCount)));
+    gaps.subList(
+            Math.max(0, skipped - STRAY_FLOW_COUNT),
+            Math.min(gaps.size(), skipped + STRAY_FLOW_COUNT + 1))
+        .clear();
     double totalMs = 1.0 + gaps.stream().mapToLong(Gap::durationMs).sum();
     double totalWeight = gaps.stream().mapToDouble(Gap::weight).reduce(1, Double::sum);
     double sum = 0;

@@ -1,5 +1,7 @@
 package io.waveline.analysis.detection.attribution.sample;
 
+import io.waveline.analysis.detection.scoring.GroupKey;
+
 /** What a flow shows about whether its link passed packets when it began. */
 public final class Stalls {
   /** A slow flow counts as stalled from TCP's usual minimum timeout on. */
@@ -30,7 +32,9 @@ public final class Stalls {
     return isShort(flow)
         && !flow.hasTrait(LinkFlow.UNANSWERED)
         && (flow.hasTrait(LinkFlow.NEW_CONNECTION)
-            || (flow.hasTrait(LinkFlow.REUSED_CONNECTION) && flow.dataPackets() > 1));
+            || (GroupKey.isTcp(flow.groupKey())
+                && !flow.hasTrait(LinkFlow.PACKET_SAMPLED)
+                && flow.dataPackets() > 1));
   }
 
   /** Returns whether the record's start is only that of a slice of a long connection. */

@@ -1,0 +1,92 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
+import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
+import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.SPARES_PACED;
+import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
+
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.verdict.Symptom;
+import java.util.Optional;
+
+/**
+ * Packets wait inside the host, which switches cannot tell from a delay on its link: all of them
+ * briefly, as for coalesced interrupts, or those of one overloaded receive queue for longer.
+ */
+public final class NetworkStack implements Cause {
+  private static final double MAX_INTERRUPT_DELAY_MS = 0.45;
+
+  /** A full ring of 4,096 packets, at 160,000 packets a second. */
+  private static final double MAX_RING_DELAY_MS = 25;
+
+  /** A NIC spreads its flows over at least four queues. */
+  private static final double MAX_QUEUE_SHARE = 0.3;
+
+  /**
+   * A delay of about one timestamp tick fits a slow stack better than its factor does, by up to
+   * this many nats for each flow, because the healthy durations of small flows are not resolved.
+   */
+  private static final double BRIEF_DELAY_ERROR = 0.12;
+
+  private static final Mechanism SLOW_STACK =
+      LinkFault.addModelError(
+          Mechanism.create(Scope.BOTH_DIRECTIONS)
+              .withRange(FACTOR, 1.1, 20)
+              .withOptional(SPARES_PACED)
+              .withRange(WAIT_MS, 0, 5));
+
+  @Override
+  public String getName() {
+    return "the host's network stack";
+  }
+
+  @Override
+  public double getWeeklyCount() {
+    return 5000;
+  }
+
+  @Override
+  public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
+    Harm harm = fault.fit().harm();
+    FlowSelection flows = fault.flows();
+    double resolutionMs =
+        flows.listFlows().stream().mapToDouble(LinkFlow::resolutionMs).min().orElse(0);
+    boolean isBrief =
+        fault.getSymptom() == Symptom.LATENCY
+            && harm.getValue(DELAY_MS) <= MAX_INTERRUPT_DELAY_MS + Math.min(1, resolutionMs);
+    if (!suspect.isHostLink() || !(isBrief || isReceiveQueue(harm))) {
+      return Optional.empty();
+    }
+    // A host whose traffic is new has no baseline that shows its stack to have been faster.
+    double evidence =
+        isReceiveQueue(harm)
+                || suspect.load().directions().stream().anyMatch(Suspect.Direction::hasArrivalSurge)
+            ? 0
+            : Math.max(
+                0,
+                fault.compareWith(flows.fitMechanism(SLOW_STACK))
+                    - BRIEF_DELAY_ERROR * flows.indexes().length);
+    return Optional.of(
+        new Comparison(
+            evidence,
+            Category.HOST_CEILING,
+            isRuledOut(evidence)
+                ? "a slow stack would slow large flows as much as small ones"
+                : "%s flows lose about %s ms in each round trip"
+                    .formatted(
+                        fault.hurtsMostFlows() ? "its" : "a hash of its",
+                        Figures.formatNumber(harm.getValue(DELAY_MS)))));
+  }
+
+  private static boolean isReceiveQueue(Harm harm) {
+    double delayMs = harm.getValue(DELAY_MS);
+    return harm.getValue(SHARE) <= MAX_QUEUE_SHARE
+        && delayMs > MAX_INTERRUPT_DELAY_MS
+        && delayMs <= MAX_RING_DELAY_MS;
+  }
+}
