@@ -203,7 +203,8 @@ public final class AttemptLeader {
     boolean isRebalanceDue = followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS;
     if (restartReason != null || isRebalanceDue) {
       rebalanceAgeMs = 0;
-    } else if (countRoundMs < AttemptReport.LONG_COUNT_ROUND_MS
+    } else if (hasBacklog
+        || countRoundMs < AttemptReport.LONG_COUNT_ROUND_MS
         || shardLoads.isEmpty()
         || shardLoads.equals(plannedLoads)) {
       return;
