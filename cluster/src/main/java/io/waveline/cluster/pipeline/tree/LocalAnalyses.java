@@ -23,12 +23,12 @@ import java.util.stream.LongStream;
  * its shards away.
  */
 public final class LocalAnalyses {
-  private static final long MIN_WORKER_BYTES = 512 << 10;
+  private static final long MIN_WORKER_BYTES = 4 << 20;
 
   /**
    * A worker's tables and summary grow with the fabric; this much input outweighs them fourfold.
    */
-  private static final long MIN_WORKER_BYTES_PER_LINK = 32;
+  private static final long MIN_WORKER_BYTES_PER_LINK = 48;
 
   private final NodeServices services;
   private final ShardOwner owner;
