@@ -42,11 +42,12 @@ launch_waveline() {
         options+=(-XX:InitialRAMPercentage=0.2 -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=1)
         if [[ $1 == node && ${WAVELINE_JAVA_OPTIONS:-} != *-Xm* ]]; then options+=(-XX:InitialHeapSize=512m); fi
         ;;
-      *)
-        options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5)
-        # More collector threads would mostly spin, and a larger nursery only adds pages: see journal/analyze-speed.md.
-        if [[ ${1:-} =~ ^(analyze|doctor|decode)$ ]]; then options+=(-XX:ParallelGCThreads=2 -XX:MaxNewSize=256m); fi
+      # More collector threads would mostly spin, and what survives once lives for a window: see journal/efficiency.md.
+      analyze | doctor | decode)
+        options+=(-XX:+UseSerialGC -XX:MaxNewSize=256m -XX:MaxTenuringThreshold=1 -XX:MaxHeapFreeRatio=100)
+        options+=(-XX:InitialRAMPercentage=5 -XX:MetaspaceSize=128m)
         ;;
+      *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac
   fi
   exec "$java" "${options[@]}" ${user_options[@]+"${user_options[@]}"} -jar "$jar" "$@"

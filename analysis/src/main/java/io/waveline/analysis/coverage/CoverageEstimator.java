@@ -77,6 +77,18 @@ public final class CoverageEstimator {
   public WindowCoverage advance(WindowContext context, List<StreamTally> tallies) {
     exporters.removeIf(exporter -> isRetired(exporter.address, context));
     List<ExporterObservation> observations = alignWithExporters(observeStreams(tallies));
+    correctForLoss(context, observations);
+    long windowSecond = context.startMs() / 1000;
+    List<TailEstimate> tails = createTails(context, observations, windowSecond);
+    TailEstimate.fitAll(tails);
+    HiddenLoss.estimateAll(exporters, observations, windowSecond);
+
+    CoverageBuilder builder = learnExporters(context, observations, tails, windowSecond);
+    removeExpired(context);
+    return builder.build();
+  }
+
+  private void correctForLoss(WindowContext context, List<ExporterObservation> observations) {
     double lostMessages = 0;
     double emittedMessages = 1;
     for (ExporterObservation observation : observations) {
@@ -99,8 +111,10 @@ public final class CoverageEstimator {
                           + observation.messageCount
                           + PRIOR_MESSAGE_COUNT)));
     }
+  }
 
-    long windowSecond = context.startMs() / 1000;
+  private List<TailEstimate> createTails(
+      WindowContext context, List<ExporterObservation> observations, long windowSecond) {
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
     VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
     List<TailEstimate> tails = new ArrayList<>();
@@ -110,9 +124,14 @@ public final class CoverageEstimator {
       observation.expectedVolume = forecast.predictVolume(exporter, observation);
       tails.add(new TailEstimate(exporter, observation, windowSecond, trend));
     }
-    TailEstimate.fitAll(tails);
-    HiddenLoss.estimateAll(exporters, observations, windowSecond);
+    return tails;
+  }
 
+  private CoverageBuilder learnExporters(
+      WindowContext context,
+      List<ExporterObservation> observations,
+      List<TailEstimate> tails,
+      long windowSecond) {
     CoverageBuilder builder = new CoverageBuilder(context.topology());
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
@@ -126,8 +145,7 @@ public final class CoverageEstimator {
       exporter.silenceProbability = (float) tails.get(index).getSilenceProbability();
       builder.addExporter(exporter, observation, missingRecords);
     }
-    removeExpired(context);
-    return builder.build();
+    return builder;
   }
 
   private Map<IpAddress, ExporterObservation> observeStreams(List<StreamTally> tallies) {

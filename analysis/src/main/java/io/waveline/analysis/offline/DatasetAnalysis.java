@@ -72,7 +72,7 @@ public final class DatasetAnalysis implements Closeable {
   private void collectGarbage(long recordCount) {
     uncollectedRecordCount += recordCount;
     if (uncollectedRecordCount >= RECORDS_PER_COLLECTION
-        && getUsedHeapBytes() > liveBytes + liveBytes / 2) {
+        && getUsedHeapBytes() > liveBytes + liveBytes / 4) {
       uncollectedRecordCount = 0;
       System.gc();
       liveBytes = getUsedHeapBytes();

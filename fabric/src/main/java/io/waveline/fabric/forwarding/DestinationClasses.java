@@ -40,10 +40,13 @@ public final class DestinationClasses {
     this.isPerHost = isPerHost;
     locations = new long[isPerHost ? topology.getHostCount() + 1 : hostIndex.getBlockCount()];
     int[] hosts = IntStream.range(firstHost, topology.getDeviceCount()).toArray();
+    IpAddress[] addresses =
+        IntStream.of(hosts).mapToObj(host -> getAddress(topology, host)).toArray(IpAddress[]::new);
     IntArrays.stableSort(
-        hosts, (a, b) -> Prefix.compareAddresses(getAddress(topology, a), getAddress(topology, b)));
+        hosts,
+        (a, b) -> Prefix.compareAddresses(addresses[a - firstHost], addresses[b - firstHost]));
     for (int host : hosts) {
-      IpAddress address = getAddress(topology, host);
+      IpAddress address = addresses[host - firstHost];
       int attachedSwitch = topology.getAttachedSwitch(host);
       if (isPerHost
           || switches.isEmpty()
