@@ -24,3 +24,6 @@ real TCP. All weekly counts are estimates.
 - The firewall kinds spare UDP. Failed requests cause no retries. A flood does not slow its victim.
 - A failover takes no traffic from the other region, and its load reaches only the servers' links.
 - Once the detector is changed because of these kinds, they are no longer unseen.
+
+The kinds became calibration material with [stalled-flows.md](stalled-flows.md), and joined the weekly mix. `held_out` and the case
+`unseen-kinds` were removed.

@@ -211,16 +211,6 @@ suites:
       duration_s: 700
       events:
         - {type: operations, mix: uniform, per_host_hour: 0.6}
-    # The held-out kinds, among the others.
-    unseen-kinds:
-      extends: cloud
-      duration_s: 700
-      events:
-        - type: operations
-          mix: uniform
-          kinds: [conntrack_exhaustion, security_group_change, firewall_state_loss, socket_memory_pressure, virtual_switch_backlog, idle_timeout_change, dependency_outage, load_shedding, power_cap, syn_flood, region_failover, receive_queue_overload]
-          per_host_hour: 0.4
-        - {type: operations, per_host_hour: 0.2}
     faults-among-operations:
       extends: cloud
       fabric: {pods_per_region: 4, racks_per_pod: {integer: [7, 10]}, hosts_per_rack: {integer: [8, 12]}}

@@ -150,7 +150,7 @@ class OperationsTest {
     assertThat(events)
         .hasSize(96 * 25)
         .extracting(Event::type)
-        .isSubsetOf(OperationCatalog.BUILT_IN.getDefaultTypes());
+        .isSubsetOf(OperationCatalog.BUILT_IN.kinds().keySet());
     assertThat(events.stream().filter(event -> event.type().equals("host_reboot")))
         .as("one sixth")
         .hasSizeBetween(340, 460);

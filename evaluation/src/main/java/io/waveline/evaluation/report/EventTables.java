@@ -98,13 +98,8 @@ final class EventTables {
         countsByType.values().stream().filter(counts -> counts.weeklyCount > 0).toList();
     List<Counts> distinguishable = kinds.stream().filter(counts -> !counts.isAmbiguous).toList();
     if (!kinds.isEmpty()) {
-      long expectedKindCount =
-          CATALOG.entrySet().stream()
-              .filter(
-                  entry -> !entry.getValue().heldOut() || countsByType.containsKey(entry.getKey()))
-              .count();
       table.addRow(
-          kinds.size() + "/" + expectedKindCount,
+          kinds.size() + "/" + CATALOG.size(),
           kinds.stream().mapToInt(counts -> counts.weeklyCount).sum(),
           formatNumber(
               "%.1f",

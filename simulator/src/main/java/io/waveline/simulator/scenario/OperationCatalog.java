@@ -27,7 +27,6 @@ public record OperationCatalog(Map<String, Kind> kinds) {
    *
    * @param weeklyCount the estimated events a week in a cloud of 200,000 hosts
    * @param ambiguous whether flow records alone cannot tell the event from a link fault
-   * @param heldOut whether the kind is drawn only where a scenario lists it
    * @param effect the effect's class below {@code io.waveline.simulator}; null for a type of
    *     defaults.yaml
    * @param parameters the event's keys, most of which are distributions
@@ -35,7 +34,6 @@ public record OperationCatalog(Map<String, Kind> kinds) {
   public record Kind(
       int weeklyCount,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Boolean ambiguous,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Boolean heldOut,
       @Nullable String effect,
       ObjectNode parameters) {}
 
@@ -45,14 +43,9 @@ public record OperationCatalog(Map<String, Kind> kinds) {
     UNIFORM
   }
 
-  /** Returns the kinds that are not held out. */
-  public List<String> getDefaultTypes() {
-    return kinds.keySet().stream().filter(type -> !getKind(type).heldOut).toList();
-  }
-
-  /** Draws one of {@code types}, or of the default types if the list is empty. */
+  /** Draws one of {@code types}, or of all kinds if the list is empty. */
   String drawType(List<String> types, Mix mix, SeededRandom random) {
-    List<String> candidates = types.isEmpty() ? getDefaultTypes() : types;
+    List<String> candidates = types.isEmpty() ? List.copyOf(kinds.keySet()) : types;
     int[] weights =
         candidates.stream()
             .mapToInt(type -> mix == Mix.UNIFORM ? 1 : getKind(type).weeklyCount)

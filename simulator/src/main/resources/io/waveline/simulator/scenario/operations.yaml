@@ -360,13 +360,9 @@ kinds:
       exporter_fraction: 1
       loss_rate: 1
       reboot: true
-
-  # The kinds below are held out: an event of type "operations" draws them only if it lists them.
-
   # 0.1% of the hosts a day.
   conntrack_exhaustion:
     weekly_count: 1400
-    held_out: true
     effect: operations.ConntrackExhaustion
     parameters:
       duration_s: {log_uniform: [3, 400]}
@@ -374,7 +370,6 @@ kinds:
   # One in 200 of 20,000 rule changes a day excludes clients that are in use.
   security_group_change:
     weekly_count: 700
-    held_out: true
     effect: operations.SecurityGroupChange
     parameters:
       duration_s: {log_uniform: [15, 600]}
@@ -383,7 +378,6 @@ kinds:
   # Each host's network agent is updated monthly, and one update in 25 loses the table.
   firewall_state_loss:
     weekly_count: 2000
-    held_out: true
     effect: operations.FirewallStateLoss
     parameters:
       duration_s: {log_uniform: [5, 240]}
@@ -391,7 +385,6 @@ kinds:
   # 0.1% of the hosts a day.
   socket_memory_pressure:
     weekly_count: 1400
-    held_out: true
     effect: operations.SocketMemoryPressure
     parameters:
       duration_s: {log_uniform: [5, 500]}
@@ -399,7 +392,6 @@ kinds:
   # A rule update empties the flow cache, and first packets queue: 0.25% of the hosts a day.
   virtual_switch_backlog:
     weekly_count: 3500
-    held_out: true
     effect: operations.ConnectionOverhead
     parameters:
       duration_s: {log_uniform: [2, 200]}
@@ -410,7 +402,6 @@ kinds:
   # One deploy in ten makes the hosts' proxy close connections only after an idle timeout.
   idle_timeout_change:
     weekly_count: 500
-    held_out: true
     effect: operations.ConnectionOverhead
     parameters:
       duration_s: {log_uniform: [60, 900]}
@@ -421,7 +412,6 @@ kinds:
   # A backend hangs and its callers time out together: each of 1,000 services once a week.
   dependency_outage:
     weekly_count: 1000
-    held_out: true
     effect: operations.FailingRequests
     parameters:
       duration_s: {log_uniform: [5, 300]}
@@ -433,7 +423,6 @@ kinds:
   # Admission control or an open circuit breaker rejects requests at once: 0.5% of the hosts a day.
   load_shedding:
     weekly_count: 7000
-    held_out: true
     effect: operations.FailingRequests
     parameters:
       duration_s: {log_uniform: [3, 300]}
@@ -445,7 +434,6 @@ kinds:
   # 0.5% of the racks a day; one cap in ten covers a pod.
   power_cap:
     weekly_count: 800
-    held_out: true
     effect: operations.PowerCap
     parameters:
       duration_s: {log_uniform: [5, 400]}
@@ -454,7 +442,6 @@ kinds:
   # 100 a day reach a host before they are filtered.
   syn_flood:
     weekly_count: 700
-    held_out: true
     effect: operations.SynFlood
     parameters:
       duration_s: {log_uniform: [5, 180]}
@@ -463,7 +450,6 @@ kinds:
   # Each of 1,000 services once a month, including tests.
   region_failover:
     weekly_count: 250
-    held_out: true
     effect: operations.RegionFailover
     parameters:
       duration_s: {log_uniform: [30, 600]}
@@ -473,7 +459,6 @@ kinds:
   receive_queue_overload:
     weekly_count: 3500
     ambiguous: true
-    held_out: true
     effect: operations.ReceiveQueueOverload
     parameters:
       duration_s: {log_uniform: [2, 300]}

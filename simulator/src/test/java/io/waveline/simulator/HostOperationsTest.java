@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** The signature of each held-out kind, against the same run without it. The target is host 5. */
-class HeldOutOperationsTest {
+/** Signatures of events in a host, against the same run without them. The target is host 5. */
+class HostOperationsTest {
   private static final int HOST = 5;
   private static final int SYN_ACK = 0x12;
   private static final Capture HEALTHY = captureEvents("");
@@ -201,7 +201,7 @@ class HeldOutOperationsTest {
         capture.entries().stream()
             .collect(
                 Collectors.toMap(
-                    HeldOutOperationsTest::getKey, entry -> entry, (first, _) -> first));
+                    HostOperationsTest::getKey, entry -> entry, (first, _) -> first));
     List<Change> changes =
         HEALTHY.selectEntries(10.5, 25, predicate.and(entry -> entry.durationS() < 0.5)).stream()
             .map(entry -> new Change(entry, firstEntries.get(getKey(entry))))
