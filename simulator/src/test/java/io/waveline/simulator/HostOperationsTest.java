@@ -200,8 +200,7 @@ class HostOperationsTest {
     Map<Long, Entry> firstEntries =
         capture.entries().stream()
             .collect(
-                Collectors.toMap(
-                    HostOperationsTest::getKey, entry -> entry, (first, _) -> first));
+                Collectors.toMap(HostOperationsTest::getKey, entry -> entry, (first, _) -> first));
     List<Change> changes =
         HEALTHY.selectEntries(10.5, 25, predicate.and(entry -> entry.durationS() < 0.5)).stream()
             .map(entry -> new Change(entry, firstEntries.get(getKey(entry))))

@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.DoubleStream;
 
 /**
- * A firewall or a security group that excludes some peers or their subnets. The flows of one such
+ * A firewall or a security group that excludes some ports, peers or subnets. The flows of one such
  * group then share their outcome, whereas a link blocks a flow by its hash or its time.
  */
 public final class AddressFilter implements Cause {
@@ -25,9 +25,9 @@ public final class AddressFilter implements Cause {
   private static final double EXCEPTION_SHARE = 0.03;
 
   /**
-   * The log odds against a rule for some subnets, and for some hosts. The second is high enough for
-   * an alarm where no peer has two flows, since no partial blackhole could be named there
-   * otherwise.
+   * The log odds against a rule for some subnets, and for some hosts or ports. The second is high
+   * enough for an alarm where no peer has two flows, since no partial blackhole could be named
+   * there otherwise.
    */
   private static final double SUBNET_EVIDENCE = 4;
 
@@ -41,7 +41,7 @@ public final class AddressFilter implements Cause {
 
   @Override
   public String getName() {
-    return "a filter on some addresses";
+    return "a filter on some addresses or ports";
   }
 
   @Override
@@ -74,8 +74,8 @@ public final class AddressFilter implements Cause {
             evidence,
             Category.HOST,
             isRuledOut(evidence)
-                ? "the blocked flows do not follow their peers' addresses"
-                : "some peers or racks get no answer, and the others do"));
+                ? "the blocked flows follow neither addresses nor ports"
+                : "some ports, peers or racks get no answer, and the others do"));
   }
 
   /** Returns the evidence that single ports of peers answer some attempts and not others. */
@@ -102,7 +102,10 @@ public final class AddressFilter implements Cause {
   private static double compareGroups(List<LinkFlow> flows) {
     return Math.min(
         SUBNET_EVIDENCE + computeMixingEvidence(flows, LinkFlow::endpointGroup),
-        PEER_EVIDENCE + computeMixingEvidence(flows, LinkFlow::peer));
+        PEER_EVIDENCE
+            + Math.min(
+                computeMixingEvidence(flows, LinkFlow::peer),
+                computeMixingEvidence(flows, LinkFlow::servicePort)));
   }
 
   /** Returns the flows that may be connection attempts, from the time of the stalls. */

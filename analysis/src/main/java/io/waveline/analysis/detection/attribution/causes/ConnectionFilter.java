@@ -29,8 +29,12 @@ public final class ConnectionFilter implements Cause {
    */
   private static final double HASH_EVIDENCE = 18;
 
-  /** The grids let the share of accepted retransmissions fall short by this factor. */
+  /**
+   * The grids are coarse, so the shares of accepted and of dropped attempts err by these factors.
+   */
   private static final double RESUMED_TOLERANCE = 0.4;
+
+  private static final double SHARE_TOLERANCE = 1.2;
 
   /** The log odds against all of a host's processes exiting without a reset. */
   private static final double EXIT_EVIDENCE = 4;
@@ -126,7 +130,7 @@ public final class ConnectionFilter implements Cause {
     double waitSeconds = harm.getValue(WAIT_MS) / 1000;
     double firstRetryShare = harm.getValue(RESUMED_SHARE) / (1 + waitSeconds);
     boolean isHash =
-        firstRetryShare < RESUMED_TOLERANCE * (1 - harm.getValue(SHARE))
+        firstRetryShare < RESUMED_TOLERANCE * (1 - SHARE_TOLERANCE * harm.getValue(SHARE))
             || (harm.isIntermittent() && harm.getValue(RESUMED_SHARE) < 0.5);
     return isHash && harm.scope() != Scope.HOST_AS_CLIENT ? -HASH_EVIDENCE : 0;
   }

@@ -56,16 +56,18 @@ public final class NetworkStack implements Cause {
     FlowSelection flows = fault.flows();
     double resolutionMs =
         flows.listFlows().stream().mapToDouble(LinkFlow::resolutionMs).min().orElse(0);
+    // A host whose traffic is new has no baseline that shows its stack to have been faster.
+    boolean isNewTraffic =
+        suspect.load().directions().stream().anyMatch(Suspect.Direction::hasArrivalSurge);
     boolean isBrief =
         fault.getSymptom() == Symptom.LATENCY
-            && harm.getValue(DELAY_MS) <= MAX_INTERRUPT_DELAY_MS + Math.min(1, resolutionMs);
+            && harm.getValue(DELAY_MS)
+                <= MAX_INTERRUPT_DELAY_MS + (isNewTraffic ? 1 : Math.min(1, resolutionMs));
     if (!suspect.isHostLink() || !(isBrief || isReceiveQueue(harm))) {
       return Optional.empty();
     }
-    // A host whose traffic is new has no baseline that shows its stack to have been faster.
     double evidence =
-        isReceiveQueue(harm)
-                || suspect.load().directions().stream().anyMatch(Suspect.Direction::hasArrivalSurge)
+        isReceiveQueue(harm) || isNewTraffic
             ? 0
             : Math.max(
                 0,

@@ -39,7 +39,7 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
         sum++;
       } else if ((Stalls.isStartedWithHost(flow) || Stalls.isAcknowledged(flow))
           && !Stalls.isContinued(flow)) {
-        sum -= SENT_FLOW_WEIGHT;
+        sum -= Math.round(SENT_FLOW_WEIGHT * flow.getSampleWeight());
         lastSuccessMs = flow.startMs();
       }
       if (sum <= 0) {
