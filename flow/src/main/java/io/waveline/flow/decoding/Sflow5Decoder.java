@@ -79,9 +79,9 @@ final class Sflow5Decoder {
     record.startUs = datagram.captureTimeUs;
     record.endUs = datagram.captureTimeUs;
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
-      int type = readInt();
-      int outerLimit = enterStructure();
-      if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
+      int outerLimit = limit;
+int type = enterStructure();
+if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
         readFlowSample(type == EXPANDED_FLOW_SAMPLE);
         writer.addRecord(record);
       } else if (type == COUNTER_SAMPLE || type == EXPANDED_COUNTER_SAMPLE) {
@@ -99,9 +99,9 @@ final class Sflow5Decoder {
     SflowCounterSample sample = new SflowCounterSample(data, readInt());
     skipBytes(isExpanded ? 8 : 4);
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
-      int type = readInt();
-      int outerLimit = enterStructure();
-      sample.addStructure(type, position, limit - position);
+      int outerLimit = limit;
+int type = enterStructure();
+sample.addStructure(type, position, limit - position);
       leaveStructure(outerLimit);
     }
     sample.toCounters().ifPresent(writer::addCounters);
@@ -111,9 +111,9 @@ final class Sflow5Decoder {
     clearPacketFields();
     readSampleFields(skipBytes(isExpanded ? EXPANDED_FIELDS_LENGTH : FIELDS_LENGTH), isExpanded);
     boolean hasSampledHeader = false;
+    int sampleLimit = limit;
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
-      int type = readInt();
-      int outerLimit = enterStructure();
+      int type = enterStructure();
       if (type == SAMPLED_HEADER && !hasSampledHeader) {
         hasSampledHeader = true;
         readSampledHeader();
@@ -122,7 +122,7 @@ final class Sflow5Decoder {
       } else if (type == SAMPLED_ETHERNET && !hasSampledHeader) {
         record.octets = readUnsignedInt();
       }
-      leaveStructure(outerLimit);
+      leaveStructure(sampleLimit);
     }
     record.flags |= record.octets == 0 ? FlowRecord.MISSING_COUNTERS : 0;
   }
@@ -229,13 +229,13 @@ final class Sflow5Decoder {
     record.classOfService = readInt();
   }
 
-  /** Reads a length, narrows the limit to it and returns the previous limit. */
+  /** Reads a type and a length, narrows the limit to the structure and returns the type. */
   private int enterStructure() throws MalformedDatagramException {
-    int outerLimit = limit;
-    int start = skipBytes(readUnsignedInt());
+    long typeAndLength = readLong();
+    int start = skipBytes(typeAndLength & 0xffffffffL);
     limit = position;
     position = start;
-    return outerLimit;
+    return (int) (typeAndLength >>> Integer.SIZE);
   }
 
   private void leaveStructure(int outerLimit) {
