@@ -98,7 +98,7 @@ final class Diagnosis {
           new Problem(
               "datagrams",
               "datagrams were refused or could not be decoded as sent",
-              "Where a line names no remedy: list every exporter in devices.csv, synchronize its clock to within 250 ms, and send templates at least once a minute.",
+              "Where a line names no remedy: list every exporter in devices.csv, synchronize its clock to within 250 ms, send templates at least once a minute, and keep any proxy from changing the source port of IPFIX.",
               refusals));
     }
   }

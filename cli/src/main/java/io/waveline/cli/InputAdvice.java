@@ -34,7 +34,7 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
           new InputAdvice(
               "%,d switches have a sampling interval that their traffic contradicts",
               "%s states about %.4g times the plausible interval",
-              "Correct sampling_interval in devices.csv, or the interval that the switch exports. Until then congestion cannot be ruled out on their links.");
+              "Correct sampling_interval in devices.csv, or the interval that the switch exports. If it multiplies its counters by the interval, turn that off. Until then congestion cannot be ruled out on their links.");
       case IMPOSSIBLE_COUNTERS ->
           new InputAdvice(
               "%,d switches export impossible counters or sampling intervals, which are ignored",

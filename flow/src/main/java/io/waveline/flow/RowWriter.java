@@ -149,8 +149,14 @@ final class RowWriter {
               | word >>> 48 << durationShift,
           portsAndExponentsWidth);
       if (hasRareFields) {
-        output.writeBits(words[row + SOURCE_HIGH_WORD], buffer[offset + SOURCE_HIGH], words[row + DESTINATION_HIGH_WORD], buffer[offset + DESTINATION_HIGH], words[row + TCP_SEQUENCE_WORD], buffer[offset + TCP_SEQUENCE]);
-}
+        output.writeBits(
+            words[row + SOURCE_HIGH_WORD],
+            buffer[offset + SOURCE_HIGH],
+            words[row + DESTINATION_HIGH_WORD],
+            buffer[offset + DESTINATION_HIGH],
+            words[row + TCP_SEQUENCE_WORD],
+            buffer[offset + TCP_SEQUENCE]);
+      }
     }
     return writeMantissas(buffer, output.getEndOffset());
   }

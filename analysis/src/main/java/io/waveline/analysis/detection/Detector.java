@@ -323,7 +323,9 @@ public final class Detector {
                     lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
 
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
-    if (!isComplete || !state.watchlist().removedAlarms.listLinkIds().isEmpty()) {
+    if (!isComplete
+        || state.exports().getExporters().hasOverstatedLoad()
+        || !state.watchlist().removedAlarms.listLinkIds().isEmpty()) {
       return result;
     }
     window.histograms.removeRecords(summary.getExcludedHistograms());
@@ -360,9 +362,7 @@ public final class Detector {
    * A drained link keeps its baseline for its return, and begins one with its first scored flows.
    */
   private void learnLinks(Observation observation, BitSet frozenLinks) {
-    if (state.exports().getExporters().hasOverstatedLoad()) {
-      return;
-    }
+
     for (int link = context.topology().getHostCount();
         link < context.topology().getLinkCount();
         link++) {

@@ -121,6 +121,21 @@ class ExporterBehaviorTest {
   }
 
   @Test
+  void dividesCountersThatASwitchHasMultiplied() {
+    changeRecords(
+        (rack, record) -> {
+          record.samplingInterval = 100;
+          record.octets *= rack == RACK ? 100 : 1;
+          record.packets *= rack == RACK ? 100 : 1;
+          // Long records keep the rates possible, as packet sampling does.
+          record.startUs -= 1_000_000;
+        });
+    fabric.runWindows(4, HEALTHY);
+    assertThat(listSubjects(Kind.SAMPLING_INTERVALS))
+        .containsExactly(new InputProblem.Subject("rack" + RACK, 100));
+  }
+
+  @Test
   void doesNotTakeCorruptStartTimesForALongTimeout() {
     changeRecords((_, record) -> record.startUs -= record.sourcePort % 100 == 0 ? 1000L << 32 : 0);
     fabric.runWindows(4, HEALTHY);

@@ -80,8 +80,8 @@ final class Sflow5Decoder {
     record.endUs = datagram.captureTimeUs;
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
       int outerLimit = limit;
-int type = enterStructure();
-if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
+      int type = enterStructure();
+      if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
         readFlowSample(type == EXPANDED_FLOW_SAMPLE);
         writer.addRecord(record);
       } else if (type == COUNTER_SAMPLE || type == EXPANDED_COUNTER_SAMPLE) {
@@ -100,8 +100,8 @@ if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
     skipBytes(isExpanded ? 8 : 4);
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
       int outerLimit = limit;
-int type = enterStructure();
-sample.addStructure(type, position, limit - position);
+      int type = enterStructure();
+      sample.addStructure(type, position, limit - position);
       leaveStructure(outerLimit);
     }
     sample.toCounters().ifPresent(writer::addCounters);

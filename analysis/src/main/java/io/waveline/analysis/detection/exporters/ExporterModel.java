@@ -32,6 +32,7 @@ final class ExporterModel {
   private static final double MIN_OUTBOUND_SHARE = 0.01;
   static final double MAX_INVALID_SHARE = 0.1;
   private static final double MIN_SCALED_SHARE = 0.05;
+  private static final double MIN_MULTIPLIED_SHARE = 0.9;
 
   /** Repetition is refuted by this many windows in which the two directions have other flows. */
   private static final int MAX_MISMATCH_COUNT = 2;
@@ -50,8 +51,8 @@ final class ExporterModel {
 
   float intervalFactor = 1;
 
-  /** Whether the outbound load is impossible by a factor near the sampling interval. */
-  boolean hasScaledLoad;
+  /** Whether the outbound load is impossible at the stated interval. */
+  boolean isOverloaded;
 
   private final SliceModel slices;
   private int flags;
@@ -69,7 +70,7 @@ final class ExporterModel {
     mismatchCount = (int) reader.readSignedVarLong();
     windowCount = reader.readFloat();
     intervalFactor = reader.readFloat();
-    hasScaledLoad = reader.readBoolean();
+    isOverloaded = reader.readBoolean();
     for (int columns = reader.readVarInt(); columns != 0; columns &= columns - 1) {
       sums[Integer.numberOfTrailingZeros(columns)] = reader.readFloat();
     }
@@ -78,7 +79,7 @@ final class ExporterModel {
   void writeTo(BinaryWriter writer) {
     slices.writeTo(writer);
     writer.writeByte(flags).writeVarLong(longestSeconds).writeSignedVarLong(mismatchCount);
-    writer.writeFloat(windowCount).writeFloat(intervalFactor).writeBoolean(hasScaledLoad);
+    writer.writeFloat(windowCount).writeFloat(intervalFactor).writeBoolean(isOverloaded);
     int columns = 0;
     for (int column = 0; column < sums.length; column++) {
       columns |= sums[column] == 0 ? 0 : 1 << column;
@@ -88,7 +89,7 @@ final class ExporterModel {
     }
   }
 
-  void learnWindow(long[] windowCounts, long endSecond, boolean isPacketSampled) {
+  void learnWindow(long[] windowCounts, long endSecond) {
     counts = windowCounts;
     windowCount = windowCount * RETENTION + 1;
     for (int column = 0; column < sums.length; column++) {
@@ -109,15 +110,13 @@ final class ExporterModel {
     longestSeconds =
         Math.max(retainedSeconds, Math.max(getSliceSeconds(longest), getSliceSeconds(random)));
 
-    compareDirections(isPacketSampled);
+    compareDirections();
     int ownFlowFlags =
         ExporterCorrection.MAY_REPEAT_OWN_FLOWS
             | (mismatchCount < MAX_MISMATCH_COUNT ? ExporterCorrection.REPEATS_OWN_FLOWS : 0);
     flags =
         testRepetition(0, ownFlowFlags)
-            | testRepetition(ExporterCounts.OTHER_SOURCE, ExporterCorrection.REPEATS_OTHER_FLOWS)
-            | (scalesCounters() ? ExporterCorrection.SCALES_COUNTERS : 0)
-            | (omitsOutboundFlows() ? ExporterCorrection.OMITS_OUTBOUND_FLOWS : 0);
+            | testRepetition(ExporterCounts.OTHER_SOURCE, ExporterCorrection.REPEATS_OTHER_FLOWS);
   }
 
   /** A saturated duration is that of a repeated or a corrupt start time, not of a slice. */
@@ -125,20 +124,16 @@ final class ExporterModel {
     return sample.durationSeconds() < SliceSample.FIELD_MASK ? sample.durationSeconds() : 0;
   }
 
-  /**
-   * Two sets of flows have the same maximum hash with the probability of their Jaccard index.
-   * Packet samplers select different flows, so only their counts are compared.
-   */
-  private void compareDirections(boolean isPacketSampled) {
+  /** Two sets of flows have the same maximum hash with the probability of their Jaccard index. */
+  private void compareDirections() {
     long ingressCount = counts[ExporterCounts.OWN_DATA_RECORDS];
     long egressCount = counts[ExporterCounts.OWN_DATA_RECORDS + ExporterCounts.EGRESS];
     if (ingressCount + egressCount == 0) {
       return;
     }
     boolean isRepeated =
-        isPacketSampled
-            ? ingressCount > MIN_STILL_REPEATED_SHARE * egressCount
-            : counts[ExporterCounts.MAX_FLOW_HASH]
+        ingressCount > MIN_STILL_REPEATED_SHARE * egressCount
+            && counts[ExporterCounts.MAX_FLOW_HASH]
                 == counts[ExporterCounts.MAX_FLOW_HASH + ExporterCounts.EGRESS];
     // Egress records without data are the ACKs of the ingress records.
     mismatchCount =
@@ -172,9 +167,9 @@ final class ExporterModel {
 
   boolean scalesCounters() {
     return sums[ExporterCounts.OVERSPEED_RECORDS]
-        >= (hasScaledLoad
-            ? 1
-            : Math.max(MIN_RECORD_COUNT, MIN_SCALED_SHARE * sumDirectionClasses(0)));
+            >= Math.max(MIN_RECORD_COUNT, MIN_SCALED_SHARE * sumDirectionClasses(0))
+        || (isOverloaded
+            && getRecordShare(ExporterCounts.MULTIPLIED_RECORDS) > MIN_MULTIPLIED_SHARE);
   }
 
   boolean exportsOtherFlows() {
@@ -232,7 +227,9 @@ final class ExporterModel {
   /** A switch without hosts has no outbound flows to omit. */
   ExporterCorrection createCorrection(boolean hasHosts) {
     return new ExporterCorrection(
-        hasHosts ? flags : flags & ~ExporterCorrection.OMITS_OUTBOUND_FLOWS,
+        flags
+            | (scalesCounters() ? ExporterCorrection.SCALES_COUNTERS : 0)
+            | (hasHosts && omitsOutboundFlows() ? ExporterCorrection.OMITS_OUTBOUND_FLOWS : 0),
         slices.getSliceSeconds(),
         intervalFactor);
   }

@@ -84,9 +84,7 @@ public final class ExporterModels {
     models.forEach(
         (device, model) ->
             model.learnWindow(
-                rows.getOrDefault((int) device, emptyRow),
-                context.getEndMs() / 1000,
-                layout.testPacketSampling(device) != 0));
+                rows.getOrDefault((int) device, emptyRow), context.getEndMs() / 1000));
     IntervalCheck.updateFactors(models, layout);
   }
 

@@ -15,7 +15,7 @@ import java.util.function.ToDoubleFunction;
  */
 final class IntervalCheck {
   private static final double MAX_UTILIZATION = 1.5;
-  private static final double ORDINARY_UTILIZATION = 0.3;
+
   private static final double MIN_OVERSTATED_FLOW_RATIO = 5;
   private static final double MAX_UNDERSTATED_INTERVAL_RATIO = 1 / 8.0;
 
@@ -55,9 +55,7 @@ final class IntervalCheck {
     }
 
     for (Rack rack : racks) {
-      rack.model.hasScaledLoad =
-          rack.usual.utilization
-              > Math.max(MAX_UTILIZATION, ORDINARY_UTILIZATION * Math.sqrt(rack.interval));
+      rack.model.isOverloaded = rack.usual.utilization > MAX_UTILIZATION;
     }
     double utilization = computeMedian(racks, rack -> rack.usual.utilization);
     if (utilization > MAX_COMMON_UTILIZATION) {

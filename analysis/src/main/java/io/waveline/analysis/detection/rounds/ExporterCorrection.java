@@ -23,7 +23,7 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
   /** The switch does not export the flows from its hosts to other switches. */
   public static final int OMITS_OUTBOUND_FLOWS = 4;
 
-  /** So many records exceed the link speed that the counters are scaled rather than corrupt. */
+  /** The counters are multiplied by the interval, so those above the link speed are not corrupt. */
   public static final int SCALES_COUNTERS = 8;
 
   /** The counts suggest {@link #REPEATS_OWN_FLOWS}, so workers compare the flows themselves. */

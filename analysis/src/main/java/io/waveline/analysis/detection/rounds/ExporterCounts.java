@@ -39,35 +39,41 @@ public final class ExporterCounts {
   /** Records that end after their export, or minutes before it. */
   public static final int MISDATED_RECORDS = 15;
 
-  public static final int LONG_RECORDS = 16;
+  /** Records whose packet count is a multiple of a sampling interval above 1. */
+  public static final int MULTIPLIED_RECORDS = 16;
+
+  public static final int LONG_RECORDS = 17;
 
   /** Records longer than {@link #MAX_CONFORMING_SECONDS}. */
-  public static final int OVERLONG_RECORDS = 17;
+  public static final int OVERLONG_RECORDS = 18;
 
   /** The sum of the times from the end of a long record to its export. */
-  public static final int EXPORT_DELAY_MS = 18;
+  public static final int EXPORT_DELAY_MS = 19;
 
-  public static final int SUM_COUNT = 19;
+  public static final int SUM_COUNT = 20;
 
   /** The maximum of {@link SliceSample#encodeByDuration}. */
-  public static final int LONGEST_SLICE = 19;
+  public static final int LONGEST_SLICE = 20;
 
   /** The maximum of {@link SliceSample#encodeByIdentity}. */
-  public static final int RANDOM_SLICE = 20;
+  public static final int RANDOM_SLICE = 21;
 
   /** The bits of the {@link ExporterCorrection#intervalFactor} that was applied, or 0 for none. */
-  public static final int INTERVAL_FACTOR_BITS = 21;
+  public static final int INTERVAL_FACTOR_BITS = 22;
 
   /**
    * With {@link ExporterCorrection#MAY_REPEAT_OWN_FLOWS}: the ingress records of data from the
    * switch's hosts. Adding {@link #EGRESS} gives the column of the egress records.
    */
-  public static final int OWN_DATA_RECORDS = 22;
+  public static final int OWN_DATA_RECORDS = 23;
 
-  /** The maximum flow hash of those records, in two columns too. */
-  public static final int MAX_FLOW_HASH = 24;
+  /**
+   * The maximum flow hash of those records, in two columns too. With packet sampling, of the large
+   * ones.
+   */
+  public static final int MAX_FLOW_HASH = 25;
 
-  public static final int COLUMN_COUNT = 26;
+  public static final int COLUMN_COUNT = 27;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

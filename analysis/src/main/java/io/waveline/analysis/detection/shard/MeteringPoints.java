@@ -21,6 +21,9 @@ final class MeteringPoints {
   /** A mask that keeps a sum of octets from overflowing. */
   private static final long MAX_OCTETS = (1L << 42) - 1;
 
+  /** An independent packet sampler also finds a flow with this many sampled packets. */
+  private static final int MIN_SHARED_PACKET_COUNT = 16;
+
   /** The rows that do not come from the ingress of their source's switch, or lack a host. */
   final int[] laterRows = new int[CAPACITY];
 
@@ -175,7 +178,10 @@ final class MeteringPoints {
         int direction = isEgress(row) ? ExporterCounts.EGRESS : 0;
         int hashColumn = ExporterCounts.MAX_FLOW_HASH + direction;
         counts[ExporterCounts.OWN_DATA_RECORDS + direction]++;
-        counts[hashColumn] = Math.max(counts[hashColumn], traits.hashes[row] >>> Integer.SIZE);
+        if (!traits.hasTrait(row, RecordTraits.PACKET_SAMPLED)
+            || columns.packets[row] >= MIN_SHARED_PACKET_COUNT) {
+          counts[hashColumn] = Math.max(counts[hashColumn], traits.hashes[row] >>> Integer.SIZE);
+        }
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.shard;
 
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
+import io.waveline.analysis.detection.rounds.ExporterCounts;
 import io.waveline.analysis.detection.rounds.SliceSample;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
@@ -83,6 +84,8 @@ final class RecordNormalizer {
       markIncompleteRecords(columns, firstRow, exporter);
     }
 
+    countMultipliedRecords(columns, firstRow, exporter);
+
     long exportUs = 1000 * message.getExportTimeMs();
     for (int row = firstRow; row < columns.size; row++) {
       long octets = columns.octets[row];
@@ -107,11 +110,28 @@ final class RecordNormalizer {
       if (correction.rescalesCounters()) {
         scaleCounters(columns, row, correction.intervalFactor());
       } else {
-        int stated = columns.samplingInterval[row];
-        int interval = stated != 0 ? stated : layout.getSamplingInterval(exporter);
+        int interval = getStatedInterval(columns, row, exporter);
         columns.samplingInterval[row] =
             Math.max(1, Math.round(interval * correction.intervalFactor()));
       }
+    }
+  }
+
+  private int getStatedInterval(RecordColumns columns, int row, int exporter) {
+    int stated = columns.samplingInterval[row];
+    return stated != 0 ? stated : layout.getSamplingInterval(exporter);
+  }
+
+  /** A switch multiplies all of its counters or none, so the count ends at the first other one. */
+  private void countMultipliedRecords(RecordColumns columns, int firstRow, int exporter) {
+    for (int row = firstRow; row < columns.size; row++) {
+      int interval = getStatedInterval(columns, row, exporter);
+      if (interval <= 1
+          || columns.packets[row] < interval
+          || columns.packets[row] % interval != 0) {
+        return;
+      }
+      tally.getExporterRow(exporter)[ExporterCounts.MULTIPLIED_RECORDS]++;
     }
   }
 
