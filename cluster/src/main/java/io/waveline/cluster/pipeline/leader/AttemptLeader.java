@@ -45,14 +45,12 @@ public final class AttemptLeader {
 
   private static final long REBALANCE_PERIOD_MS = 15_000;
 
-  /** A new attempt repeats the work on open windows, which a small gain repays only under load. */
+  /** A new attempt repeats the work on open windows, which a small gain does not repay. */
   private static final double MIN_REBALANCE_GAIN = 1.3;
 
-  private static final double MIN_BUSY_REBALANCE_GAIN = 1.2;
-
   /**
-   * In a backlog that the owners do not cause, a move gains little, and several windows of each
-   * moved shard are sent again.
+   * In a backlog, several windows of each moved shard are sent again, and the choice of holders
+   * already evens out smaller differences.
    */
   private static final double MIN_BACKLOG_REBALANCE_GAIN = 1.5;
 
@@ -220,8 +218,7 @@ public final class AttemptLeader {
     if (restartReason != null) {
       proposeAttempt(plan.assignment(), restartReason);
     } else if (plan.previousCost()
-        > (isRebalanceDue ? getMinRebalanceGain(currentPlanner) : MIN_INTERRUPTING_GAIN)
-            * plan.cost()) {
+        > (isRebalanceDue ? getMinRebalanceGain() : MIN_INTERRUPTING_GAIN) * plan.cost()) {
       proposeAttempt(
           plan.assignment(),
           "reducing the cost of the placement from %.2f to %.2f"
@@ -229,17 +226,14 @@ public final class AttemptLeader {
     }
   }
 
-  private double getMinRebalanceGain(AttemptPlanner currentPlanner) {
+  private double getMinRebalanceGain() {
     long windowBytes = shardLoads.stream().mapToLong(ShardLoad::byteCount).sum();
     if (assignment != null
         && countRoundMs < SHORT_COUNT_ROUND_MS
         && windowBytes > MAX_CHEAP_MOVE_BYTES * assignment.listParticipants().size()) {
       return Double.POSITIVE_INFINITY;
     }
-    if (hasBacklog && countRoundMs < SHORT_COUNT_ROUND_MS) {
-      return MIN_BACKLOG_REBALANCE_GAIN;
-    }
-    return currentPlanner.hasBusyOwner() ? MIN_BUSY_REBALANCE_GAIN : MIN_REBALANCE_GAIN;
+    return hasBacklog ? MIN_BACKLOG_REBALANCE_GAIN : MIN_REBALANCE_GAIN;
   }
 
   /** Returns whether the next window has failures that are not logged. Nodes repeat the others. */

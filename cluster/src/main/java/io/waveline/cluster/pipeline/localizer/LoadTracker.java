@@ -18,7 +18,10 @@ final class LoadTracker {
   /** Loads are averaged over about this many windows, and reported after as many. */
   private static final int WINDOW_COUNT = 2;
 
-  /** A pause only lengthens the work, so the cheapest of this many windows shows the speed. */
+  /**
+   * The median of this many windows shows the speed, despite a pause. An attempt's first window
+   * does not count: it includes repeated work.
+   */
   private static final int COST_WINDOW_COUNT = 3;
 
   private final EventLoop loop;
@@ -102,7 +105,7 @@ final class LoadTracker {
       for (OwnerLoad.Shard shard : load.shards()) {
         byteCounts[shard.index()] += shard.byteCount() / weight;
         byteCostsUs[shard.index()][windowCount % COST_WINDOW_COUNT] =
-            1e3 * (double) load.workMs() / (double) ownerBytes;
+            windowCount == 1 ? 0 : 1e3 * (double) load.workMs() / (double) ownerBytes;
         mainSenderIds[shard.index()] = shard.mainSenderId();
       }
     }
@@ -121,10 +124,9 @@ final class LoadTracker {
 
   private long estimateWorkUs(int shard) {
     double latestCostUs = byteCostsUs[shard][windowCount % COST_WINDOW_COUNT];
-    double costUs =
-        isDelayed && latestCostUs > 0
-            ? latestCostUs
-            : Arrays.stream(byteCostsUs[shard]).filter(cost -> cost > 0).min().orElse(0);
+    double[] sortedCostsUs = Arrays.stream(byteCostsUs[shard]).sorted().toArray();
+    double medianCostUs = sortedCostsUs[0] > 0 ? sortedCostsUs[COST_WINDOW_COUNT / 2] : 0;
+    double costUs = isDelayed ? latestCostUs : medianCostUs;
     return (long) ((double) byteCounts[shard] * costUs);
   }
 }

@@ -126,7 +126,9 @@ public final class WindowScheduler {
         senders.expireSenders(startMs + Windows.LENGTH_MS);
       }
     }
-    loads.onTick();
+    if (frozenWindows.size() == 1) {
+      loads.onTick();
+    }
     probeOwners();
     logSenderChanges();
     freezeDeliveredWindows();
