@@ -164,6 +164,15 @@ class SwitchAttributionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0.05, 1", "5, 0"})
+  void delayWaitsForTheNextCountersOfAPolledPort(double fullWindowCount, int expectedAlarmCount) {
+    Consumer<Flow> delay = TestFabric.delayFlows(flow -> flow.hasHost(HOST));
+    assertThat(runPolledWindows(12, HEALTHY).runWindows(5, delay).listAlarmChanges()).isEmpty();
+    utilization = fullWindowCount;
+    assertThat(runPolledWindows(1, delay).listAlarmChanges()).hasSize(expectedAlarmCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 0", "3, 1"})
   void silentHostRaisesNoAlarmAtALowerSpeedAndNoAdvisoryWhenItsPortIsDown(
       int newStatus, int expectedAdvisoryCount) {

@@ -136,7 +136,6 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
     return new Attribution(
         fault,
         Stream.concat(CAUSES.stream(), Stream.of(furtherCauses))
-            .filter(cause -> suspect.isHostLink() || !(cause instanceof UnsampledLoad))
             .flatMap(
                 cause ->
                     cause.compareWithFault(suspect, fault).stream()
@@ -193,14 +192,7 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
 
   /** Returns whether no load accounts for a ceiling, and no other cause fits decisively better. */
   private boolean isUnsettledCeiling(Alternative ceiling) {
-    double tolerance =
-        fault.flows().isPacketSampled()
-            ? MIN_DECISIVE_SAMPLED_SHARE * fault.fit().computeLogPosterior()
-            : MIN_DECISIVE_EVIDENCE
-                * (double)
-                    fault.flows().listFlows().stream()
-                        .filter(flow -> flow.hasTrait(LinkFlow.OUTLIER))
-                        .count();
+    double tolerance = computeTolerance();
     return Math.min(0, ceiling.computeLogOdds()) <= computeLogOdds() + tolerance
         && fault.fit().harm().getValue(Parameter.MS_PER_MEGABYTE)
                 + fault.fit().harm().getValue(Parameter.DELAY_MS)
@@ -211,6 +203,20 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                         || (other.comparison.category() == Category.CONGESTION
                             && other.computeLogOdds() <= tolerance))
             .isEmpty();
+  }
+
+  /** A queue in both directions is rare, and can fit the factor of a slow host, so it gets none. */
+  private double computeTolerance() {
+    if (fault.flows().isPacketSampled()) {
+      return MIN_DECISIVE_SAMPLED_SHARE * fault.fit().computeLogPosterior();
+    }
+    return fault.hasQueueInBothDirections()
+        ? 0
+        : MIN_DECISIVE_EVIDENCE
+            * (double)
+                fault.flows().listFlows().stream()
+                    .filter(flow -> flow.hasTrait(LinkFlow.OUTLIER))
+                    .count();
   }
 
   /** Flows that a host receives in excess are congestion, even if they fit a slow host better. */

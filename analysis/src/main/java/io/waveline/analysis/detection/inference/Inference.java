@@ -133,17 +133,26 @@ public final class Inference {
                   candidate.isCongested ? candidate.peakUtilization : 0,
                   observation.getHigherUtilization(candidate.link));
       candidate.isCongested = true;
-      if (observation.getHigherUtilization(candidate.link) >= Incasts.FLOOD_UTILIZATION) {
-        watchlist.queueDepths.addCongestion(
-            assessment.attribution().orElseThrow().fault(),
-            observation.capacities().getSpeedGbps(candidate.link));
-      }
       candidate.limitScores(Hypotheses.computeSuspectScore(observation.getTopology()));
     } else if (assessment.attribution().isPresent()) {
       candidate.isCongested = false;
     } else if (candidate.isCongested && candidate.quietWindowCount > 1) {
       candidate.resetEvidence();
     }
+    assessment
+        .attribution()
+        .filter(
+            attribution ->
+                candidate.isCongested || assessment.hasObjection(Cause.Category.HOST_CEILING))
+        .ifPresent(
+            attribution ->
+                watchlist.queueDepths.addLink(
+                    candidate.link,
+                    attribution.fault(),
+                    observation.capacities().getSpeedGbps(candidate.link),
+                    candidate.isCongested
+                        && observation.getHigherUtilization(candidate.link)
+                            >= Incasts.FLOOD_UTILIZATION));
     assessment.trackObjections();
     boolean hadAlarm = candidate.alarm != null;
     lifecycle.applyConclusion(assessment.evidence(), assessment.createConclusion());

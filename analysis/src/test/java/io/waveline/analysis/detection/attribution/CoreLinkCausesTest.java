@@ -69,9 +69,7 @@ class CoreLinkCausesTest {
   private TestLink learnQueueDelay() {
     LinkFault congestion =
         createCoreLink().impairFlows(flow -> addQueue(flow, 100)).attributeCause().fault();
-    for (int window = 0; window < 20; window++) {
-      link.queueDepths.addCongestion(congestion, link.speedGbps);
-    }
+    link.queueDepths.addLink(0, congestion, link.speedGbps, true);
     return link;
   }
 

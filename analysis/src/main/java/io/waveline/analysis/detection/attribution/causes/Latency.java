@@ -11,7 +11,9 @@ import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.verdict.Symptom;
 import java.util.stream.Stream;
 
 /**
@@ -37,17 +39,52 @@ final class Latency {
   private static final double USUAL_QUEUE_WINDOW_MEGABYTES = 0.06;
 
   private static final double WINDOW_EXPONENT = 2;
+  private static final double MIN_QUEUE_ASYMMETRY = 4;
+
+  /** A wait of this many round trips on some flows is part of their protocol, and no timeout. */
+  private static final double MAX_EXTRA_ROUNDS = 6;
+
+  /** A delay with less evidence for each flow could be a host that is slightly slower. */
+  private static final double MIN_DISTINCT_EVIDENCE_PER_FLOW = 0.5;
 
   private static final Mechanism DELAYS =
       PathHarms.UNIFORM
           .withRange(DELAY_MS, PathHarms.MIN_NOTABLE_DELAY_MS, Double.MAX_VALUE)
-          .withRange(ROUNDS_PER_MEGABYTE, 0, 1 / MIN_SOCKET_WINDOW_MEGABYTES)
-          .withRange(Parameter.TIMEOUT_RATE, 0, PathHarms.USUAL_TIMEOUT_RATE);
+          .withRange(ROUNDS_PER_MEGABYTE, 0, 1 / MIN_SOCKET_WINDOW_MEGABYTES);
 
   private Latency() {}
 
+  /** Returns whether the delay stands out from the variation of the flows that can show it. */
+  static boolean isDistinct(LinkFault fault) {
+    long flowCount =
+        fault.flows().listFlows().stream()
+            .filter(
+                flow ->
+                    !flow.hasTrait(LinkFlow.SLICE | LinkFlow.CENSORED) && !flow.hasCoarseDuration())
+            .count();
+    return fault.fit().computeLogPosterior() >= MIN_DISTINCT_EVIDENCE_PER_FLOW * (double) flowCount;
+  }
+
+  /** Returns whether one direction has a far smaller window than the other, and than a socket. */
+  static boolean showsQueue(LinkFault fault) {
+    Harm harm = fault.fit().harm();
+    return fault.getSymptom() == Symptom.REDUCED_RATE
+        && fault.hurtsMostFlows()
+        && harm.scope() != Scope.BOTH_DIRECTIONS
+        && MIN_QUEUE_ASYMMETRY * getWindowMegabytes(harm)
+            <= Math.min(MIN_SOCKET_WINDOW_MEGABYTES, 1 / harm.getValue(ROUNDS_PER_MEGABYTE));
+  }
+
   static boolean containsHarm(Harm harm) {
-    return DELAYS.containsHarm(harm) && getWindowMegabytes(harm) >= MIN_SOCKET_WINDOW_MEGABYTES;
+    return DELAYS.containsHarm(harm)
+        && getWindowMegabytes(harm) >= MIN_SOCKET_WINDOW_MEGABYTES
+        && !hasTimeouts(harm);
+  }
+
+  private static boolean hasTimeouts(Harm harm) {
+    return harm.getValue(Parameter.TIMEOUT_RATE) > PathHarms.USUAL_TIMEOUT_RATE
+        && (harm.getValue(Parameter.TIMEOUT_GROWTH) >= 0.5
+            || harm.getValue(Parameter.TIMEOUT_MS) > MAX_EXTRA_ROUNDS * harm.getValue(DELAY_MS));
   }
 
   /**
@@ -58,6 +95,9 @@ final class Latency {
     Fit delay =
         flows.refineFit(
             DELAYS
+                .withRange(
+                    Parameter.TIMEOUT_RATE, 0, hasTimeouts(harm) ? PathHarms.USUAL_TIMEOUT_RATE : 1)
+                .withPrior(other -> hasTimeouts(other) ? Double.NEGATIVE_INFINITY : 0)
                 .withRange(
                     MS_PER_MEGABYTE, 0, harm.getValue(DELAY_MS) / (2 * MIN_SOCKET_WINDOW_MEGABYTES))
                 .withRange(ARBITRARY_SHARE, 0, harm.getValue(ARBITRARY_SHARE)),

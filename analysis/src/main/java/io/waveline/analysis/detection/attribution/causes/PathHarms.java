@@ -68,6 +68,7 @@ final class PathHarms {
           ANY_DIRECTION
               .withOptional(MS_PER_MEGABYTE)
               .withOptional(VARYING_CEILING)
+              .withOptional(Parameter.EXACT_CEILING)
               .withOptional(DELAY_MS)
               .withOptional(Parameter.ROUNDS_PER_MEGABYTE)
               .withOptional(HANDSHAKE_ROUNDS)
@@ -91,8 +92,7 @@ final class PathHarms {
   static final Mechanism QUEUE =
       ALL.withPrior(
           harm ->
-              harm.getValue(TIMEOUT_RATE)
-                          > Math.max(MAX_QUEUE_TIMEOUT_RATE, getQueueTimeoutRate(harm))
+              harm.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
                       && harm.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
                   ? Double.NEGATIVE_INFINITY
                   : 0);
@@ -196,7 +196,9 @@ final class PathHarms {
                 > fault.fit().computeLogPosterior() - fault.fit().logPrior()
             ? fault.flows().refineFit(ALL, rival)
             : fault.fit();
-    return fault.flows().compareFits(own, rival);
+    // The fit of an outage includes the evidence of its recurrence, which no queue has.
+    return fault.flows().compareFits(own, rival)
+        + (own.equals(fault.outage().fit()) ? 0 : fault.outage().recurrence().stallEvidence());
   }
 
   /**

@@ -1,40 +1,51 @@
 package io.waveline.analysis.detection.attribution.causes;
 
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
-import io.waveline.analysis.detection.rounds.Codecs;
-import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
- * The sizes of the fabric's full queues, learned from the delay of congestion whose load was
- * exported. Switches have few buffer sizes, whereas a faulty link can add any delay.
+ * The sizes of the fabric's full queues, learned from the delay of links that certainly had one.
+ * Switches have few buffer sizes, whereas a faulty link can add any delay.
  */
 public final class QueueDepths {
-  private static final double MIN_MEGABYTES = 0.1;
-  private static final double LOG_BIN_RATIO = FastLog.log(1.25);
-  private static final int BIN_COUNT = 48;
+  private static final int MAX_LINK_COUNT = 512;
 
-  /** A size is known if this many windows of congestion, and this share of all, were near it. */
-  private static final float MIN_WINDOW_COUNT = 4;
+  /**
+   * Two estimates of one size mostly differ by less than the first factor, and rarely by the
+   * second.
+   */
+  private static final double USUAL_ERROR_FACTOR = 1.3;
 
-  private static final float MIN_SHARE = 0.15f;
+  private static final double MAX_ERROR_FACTOR = 1.65;
 
-  /** The counts are halved at this total, so that a change of the hardware is followed. */
-  private static final float MAX_WINDOW_COUNT = 10_000;
+  /** A size is known if this share of the links had it. */
+  private static final double MIN_SHARE = 0.12;
 
-  private final float[] windowCounts = new float[BIN_COUNT];
+  /** The latest queue of each link, oldest first. */
+  private final SequencedMap<Integer, Float> megabytesByLink = new LinkedHashMap<>();
 
-  /** Learns from one window of a link that congestion explains. */
-  public void addCongestion(LinkFault fault, double speedGbps) {
-    double delayMs = fault.pathFit().harm().getValue(Parameter.DELAY_MS);
-    if (delayMs >= PathHarms.MIN_NOTABLE_DELAY_MS) {
-      windowCounts[findBin(delayMs, speedGbps)]++;
-    }
-    if (sumCounts(0, BIN_COUNT - 1) > MAX_WINDOW_COUNT) {
-      for (int bin = 0; bin < BIN_COUNT; bin++) {
-        windowCounts[bin] /= 2;
+  /**
+   * Learns the delay of {@code link} if the exported load explains it, or if it comes with a
+   * ceiling in one direction. Forgets it if more flows refute that ceiling.
+   */
+  public void addLink(int link, LinkFault fault, double speedGbps, boolean isCongested) {
+    Harm harm = fault.pathFit().harm();
+    double delayMs = harm.getValue(Parameter.DELAY_MS);
+    if (delayMs >= PathHarms.MIN_NOTABLE_DELAY_MS
+        && fault.isEvident()
+        && harm.getValue(Parameter.VARYING_DELAY) == 0
+        && (isCongested || Latency.showsQueue(fault))) {
+      megabytesByLink.putLast(link, (float) computeMegabytes(delayMs, speedGbps));
+      if (megabytesByLink.size() > MAX_LINK_COUNT) {
+        megabytesByLink.pollFirstEntry();
       }
+    } else if (!isCongested && fault.getSymptom() == Symptom.LATENCY) {
+      megabytesByLink.remove(link);
     }
   }
 
@@ -43,30 +54,29 @@ public final class QueueDepths {
     if (delayMs < PathHarms.MIN_NOTABLE_DELAY_MS) {
       return false;
     }
-    int bin = findBin(delayMs, speedGbps);
-    return sumCounts(bin - 1, bin + 1)
-        >= Math.max(MIN_WINDOW_COUNT, MIN_SHARE * sumCounts(0, BIN_COUNT - 1));
-  }
-
-  private static int findBin(double delayMs, double speedGbps) {
-    double megabytes = delayMs * speedGbps / 8;
-    return Math.clamp(
-        Math.round(FastLog.log(megabytes / MIN_MEGABYTES) / LOG_BIN_RATIO), 0, BIN_COUNT - 1);
-  }
-
-  private float sumCounts(int firstBin, int lastBin) {
-    float sum = 0;
-    for (int bin = Math.max(0, firstBin); bin <= Math.min(BIN_COUNT - 1, lastBin); bin++) {
-      sum += windowCounts[bin];
+    double megabytes = computeMegabytes(delayMs, speedGbps);
+    double linkCount = 0;
+    for (float knownMegabytes : megabytesByLink.values()) {
+      double factor = Math.max(knownMegabytes / megabytes, megabytes / knownMegabytes);
+      linkCount +=
+          (factor <= USUAL_ERROR_FACTOR ? 0.5 : 0) + (factor <= MAX_ERROR_FACTOR ? 0.5 : 0);
     }
-    return sum;
+    return linkCount > MIN_SHARE * megabytesByLink.size();
+  }
+
+  private static double computeMegabytes(double delayMs, double speedGbps) {
+    return delayMs * speedGbps / 8;
   }
 
   public void writeTo(BinaryWriter writer) {
-    Codecs.writeFloats(writer, windowCounts);
+    writer.writeList(
+        megabytesByLink.entrySet(),
+        (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue()));
   }
 
   public void readFrom(BinaryReader reader) {
-    Codecs.readFloats(reader, windowCounts);
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      megabytesByLink.put(reader.readVarInt(), reader.readFloat());
+    }
   }
 }

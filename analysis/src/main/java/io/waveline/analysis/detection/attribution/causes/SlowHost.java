@@ -30,14 +30,13 @@ public final class SlowHost implements Cause {
   private static final double MAX_FACTOR = 200;
 
   private static final Mechanism ANY_SCOPE = Mechanism.create(Scope.values());
-  private static final Mechanism ONE_ROLE =
-      Mechanism.create(Scope.HOST_AS_SERVER, Scope.HOST_AS_CLIENT);
 
   private static final List<Mechanism> MECHANISMS =
       Stream.of(
               ANY_SCOPE
                   .withRange(FACTOR, 1.1, MAX_FACTOR)
                   .withOptional(SPARES_PACED)
+                  .withOptional(Parameter.NARROW_FACTOR)
                   .withRange(SHARE, 0.3, 1)
                   .withOptional(SWITCHES_PER_SECOND)
                   .withPrior(SlowHost::computePauseLogWeight),

@@ -94,7 +94,7 @@ public final class SlowServices implements Cause {
         slowest
             .flows
             .refineFit(PathHarms.QUEUE, fault.pathFit())
-            .addLogPrior(isNewTraffic ? 0 : -PATH_HARM_EVIDENCE);
+            .addLogPrior(isNewTraffic || fault.sparesFlows() ? 0 : -PATH_HARM_EVIDENCE);
     double evidence =
         Math.min(
             fault.compareWith(combineServices(flows, services, slowest.fit)),

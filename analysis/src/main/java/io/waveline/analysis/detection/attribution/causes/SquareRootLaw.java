@@ -11,6 +11,7 @@ import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.scoring.GroupKey;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,9 @@ final class SquareRootLaw {
 
   /** The window of jumbo frames at a loss of 0.05%. */
   private static final double MAX_WINDOW_MEGABYTES = 0.5;
+
+  /** Loss adds no delay. With a longer one, remote flows show the factor of a slow host. */
+  private static final double MAX_DELAY_MS = 2;
 
   /** The distances count if they gain this many nats, and the second value for each flow. */
   private static final double MIN_EVIDENCE = 4;
@@ -59,7 +63,12 @@ final class SquareRootLaw {
    * Returns a steady ceiling that falls with the distance if that fits far better than {@code fit}.
    */
   static Fit extendFit(FlowSelection flows, Fit fit) {
-    if (fit.harm().isIntermittent()) {
+    if (fit.harm().isIntermittent()
+        || flows.listFlows().stream()
+                .map(flow -> GroupKey.getDistanceClass(flow.groupKey()))
+                .distinct()
+                .count()
+            < 2) {
       return fit;
     }
     Fit start = flows.fitMechanism(START);
@@ -71,8 +80,13 @@ final class SquareRootLaw {
             Stream.of(
                 flows.refineFit(PathHarms.ALL, start, Parameter.TIMEOUT_RATE, Parameter.TIMEOUT_MS),
                 flows.refineFit(PathHarms.ALL, fit, REMOTE_ROUND_TRIP, Parameter.TIMEOUT_MS)));
+    // The search with distances may only have found a better optimum of the other parameters.
+    Fit uniform =
+        Fit.selectBest(
+            Stream.of(fit, flows.refineFit(PathHarms.UNIFORM, extended, MS_PER_MEGABYTE)));
     return containsHarm(extended.harm())
-            && flows.compareFits(extended, fit)
+            && (flows.isPacketSampled() || extended.harm().getValue(DELAY_MS) <= MAX_DELAY_MS)
+            && flows.compareFits(extended, uniform)
                 >= MIN_EVIDENCE + MIN_EVIDENCE_PER_FLOW * flows.indexes().length
         ? extended
         : fit;

@@ -12,10 +12,8 @@ import io.waveline.analysis.verdict.Symptom;
 import java.util.Optional;
 
 /**
- * A ceiling that is no fault: a few bulk flows that sampling missed fill the link, or the host has
- * a shaper. On a host link, a reduced rate gives the same records. It takes several hosts to fill a
- * core link, so there the cause applies only with a delay that this fabric's queues are known to
- * add.
+ * A ceiling that is no fault: a few bulk flows that sampling missed fill a host's link, or the host
+ * has a shaper. A reduced rate gives the same records.
  */
 public final class UnsampledLoad implements Cause {
 
@@ -34,6 +32,9 @@ public final class UnsampledLoad implements Cause {
   /** The longer a delay lasts while no large flow shows a ceiling, the less likely a queue is. */
   private static final double EVIDENCE_PER_SECOND = 0.25;
 
+  /** Waiting only just rules a queue out, so that earlier windows with a ceiling still count. */
+  private static final double MAX_WAITING_EVIDENCE = 11;
+
   @Override
   public String getName() {
     return "a shaper or a bulk transfer that sampling missed";
@@ -46,6 +47,11 @@ public final class UnsampledLoad implements Cause {
 
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
+    // No shaper stops and releases all flows again and again.
+    if (!suspect.isHostLink()
+        || (fault.flows().isPacketSampled() && fault.getSymptom() == Symptom.FLAPPING)) {
+      return Optional.empty();
+    }
     // Packet sampling misses no bulk flow.
     boolean mayMissFlows =
         !fault.flows().isPacketSampled() && suspect.load().samplingInterval() > 1;
@@ -56,13 +62,7 @@ public final class UnsampledLoad implements Cause {
                 .load()
                 .queueDepths()
                 .isKnownDelay(harm.getValue(DELAY_MS), suspect.speedGbps());
-    // No shaper stops and releases all flows again and again.
-    if (suspect.isHostLink()
-        ? fault.flows().isPacketSampled() && fault.getSymptom() == Symptom.FLAPPING
-        : !isKnownDelay) {
-      return Optional.empty();
-    }
-    if (mayMissFlows && harm.isIntermittent()) {
+    if (!fault.flows().isPacketSampled() && harm.isIntermittent()) {
       double evidence = PathHarms.compareWithQueue(fault, fault.flows(), PathHarms.QUEUE);
       return Optional.of(
           new Comparison(
@@ -75,8 +75,7 @@ public final class UnsampledLoad implements Cause {
     double evidence =
         switch (fault.getSymptom()) {
           case REDUCED_RATE -> {
-            double sharingEvidence =
-                suspect.isHostLink() ? SharedBottleneck.computeEvidence(suspect, fault) : 0;
+            double sharingEvidence = SharedBottleneck.computeEvidence(suspect, fault);
             yield isRuledOut(sharingEvidence) ? sharingEvidence : 0;
           }
           case LATENCY -> compareDelays(suspect, fault, isKnownDelay, mayMissFlows);
@@ -85,7 +84,7 @@ public final class UnsampledLoad implements Cause {
     return Optional.of(
         new Comparison(
             evidence,
-            suspect.isHostLink() ? Category.HOST_CEILING : Category.UNSPECIFIC,
+            Category.HOST_CEILING,
             isRuledOut(evidence)
                 ? describeDifference(fault)
                 : PathHarms.describeCeiling(harm)
@@ -98,19 +97,26 @@ public final class UnsampledLoad implements Cause {
         : "a full queue would slow every large flow, and few small ones by a timeout";
   }
 
-  /** A queue that is known to exist can leave other flows any window, and last for any time. */
+  /**
+   * A queue that is known to exist can leave other flows any window, and last for any time. A delay
+   * that spares some of a host's flows is that of a tenant's queue, or of one that fills in bursts.
+   */
   private static double compareDelays(
       Suspect suspect, LinkFault fault, boolean isKnownDelay, boolean mayMissFlows) {
     if (isKnownDelay) {
       return 0;
     }
+    if (fault.sparesFlows()) {
+      return SHAPER_EVIDENCE;
+    }
     boolean isSteady =
-        fault.hurtsMostFlows() && fault.fit().harm().getValue(Parameter.VARYING_DELAY) == 0;
+        fault.fit().harm().getValue(Parameter.VARYING_DELAY) == 0 && Latency.isDistinct(fault);
     double steadySeconds =
         isSteady ? Math.max(0, fault.findLatestHarmMs() - suspect.onsetMs()) / 1e3 : 0;
-    return Latency.compareWithQueue(suspect, fault)
-        + EVIDENCE_PER_SECOND * steadySeconds
-        + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
+    double evidence =
+        Latency.compareWithQueue(suspect, fault) + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
+    return Math.max(
+        evidence, Math.min(MAX_WAITING_EVIDENCE, evidence + EVIDENCE_PER_SECOND * steadySeconds));
   }
 
   /** The queue meets all flows. */

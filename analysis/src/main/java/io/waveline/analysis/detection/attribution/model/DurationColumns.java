@@ -161,6 +161,7 @@ final class DurationColumns {
             Parameter.EXACT_DELAY,
             FACTOR,
             SPARES_PACED,
+            Parameter.NARROW_FACTOR,
             WAIT_MS,
             CONSTANT_WAIT),
         this::createSlowed);
@@ -175,7 +176,7 @@ final class DurationColumns {
     return transferColumns.computeIfAbsent(
         new Ceiling(
             (float) (1e-6 * msPerMegabyte),
-            harm.getValue(Parameter.VARYING_CEILING) > 0 ? Spread.WIDE : Spread.MEDIUM,
+            getCeilingSpread(harm),
             (float) harm.getValue(DELAY_MS),
             getDelaySpread(harm),
             (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS),
@@ -209,6 +210,13 @@ final class DurationColumns {
 
   private static int countSlowStartRounds(float packetCount) {
     return Math.getExponent(1 + Math.max(0, packetCount - 1) / INITIAL_WINDOW_PACKETS);
+  }
+
+  private static Spread getCeilingSpread(Harm harm) {
+    if (harm.getValue(Parameter.VARYING_CEILING) > 0) {
+      return Spread.WIDE;
+    }
+    return harm.getValue(Parameter.EXACT_CEILING) > 0 ? Spread.NARROW : Spread.MEDIUM;
   }
 
   private static Spread getDelaySpread(Harm harm) {
@@ -264,12 +272,17 @@ final class DurationColumns {
       return createColumn(
           (flow, durationMs) -> getSumShare(flow, durationMs / factor, waitMs / factor, spread));
     }
+    boolean isNarrow = harm.getValue(Parameter.NARROW_FACTOR) > 0;
     float pacedShare = (float) harm.getValue(SPARES_PACED) * PACED_SHARE;
     return createColumn(
         (flow, durationMs) -> {
           float slowedShare =
               pacedShare > 0 && flows[flow].hasTrait(LinkFlow.SLICE) ? 0 : 1 - pacedShare;
-          return Math.min(durations[flow].getShareWithin(durationMs / factor), slowedShare)
+          float share = durations[flow].getShareWithin(durationMs / factor);
+          if (isNarrow) {
+            share = share * share / (share * share + (1 - share) * (1 - share));
+          }
+          return Math.min(share, slowedShare)
               + Math.max(0, durations[flow].getShareWithin(durationMs) - slowedShare);
         });
   }

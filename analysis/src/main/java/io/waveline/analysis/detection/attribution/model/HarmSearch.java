@@ -62,6 +62,8 @@ final class HarmSearch {
     for (int position = 0; position < range.indexes().length; position += step) {
       tryHarm(best.withIndex(range.parameter(), range.indexes()[position]));
     }
+    climbParameter(range, 1);
+    climbParameter(range, -1);
   }
 
   private Harm climbHarm() {
@@ -74,8 +76,13 @@ final class HarmSearch {
       mechanism.scopes.forEach(scope -> tryHarm(best.withScope(scope)));
       if (best.equals(previous)) {
         for (List<Parameter> pair : OFFSETTING_PAIRS) {
-          tryHarm(moveParameter(moveParameter(best, pair.getFirst(), 1), pair.getLast(), -1));
-          tryHarm(moveParameter(moveParameter(best, pair.getFirst(), -1), pair.getLast(), 1));
+          for (int step : new int[] {1, -1, 2, -2}) {
+            tryHarm(
+                moveParameter(
+                    moveParameter(best, pair.getFirst(), Integer.signum(step)),
+                    pair.getLast(),
+                    -step));
+          }
         }
       }
     }

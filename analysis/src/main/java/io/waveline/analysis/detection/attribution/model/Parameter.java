@@ -44,6 +44,12 @@ public enum Parameter {
   /** 1 if {@link #FACTOR} spares the flows that their application limits anyway. */
   SPARES_PACED(0, 1),
 
+  /**
+   * 1 if the flows that {@link #FACTOR} slows vary half as much as their peer groups, which mix
+   * many hosts and round their times.
+   */
+  NARROW_FACTOR(0, 1),
+
   /** The time that is added once to each flow. */
   WAIT_MS(createGrid(0, 0.3, 10_000, 1.6)),
 
@@ -51,10 +57,13 @@ public enum Parameter {
   CONSTANT_WAIT(0, 1),
 
   /** The least time that a megabyte takes: the inverse of a throughput ceiling. */
-  MS_PER_MEGABYTE(createGrid(0, 0.1, 2_000_000, 1.7)),
+  MS_PER_MEGABYTE(createGrid(0, 0.1, 2_000_000, 1.35)),
 
   /** 1 if the ceiling varies widely between flows, as it does with their round-trip times. */
   VARYING_CEILING(0, 1),
+
+  /** 1 if all flows get nearly the same ceiling, as from fair queuing or pacing. */
+  EXACT_CEILING(0, 1),
 
   /**
    * The factors on {@link #MS_PER_MEGABYTE} within a rack and between regions. Loss limits a flow's
@@ -68,7 +77,7 @@ public enum Parameter {
   TIMEOUT_RATE(createGrid(0, 0.0004, 1, 2.1)),
 
   /** The power of a flow's packets with which its timeouts grow. */
-  TIMEOUT_GROWTH(0, 0.125, 0.5, 1),
+  TIMEOUT_GROWTH(0, 0.125, 0.5, 0.75, 1),
 
   /** The retransmission timeout, from the lowest minimum that data centers set to RFC 6298's. */
   TIMEOUT_MS(createGrid(0, 3.25, 1200, StrictMath.sqrt(2))),
