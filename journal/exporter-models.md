@@ -55,6 +55,33 @@ drops half would look complete. They count in full for the switch's own links, a
 **Whole-second clocks**, not among the reported conditions. With 10% of such switches, 12 calibration runs named 53 of 58 faults with
 4 false alarms. With peer groups of their own: 57 and 1, as without such switches.
 
+## Variants beyond the reported conditions
+
+One run of `tiny` with five congested rack links and two faults was rewritten in 81 ways, and two more runs, one of them packet-sampled,
+in 28. These went wrong:
+
+| Rewritten to | Before | Change |
+| --- | --- | --- |
+| Direction by port order | 2 false alarms; 5 with packet sampling | Egress records are repetitions only if both directions have the same maximum flow hash. This also covers a switch that meters both directions of its uplinks, whose ingress ACKs were taken for the originals of its data |
+| One sequence counter for two domains | Coverage 0.50 | Domains are joined if their numbers fill each other's gaps |
+| Numbers that count bytes | Coverage 0.02 | A stream that has never fitted a rule is reported, and only its small gaps count |
+| 0.3% of the starts at the epoch or 2^32 ms early | Taken for a 90 s timeout; one fault missed | Such a duration is no slice |
+| Times an hour ahead; Unix time in elements 154 to 157 | One or both faults missed, and `doctor` blamed the hash | Load only, with `flow_times`; converted |
+| No protocol element | 1 false alarm, from wrong paths | No counters, and `missing_fields` |
+| No octets or no times | `doctor` named no switch | `missing_fields` |
+| 0.3% of the intervals at 2^32 - 1 | 2 false alarms | Discarded |
+| Counters multiplied by the interval on half of the switches | 1 false alarm; 5 with packet sampling, where the rates are possible | Recognized by divisibility and overload, and divided |
+| The same on all switches, with packet sampling | No alarm, and no baselines | A window with overstated load is learned into nothing. Before, only link baselines skipped it |
+| Interval 1 for half of the switches; a tenth of it for a quarter | 2 and 1 false alarms | The reference is the median of the sampling racks, and the limit is 1/8 |
+| All intervals 1,000 times too high; speeds in bit/s | 5 false alarms each | Corrected |
+
+A record older than 2 minutes used to be untraceable until its switch had repeated a start time, which takes three windows. It is
+now cut to its last 2 minutes and counts as load.
+
+On the full fabric without any export problem, `doctor` listed about 20 links as `stopped_records` and 43 to 117 as `overloaded_links`.
+The first was a Poisson tail of 5e-5 times 624,000 directions, and the least mean now grows with the fabric. The second was single sampled long flows.
+On small fabrics `stopped_records` came from flows that cross a masked link and so have no score.
+
 ## Mixed vendors
 
 `waveline evaluate one-vendor mixed-vendors --first-seed 1000000 --seeds 60 --no-oracle` at 9f24688. Both cases have the same
@@ -103,6 +130,13 @@ Runs of one build differ by 10% and more. Small IPFIX datagrams and NetFlow v9 p
 ## Left
 
 - Constant sequence numbers: see hidden-load.md.
+- False alarms remain, without a `doctor` finding, if all speeds are 10 times too high or all intervals are entered as 1 (5 of 5 congested
+  links), or one switch's interval is a fifth of the truth. The records are those of a quiet fabric or rack.
+- A timeout of minutes is known only once a record that long has arrived. Congestion before that raised 1 and 2 false alarms.
+- Total counters in the delta elements overstate the load, which hid one of two faults. `doctor` does not name it.
+- A switch that meters twice without element 61 doubles its load, which delayed one alarm by up to 35 s.
+- One sequence counter for each template lowered coverage by 2.7 points on average, and by 50 in one window, when the counters were close together.
+- IPFIX from a changing source port waits for its templates, as RFC 7011 requires.
 - Two processes with one source id behind a proxy that changes ports are not separated.
 - A second NetFlow v9 process whose numbers are up to 4,096 ahead of the first, and whose template has not arrived, is decoded with
   the first one's template until that one sends again.

@@ -30,13 +30,22 @@ Downward latency and reduced rates wait too. They are named within the long time
 The cost shows in `evaluate one-vendor mixed-vendors --first-seed 1000000 --seeds 30 --no-oracle` at fa0e04e, where 5% of the mixed
 switches have a constant number: 16 of 150 faults were named about a minute later than with one vendor. Alarms named 130 and 126 within
 120 s, with no false alarm and a coverage error of at most 1.0 points. Three of the four further misses remain without constant numbers.
-Not tried: waiting fewer slices while the other exporters lose nothing.
+
+Two changes removed most of that. The downward direction takes the second slowest rack, since one rack would fill its own uplink
+first. Away from its own uplinks, a constant number counts as many slices as the fabric's loss rate needs for a chance of 2% that all
+are lost: one up to 2% loss, four at 30%. On 30 calibration pairs, faults delayed by over 20 s fell from 15 to 4 of 150, and those named
+rose from 117 to 118, as with one vendor. 200 elephant events with mixed variants and 2% loss raised no alarm.
 
 ## Coverage from the volume
 
 A threshold of 3 deviations took one rack's ordinary burst for loss (2.2 points of error in `mixed-vendors`); with 5, the worst error
 of ten runs is 0.2 points. Then 20% loss with half of the numbers constant went unnoticed, a mean error of 9 points. Accepting any
 total shortfall while the other exporters lose datagrams brought that to 4 points (three runs), which misses the aim of 2.
+
+That rule was then replaced: such an exporter is assumed to lose datagrams at the others' rate. With 12 exporters, half of them constant,
+the mean signed error fell from 2.5 to 0.7 points for 20% loss that begins during the run, and from 3.2 to -0.1 for a permanent 10%. Single
+windows still err by up to 8 points, since 60 datagrams are a small sample. If only the constant half loses 20%, the error stays at 6.5 points.
+A cumulative test over windows was not built: the end of a burst would make windows incomplete.
 
 If all numbers are constant and all exporters lose alike, coverage stays near 1. Counting a fall of the whole fabric's volume as loss
 was not built, since the end of every surge would then stop alarms for minutes.

@@ -74,10 +74,29 @@ On three local nodes with a relay and live UDP export (640 hosts, three uplinks 
 `silent` when queried 35 s later, its links `unknown`, and it read `healthy` after its return. Two alarms on busy uplinks were not safe to
 drain, at a projected 93% and 111%.
 
+## A second trial
+
+Three nodes, a relay and live export from 768 hosts, with 30 incasts, 20 slow hosts, five faults, a failing switch and a silent one.
+
+| Seen | Change |
+| --- | --- |
+| The alert says `tor33 Ethernet1/13`, and a search for that found nothing | Search by device and port, with abbreviations, and by prefix |
+| `waveline explain` refused a device, an address and a port | It takes them |
+| Congestion and suspects were bare link ids | They show both ports |
+| A newly slow host was a suspect only among the 40 explanations | It has a finding |
+| Drain advice could use a load that the detector itself doubts | It is then "no", with that reason |
+| A search for an address took 530 to 590 ms on the full fabric | A whole address is compared as a number |
+
+Hosts under incast that read `healthy` were reproduced offline: 4 of 33, for most or all of the event. An incast's flows can form their own peer group, so none is an
+outlier, and the rule for that case needed a surge and a mean load of 60%. Three were bursts with a lower mean, and one began before the baseline.
+A surge into a host that adds 5% is now a suspect, and a full link with mostly inbound flows is congested. All 33 then had a finding, and no other
+host had the new one. Without the condition on inbound flows, sampled long flows gave about 100 wrong findings in each window of the full fabric.
+
 ## Left
 
-- A finding beyond the 16 of a window line is remembered for one window, not a minute. A host that became slow as a whole
-  has no finding, and is a suspect only while it is among the latest window's 40 explanations.
+- A finding beyond the 16 of a window line is remembered for one window, not a minute.
+- A host that is slow on all ports is often listed as a slow service on its busiest port.
+- On the full fabric, a host whose records stop is `unknown` at once only if it had about 25 in each window.
 - An operator cannot supersede an advisory, and an advisory stores a summary but no sample paths.
 - The Arista and Cisco examples follow published configurations and were run on no switch.
 - Splitting `fabric` made about 100 package-private declarations public, mostly the columns and tables that tracing reads directly.

@@ -83,6 +83,10 @@ interface Exporter {
   missing_record_count: number;
   silent_ms: number;
 }
+interface InputProblem {
+  kind: string;
+  subjects: { name: string }[];
+}
 interface Verdict {
   exporters: {
     reporting_count: number;
@@ -93,6 +97,7 @@ interface Verdict {
     unknown: Exporter[];
     never_seen_count: number;
     never_seen: string[];
+    input_problems?: InputProblem[];
   };
   details: {
     links: Explanation[];
@@ -103,6 +108,7 @@ interface Verdict {
       contradictions: { device: string; share: number }[];
       long_timeout_count: number;
       uncovered_link_count: number;
+      input_problems?: InputProblem[];
     };
   };
 }

@@ -11,6 +11,7 @@ import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Diagnostics;
 import io.waveline.analysis.verdict.Evidence;
+import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.runtime.Permission;
@@ -132,7 +133,11 @@ class ConsoleTest {
       refreshPage();
       waitForText("State\nSuperseded", "superseded: recovered");
       sendKeys(By.linkText("Health"), Keys.ENTER);
-      waitForText("Exporters reporting\n2", "leader", "alive");
+      waitForText("Exporters reporting\n2", "leader", "alive", "never changes its sequence number");
+      cluster.publishWindow(4, createCongestion(0.97));
+      cluster.publishWindow(5, createCongestion(0.4));
+      sendKeys(By.linkText("Overview"), Keys.ENTER);
+      waitForText("peak load 97.0%", "s0 Ethernet1/7");
       assertThat(browser.manage().logs().get(LogType.BROWSER))
           .noneMatch(entry -> entry.getLevel().equals(Level.SEVERE));
 
@@ -233,6 +238,17 @@ class ConsoleTest {
 
   private static double evaluateNumber(String expression) {
     return ((Number) browser.executeScript("return " + expression)).doubleValue();
+  }
+
+  private static Details createCongestion(double utilization) {
+    List<Findings.Congestion> congestion = List.of(new Findings.Congestion("edge0", utilization));
+    return new Details(
+        List.of(),
+        30,
+        0,
+        Diagnostics.NONE,
+        new Findings(List.of(), congestion, List.of(), List.of()),
+        null);
   }
 
   private static Details createDetails() {

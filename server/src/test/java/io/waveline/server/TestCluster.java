@@ -12,6 +12,7 @@ import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Evidence;
 import io.waveline.analysis.verdict.ExporterReport;
 import io.waveline.analysis.verdict.Findings;
+import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.state.Command;
@@ -36,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -225,7 +227,7 @@ public final class TestCluster implements AutoCloseable {
             1,
             10,
             "digest" + windowIndex,
-            Findings.NONE,
+            Objects.requireNonNullElse(details.findings(), Findings.NONE),
             null);
     byte[] verdict =
         new Verdict(
@@ -233,7 +235,21 @@ public final class TestCluster implements AutoCloseable {
                 List.of(changes),
                 advisories,
                 details,
-                new ExporterReport(2, 0, 0, 0, List.of(), 0, List.of(), 0, List.of(), List.of()))
+                new ExporterReport(
+                    2,
+                    0,
+                    0,
+                    0,
+                    List.of(),
+                    0,
+                    List.of(),
+                    0,
+                    List.of(),
+                    List.of(
+                        new InputProblem(
+                            InputProblem.Kind.SEQUENCE_NUMBERS,
+                            1,
+                            List.of(new InputProblem.Subject("s0", 0))))))
             .encode();
     byte[] checkpoint = Compression.compress(new byte[0]);
     ContentHash absentManifest = new ContentHash(0, 0);

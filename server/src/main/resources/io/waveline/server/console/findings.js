@@ -30,7 +30,7 @@ export const listSuspects = ({ start_ms, findings }, reportedLinks) => [
   ...findings.services.map(({ host, port }) => ({
     key: `service ${host} ${port}`,
     subject: createDeviceAnchor(host),
-    detail: `slow service on port ${port}`,
+    detail: `slow flows on port ${port}: that service, or the host`,
   })),
 ];
 

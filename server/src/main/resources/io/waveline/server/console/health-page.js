@@ -7,10 +7,23 @@ import {
   createNote,
   createSection,
   createText,
+  getPageUrl,
 } from "./elements.js";
 import { formatCount, formatDuration, formatMebibytes, formatPercent } from "./format.js";
 
 import { createPagedTable, createTable } from "./tables.js";
+
+/** @type {Record<string, string>} */
+const EXPORTER_PROBLEMS = {
+  sampling_intervals: "its traffic contradicts its sampling interval",
+  impossible_counters: "exports impossible counters",
+  missing_fields: "its records lack octets, times, the protocol or the ports",
+  flow_times: "its records' times are far from their export time",
+  outbound_flows: "exports none of the flows that leave its rack",
+  sequence_numbers: "never changes its sequence number",
+  irregular_sequence_numbers: "sends no consecutive sequence numbers",
+  dropped_samples: "drops sFlow samples",
+};
 
 /** @type {PageRenderer} */
 export async function renderHealth(_parameters, cluster) {
@@ -97,6 +110,17 @@ function createExporterHealth({ exporters, details: { diagnostics } }) {
             createDeviceAnchor(device),
             `${formatPercent(share)} of its records contradict its routes or hash`,
           ]),
+          ...[...(exporters.input_problems ?? []), ...(diagnostics.input_problems ?? [])].flatMap(
+            ({ kind, subjects }) => {
+              const problem = EXPORTER_PROBLEMS[kind];
+              return problem === undefined
+                ? []
+                : subjects.map(({ name }) => [
+                    createElement("a", { href: getPageUrl("search", { query: name }) }, name),
+                    problem,
+                  ]);
+            },
+          ),
           ...exporters.unknown.map((exporter) => [
             describeExporter(exporter),
             "not in the inventory",

@@ -46,11 +46,12 @@ export async function renderOverview(parameters, cluster) {
     loadFeedPage("advisories", cluster.advisory_event_count),
   ]);
   const windows = loaded.filter((line) => line.start_ms <= lastMs);
+  const latestFirst = windows.slice(-FINDING_WINDOW_COUNT).reverse();
   const reportedLinks = new Set([
     ...openAlarms.map((alarm) => alarm.link),
     ...openAdvisories.flatMap((advisory) => advisory.links),
   ]);
-  const latestFirst = windows.slice(-FINDING_WINDOW_COUNT).reverse();
+
   const [suspectTable, congestionTable] = await Promise.all([
     createFindingTable("suspects", latestFirst, (line) => listSuspects(line, reportedLinks)),
     createFindingTable("congestion", latestFirst, listCongestion),
@@ -148,7 +149,11 @@ function createSummary(cluster, openCount, advisoryCount) {
       ? ["None yet", "warning"]
       : [formatAge(Date.now() - timeMs), Date.now() - timeMs > MAX_LAG_MS ? "warning" : ""];
   return createFigures([
-    ["Open alarms", String(openCount), openCount > 0 ? "bad" : "good"],
+    [
+      "Open alarms",
+      String(openCount),
+      openCount > 0 ? "bad" : cluster.monitoring.status === "ok" ? "good" : "",
+    ],
     ["Open advisories", String(advisoryCount), advisoryCount > 0 ? "warning" : ""],
     ["Latest window", ...describeAge(latest?.end_ms)],
     ["Route watermark", ...describeAge(cluster.routing_watermark_ms)],
