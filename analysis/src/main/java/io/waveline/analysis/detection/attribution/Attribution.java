@@ -28,6 +28,7 @@ import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.sample.Interruption;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.verdict.Symptom;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -142,6 +143,14 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                         .map(comparison -> new Alternative(cause, comparison)))
             .sorted(Comparator.comparingDouble(Alternative::computeLogOdds))
             .toList());
+  }
+
+  /**
+   * Returns whether a host link's flows show a delay or a ceiling, but neither loss nor blocking.
+   */
+  public boolean mayBeHostQueue() {
+    return (fault.getSymptom() == Symptom.LATENCY || fault.getSymptom() == Symptom.REDUCED_RATE)
+        && alternatives.stream().anyMatch(other -> other.cause instanceof UnsampledLoad);
   }
 
   public boolean isLinkFault() {

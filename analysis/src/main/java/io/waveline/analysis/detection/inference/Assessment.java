@@ -34,6 +34,9 @@ record Assessment(
 
   private static final int MAX_OBJECTION_COUNT = 5;
 
+  /** A queue on a host link looks like latency whenever the sample lacks its large flows. */
+  private static final int MAX_DELAY_OBJECTION_COUNT = 12;
+
   /** A window in which the fault wins by multiples of this counts as that many. */
   private static final double LOG_ODDS_PER_OBJECTION = 5;
 
@@ -98,15 +101,16 @@ record Assessment(
           if (isThinned && !isObjected) {
             return;
           }
+          int limit = result.mayBeHostQueue() ? MAX_DELAY_OBJECTION_COUNT : MAX_OBJECTION_COUNT;
           episode.objectionCount =
               Math.clamp(
-                  episode.objectionCount
+                  Math.min(episode.objectionCount, limit)
                       + (isObjected
                           ? 1L
                           : -Math.max(
                               1, (long) (result.computeLogOdds() / LOG_ODDS_PER_OBJECTION))),
                   0,
-                  MAX_OBJECTION_COUNT);
+                  limit);
         });
   }
 

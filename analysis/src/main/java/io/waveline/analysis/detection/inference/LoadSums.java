@@ -5,6 +5,8 @@ final class LoadSums {
   /** The sums decay, so that they cover about as much time as the sampled flows. */
   private static final float RETENTION = 0.85f;
 
+  private static final double PRIOR_ARRIVAL_COUNT = 3;
+
   private static final int RISE = 0;
   private static final int VARIANCE = 1;
   private static final int ARRIVALS = 2;
@@ -36,5 +38,10 @@ final class LoadSums {
 
   boolean hasArrivalSurge() {
     return Incasts.isSurge(sums[ARRIVALS], sums[EXPECTED_ARRIVALS]);
+  }
+
+  /** Returns the new flows over their usual number. It is near 1 while there are few. */
+  double estimateArrivalRatio() {
+    return (sums[ARRIVALS] + PRIOR_ARRIVAL_COUNT) / (sums[EXPECTED_ARRIVALS] + PRIOR_ARRIVAL_COUNT);
   }
 }

@@ -104,6 +104,7 @@ final class Suspects {
         observation.capacities().getUsualUtilization(2 * link + direction),
         sums.countEffectiveRecords(),
         sums.hasArrivalSurge(),
+        sums.estimateArrivalRatio(),
         observation.sliceLatencies().getMaxLatencyMs(2 * link + direction));
   }
 

@@ -38,12 +38,13 @@ class HostLinkDelayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"30000, false", "50000, true"})
-  void waitsIfOneDirectionHasNoLargeFlow(long elapsedMs, boolean isLinkFault) {
+  @CsvSource({"30000, 1, false", "50000, 1, true", "50000, 0.2, false"})
+  void waitsIfOneDirectionHasNoLargeFlow(long elapsedMs, double arrivalRatio, boolean isLinkFault) {
     TestLink link =
         createDelay(QUEUE_DELAY_MS)
             .impairFlows(flow -> flow.isExported = flow.isUpward || flow.octets < 20_000);
     link.onsetMs = NOW_MS - elapsedMs;
+    link.downwardArrivalRatio = arrivalRatio;
     assertThat(link.attributeCause().isLinkFault()).isEqualTo(isLinkFault);
   }
 

@@ -34,6 +34,7 @@ final class TestLink {
   boolean isLoadComplete = true;
   long maxSliceLatencyMs = 12_000;
   double downwardUtilization = 0.05;
+  double downwardArrivalRatio = 1;
   Suspect.Counts counts = new Suspect.Counts(100, 100, 100, 100, 12_000, 0.5);
   List<SiblingGroup> siblings = List.of();
   Optional<NearbyQueue> nearbyQueue = Optional.empty();
@@ -137,7 +138,9 @@ final class TestLink {
         onsetMs,
         counts,
         new Suspect.Load(
-            List.of(describeDirection(0.05), describeDirection(downwardUtilization)),
+            List.of(
+                describeDirection(0.05, 1),
+                describeDirection(downwardUtilization, downwardArrivalRatio)),
             12_000,
             isLoadComplete,
             queueDepths,
@@ -154,11 +157,11 @@ final class TestLink {
             1e-4));
   }
 
-  private Suspect.Direction describeDirection(double utilization) {
+  private Suspect.Direction describeDirection(double utilization, double arrivalRatio) {
     LoadTimeline timeline = new LoadTimeline();
     timeline.advanceTo(NOW_MS);
     timeline.addLoad(ONSET_MS, NOW_MS, utilization * (NOW_MS - ONSET_MS), true);
-    return new Suspect.Direction(timeline, 0.05, 10, false, maxSliceLatencyMs);
+    return new Suspect.Direction(timeline, 0.05, 10, false, arrivalRatio, maxSliceLatencyMs);
   }
 
   private static double getMedianMs(long sizeClass) {

@@ -62,6 +62,7 @@ public record Suspect(
    * @param riseRecordCount the number of equal records that would measure the rise of the load
    *     since the slow flows began as precisely
    * @param hasArrivalSurge whether far more flows than usual have begun since then
+   * @param arrivalRatio those flows over their usual number
    * @param maxSliceLatencyMs the slice latency of the slowest exporter whose flows can cross it
    */
   public record Direction(
@@ -69,6 +70,7 @@ public record Suspect(
       double usualUtilization,
       double riseRecordCount,
       boolean hasArrivalSurge,
+      double arrivalRatio,
       long maxSliceLatencyMs) {}
 
   /**

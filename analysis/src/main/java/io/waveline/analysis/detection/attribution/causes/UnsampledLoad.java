@@ -9,6 +9,7 @@ import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.verdict.Symptom;
+import java.util.DoubleSummaryStatistics;
 import java.util.Optional;
 
 /**
@@ -79,6 +80,10 @@ public final class UnsampledLoad implements Cause {
             yield isRuledOut(sharingEvidence) ? sharingEvidence : 0;
           }
           case LATENCY -> compareDelays(suspect, fault, isKnownDelay, mayMissFlows);
+          case LOSS ->
+              isKnownDelay && isStandingQueue(harm)
+                  ? 0
+                  : compareTimeouts(suspect, fault, mayMissFlows);
           default -> compareTimeouts(suspect, fault, mayMissFlows);
         };
     return Optional.of(
@@ -110,7 +115,9 @@ public final class UnsampledLoad implements Cause {
       return SHAPER_EVIDENCE;
     }
     boolean isSteady =
-        fault.fit().harm().getValue(Parameter.VARYING_DELAY) == 0 && Latency.isDistinct(fault);
+        fault.fit().harm().getValue(Parameter.VARYING_DELAY) == 0
+            && Latency.isDistinct(fault)
+            && !hasStarvedDirection(suspect);
     double steadySeconds =
         isSteady ? Math.max(0, fault.findLatestHarmMs() - suspect.onsetMs()) / 1e3 : 0;
     double evidence =
@@ -156,5 +163,19 @@ public final class UnsampledLoad implements Cause {
                       - TIMEOUT_EXPONENT
                           * FastLog.log(Math.max(1, timeoutExcess) / harm.getValue(SHARE));
                 }));
+  }
+
+  /** An overloaded shaper lets few flows start, so that none may show its ceiling. */
+  private static boolean hasStarvedDirection(Suspect suspect) {
+    DoubleSummaryStatistics ratios =
+        suspect.load().directions().stream()
+            .mapToDouble(direction -> Math.min(1, direction.arrivalRatio()))
+            .summaryStatistics();
+    return ratios.getMin() < ratios.getMax() / 2;
+  }
+
+  /** The rounds that loss adds fit a varying delay, and not a constant one. */
+  private static boolean isStandingQueue(Harm harm) {
+    return harm.scope() != Scope.BOTH_DIRECTIONS && harm.getValue(Parameter.VARYING_DELAY) == 0;
   }
 }
