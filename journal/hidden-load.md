@@ -47,6 +47,9 @@ the mean signed error fell from 2.5 to 0.7 points for 20% loss that begins durin
 windows still err by up to 8 points, since 60 datagrams are a small sample. If only the constant half loses 20%, the error stays at 6.5 points.
 A cumulative test over windows was not built: the end of a burst would make windows incomplete.
 
+In one of 50 calibration runs of `mixed-vendors`, a fall of the volume of two such exporters passed the 5 deviations for one window, and made it
+incomplete. The shortfall of fewer than five exporters now counts from its second window.
+
 If all numbers are constant and all exporters lose alike, coverage stays near 1. Counting a fall of the whole fabric's volume as loss
 was not built, since the end of every surge would then stop alarms for minutes.
 

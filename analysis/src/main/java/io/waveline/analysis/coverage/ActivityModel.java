@@ -25,6 +25,9 @@ final class ActivityModel {
    */
   private static final int HIDDEN_LOSS_LEARNING_PERIOD = 11;
 
+  /** Follows the bits of the phases in the encoding. The first release never set it. */
+  private static final int SHORTFALL_BIT = 1 << CYCLE_SECONDS;
+
   final IpAddress address;
 
   /** Share of the samples of each phase that had a message, scaled to {@link #FULL_ACTIVITY}. */
@@ -37,6 +40,9 @@ final class ActivityModel {
 
   /** Probability that the exporter's messages were not arriving at the end of the last window. */
   float silenceProbability;
+
+  /** Whether {@link HiddenLoss} found too few records in the latest window. */
+  boolean hasShortfall;
 
   /** Seconds from the last message to the end of the last window. */
   int idleSeconds;
@@ -144,7 +150,7 @@ final class ActivityModel {
       idleSeconds += WINDOW_SECONDS;
       return;
     }
-    if (observation.hiddenLossRecords != 0
+    if (hasShortfall
         && Math.floorMod(windowSecond / WINDOW_SECONDS, HIDDEN_LOSS_LEARNING_PERIOD) != 0) {
       learnVolume(observation.expectedVolume);
       idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
@@ -194,7 +200,7 @@ final class ActivityModel {
           activity[phase] == activity[phase - 1] && sampleCounts[phase] == sampleCounts[phase - 1];
       changedPhases |= isSame ? 0 : 1 << phase;
     }
-    writer.writeVarLong(changedPhases);
+    writer.writeVarLong(changedPhases | (hasShortfall ? SHORTFALL_BIT : 0));
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       if (phase == 0 || (changedPhases & 1 << phase) != 0) {
         writer.writeByte(activity[phase]).writeByte(sampleCounts[phase]);
@@ -211,6 +217,7 @@ final class ActivityModel {
   static ActivityModel readFrom(BinaryReader reader) {
     ActivityModel model = new ActivityModel(StreamKey.readAddress(reader));
     int changedPhases = reader.readVarInt() | 1;
+    model.hasShortfall = (changedPhases & SHORTFALL_BIT) != 0;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
       boolean isChanged = (changedPhases & 1 << phase) != 0;
       model.activity[phase] = isChanged ? reader.readByte() : model.activity[phase - 1];

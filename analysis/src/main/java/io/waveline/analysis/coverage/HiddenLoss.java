@@ -23,7 +23,13 @@ final class HiddenLoss {
   /** The standard deviation of a normal distribution over its median absolute deviation. */
   private static final double DEVIATION_FACTOR = 1.48;
 
-  private record Shortfall(ExporterObservation observation, double records, double variance) {}
+  /**
+   * The traffic of fewer exporters can fall by chance, so their shortfall must last two windows.
+   */
+  private static final int MIN_IMMEDIATE_EXPORTER_COUNT = 5;
+
+  private record Shortfall(
+      ActivityModel exporter, ExporterObservation observation, double records, double variance) {}
 
   private HiddenLoss() {}
 
@@ -34,6 +40,7 @@ final class HiddenLoss {
   static void estimateAll(
       List<ActivityModel> exporters, List<ExporterObservation> observations, long windowSecond) {
     if (observations.stream().noneMatch(ExporterObservation::hidesLoss)) {
+      exporters.forEach(exporter -> exporter.hasShortfall = false);
       return;
     }
     DoubleArrayList measuredScores = new DoubleArrayList();
@@ -61,7 +68,7 @@ final class HiddenLoss {
         (observation.hidesLoss() ? constantScores : measuredScores)
             .add(records / Math.sqrt(variance));
         if (observation.hidesLoss()) {
-          shortfalls.add(new Shortfall(observation, records, variance));
+          shortfalls.add(new Shortfall(exporters.get(index), observation, records, variance));
           totalRecords += records;
           totalVariance += variance;
         }
@@ -72,11 +79,16 @@ final class HiddenLoss {
             DoubleStream.concat(listDeviations(measuredScores), listDeviations(constantScores)));
     double minScore = MIN_STANDARD_SCORE * Math.max(1, DEVIATION_FACTOR * spread);
     boolean isWidespread = totalRecords > minScore * Math.sqrt(totalVariance);
+    shortfalls.removeIf(
+        shortfall ->
+            !isWidespread && shortfall.records <= minScore * Math.sqrt(shortfall.variance));
     for (Shortfall shortfall : shortfalls) {
-      if (isWidespread || shortfall.records > minScore * Math.sqrt(shortfall.variance)) {
+      if (shortfall.exporter.hasShortfall || shortfalls.size() >= MIN_IMMEDIATE_EXPORTER_COUNT) {
         shortfall.observation.hiddenLossRecords = shortfall.records;
       }
     }
+    exporters.forEach(exporter -> exporter.hasShortfall = false);
+    shortfalls.forEach(shortfall -> shortfall.exporter.hasShortfall = true);
   }
 
   private static DoubleStream listDeviations(DoubleArrayList scores) {

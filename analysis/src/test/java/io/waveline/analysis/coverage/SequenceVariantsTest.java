@@ -125,6 +125,18 @@ class SequenceVariantsTest {
   }
 
   @Test
+  void doesNotTakeOneQuietWindowOfOneExporterForLoss() {
+    while (windowIndex < 10) {
+      addRegularMessages(1, SequenceUnit.DATAGRAMS);
+      for (int second = 0; second < 5; second++) {
+        getTally(0, 0, SequenceUnit.DATAGRAMS)
+            .addMessage(0, 1, second, windowIndex < 8 ? 500 : 100, 0);
+      }
+      assertThat(advanceWindow(FABRIC).isComplete()).isEqualTo(windowIndex < 10);
+    }
+  }
+
+  @Test
   void assumesThatAConstantNumberHidesTheLossOfTheOthers() {
     SplittableRandom random = new SplittableRandom(1);
     while (windowIndex < 6) {
