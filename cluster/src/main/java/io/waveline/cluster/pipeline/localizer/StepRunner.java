@@ -1,4 +1,6 @@
 package io.waveline.cluster.pipeline.localizer;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.waveline.analysis.Parallelism;
 import io.waveline.analysis.WindowContext;
@@ -34,8 +36,7 @@ final class StepRunner {
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
   private static final int MIN_PARTIAL_COUNT_PARTICIPANTS = 5;
 
-  /** A step that has decoded its checkpoint and has all routes. */
-  private record PreparedStep(Localizer localizer, CountRound countRound) {}
+  
 
   private final NodeServices services;
   private final TreeNode root;
@@ -57,7 +58,10 @@ final class StepRunner {
   private boolean hasFirstWindow = true;
 
   /** The next step, once it has decoded its checkpoint. That does not wait for the freeze. */
-  private @Nullable PreparedStep preparedStep;
+  private @Nullable Localizer preparedStep;
+
+/** Of the windows that have had no query, by their start. */
+private final Map<Long, CountRound> countRounds = new HashMap<>();
 
   private InputCheckpoint nextInput;
 
@@ -223,14 +227,9 @@ final class StepRunner {
   /** Gives the step the rest of its window's routes. */
   private void completeStep(Localizer step, WindowContext context) {
     if (context.hasAllRoutes()) {
-      preparedStep = new PreparedStep(step, new CountRound(root, attempt, context.startMs()));
-      // In a backlog the routes are far ahead, and most messages are still to come.
-      if (requestsPartialCounts
-          && queue.isEmpty()
-          && announcedWindowMs >= context.startMs()
-          && !services.state().isWindowRouted(context.getEndMs())) {
-        preparedStep.countRound.requestPartialCounts();
-      }
+      preparedStep = step;
+// If the routes are far ahead, most messages are still to come.
+if (queue.isEmpty() && !services.state().isWindowRouted(context.getEndMs())) { requestPartialCounts(context.startMs()); }
       startNextStep();
       return;
     }
@@ -248,8 +247,13 @@ final class StepRunner {
                 _ -> completeStep(step, complete)));
   }
 
-  private void startNextStep() {
-    PreparedStep step = preparedStep;
+  private void requestPartialCounts(long startMs) {
+if (requestsPartialCounts && announcedWindowMs >= startMs) { getCountRound(startMs).requestPartialCounts(); }
+}
+
+private CountRound getCountRound(long startMs) { return countRounds.computeIfAbsent(startMs, _ -> new CountRound(root, attempt, startMs)); }
+
+private void startNextStep() { Localizer step = preparedStep;
     if (step == null || queue.isEmpty()) {
       return;
     }
@@ -262,14 +266,13 @@ final class StepRunner {
     loadNextContext(window.getStartMs() + Windows.LENGTH_MS);
   }
 
-  private void runRound(WindowCommit window, PreparedStep prepared) {
-    Localizer step = prepared.localizer;
+  private void runRound(WindowCommit window, Localizer step) {
     if (step.isDone()) {
       finishStep(window, step.getResult());
       return;
     }
     if (isSkipped(window)) {
-      acceptSummaries(window, prepared, List.of());
+      acceptSummaries(window, step, List.of());
       return;
     }
     awaitingSummary = true;
@@ -277,10 +280,11 @@ final class StepRunner {
     window.logProgress("query", step.getQuery().length);
     TreeRequest query =
         new TreeRequest(TreeRequest.Type.QUERY, attempt, window.getStartMs(), step.getQuery());
-    Consumer<List<byte[]>> onSummaries = summaries -> acceptSummaries(window, prepared, summaries);
+    Consumer<List<byte[]>> onSummaries = summaries -> acceptSummaries(window, step, summaries);
     if (++roundCount == Localizer.LONGEST_ROUND) {
       loads.startCountRound(window.getStartMs());
-      prepared.countRound.sendQuery(query, onSummaries.andThen(_ -> loads.finishCountRound()));
+      getCountRound(window.getStartMs()).sendQuery(query, onSummaries.andThen(_ -> loads.finishCountRound()));
+countRounds.remove(window.getStartMs());
       // The copies delay nothing while this node waits for the longest round.
       handOverCheckpoint(window);
     } else {
@@ -294,14 +298,16 @@ final class StepRunner {
     nextInput = new InputCheckpoint(services.segments());
   }
 
-  private void acceptSummaries(WindowCommit window, PreparedStep step, List<byte[]> summaries) {
+  private void acceptSummaries(WindowCommit window, Localizer step, List<byte[]> summaries) {
     awaitingSummary = false;
+// In a backlog, the next window's counts travel while this one is concluded.
+if (roundCount > Localizer.LONGEST_ROUND && !queue.isEmpty()) { requestPartialCounts(queue.getFirst().getStartMs()); }
 
     window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
     offload(
         window.getStartMs(),
         () -> {
-          step.localizer.accept(summaries);
+          step.accept(summaries);
           return step;
         },
         _ -> runRound(window, step));
