@@ -18,7 +18,7 @@ import java.util.Optional;
 /**
  * A candidate's evidence in one window, and its attribution if it has enough evidence for one.
  *
- * @param isThinned whether the attribution rests on only a part of the sample
+ * @param isThinned whether only a part of the sample was fitted, or none of it
  * @param isCovered whether enough records of the exporters below the link were counted
  * @param revision the conclusion from packet deficits or port counters, which takes precedence
  */

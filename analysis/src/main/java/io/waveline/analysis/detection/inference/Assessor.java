@@ -24,6 +24,8 @@ final class Assessor {
   /** A slowdown that has recurred is still under way for this many windows without slow flows. */
   private static final int MAX_RECURRING_QUIET_WINDOWS = 3;
 
+  private static final int MIN_SETTLED_OBJECTION_COUNT = 2;
+
   private record SampledSuspect(WindowEvidence evidence, Suspect suspect, List<LinkFlow> flows) {
     FitBudget.Demand createDemand() {
       return new FitBudget.Demand(evidence.candidate.link, findProspect(), flows.size());
@@ -42,9 +44,12 @@ final class Assessor {
       if (causes.equals(EnumSet.of(CountCause.SWITCH)) && !candidate.isCongested) {
         return Prospect.SWITCH_ADVISORY;
       }
-      return isShared || causes.contains(CountCause.NEARBY_CONGESTION)
-          ? Prospect.EXPLAINED
-          : Prospect.UNDECIDED;
+      if (!isShared && !causes.contains(CountCause.NEARBY_CONGESTION)) {
+        return Prospect.UNDECIDED;
+      }
+      return candidate.episode.objectionCount >= MIN_SETTLED_OBJECTION_COUNT
+          ? Prospect.SETTLED
+          : Prospect.EXPLAINED;
     }
   }
 
@@ -101,6 +106,9 @@ final class Assessor {
 
   private static Assessment assessSuspect(
       SampledSuspect sampled, int flowCount, Observation observation) {
+    if (flowCount == 0 && !sampled.flows.isEmpty()) {
+      return Assessment.create(sampled.evidence, Optional.empty(), true);
+    }
     List<LinkFlow> flows =
         IntStream.range(0, flowCount)
             .mapToObj(

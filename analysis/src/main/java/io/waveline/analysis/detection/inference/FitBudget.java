@@ -12,7 +12,7 @@ import java.util.Map;
  * selects the cause to report (journal/attribution-budget.md).
  */
 final class FitBudget {
-  /** A thousand flows take about 45 ms. */
+  /** A thousand flows take about 50 ms. */
   private static final int UNDECIDED_FLOW_COUNT = 10_000;
 
   private static final int EXPLAINED_FLOW_COUNT = 4_000;
@@ -25,6 +25,11 @@ final class FitBudget {
   /** Any one link of a switch can support the advisory on it. */
   private static final int MAX_SWITCH_LINK_COUNT = 4;
 
+  /**
+   * Even the smallest fit takes 3 ms, so further settled suspects are fitted only at their review.
+   */
+  private static final int MAX_SETTLED_COUNT = 16;
+
   /** What a fit of the whole sample could lead to. */
   enum Prospect {
     ALARM,
@@ -34,31 +39,44 @@ final class FitBudget {
     /** Nothing yet: the counts lack evidence. */
     UNDECIDED,
     /** Nothing: the counts show a cause that many links share. */
-    EXPLAINED
+    EXPLAINED,
+    /** The same, and earlier fits have agreed. */
+    SETTLED
   }
 
   record Demand(int link, Prospect prospect, int flowCount) {}
 
   private FitBudget() {}
 
-  /** Returns, by link, the number of flows to fit. {@code demands} are ordered strongest first. */
+  /**
+   * Returns, by link, the number of flows to fit, or 0 for no fit. {@code demands} are ordered
+   * strongest first.
+   */
   static Map<Integer, Integer> allocateFlowCounts(List<Demand> demands, long windowIndex) {
     Map<Integer, Integer> flowCounts = new HashMap<>();
     List<Demand> undecided = new ArrayList<>();
     List<Demand> explained = new ArrayList<>();
     int switchLinkCount = 0;
+    int settledCount = 0;
     for (Demand demand : demands) {
+      boolean isReviewed = (windowIndex + demand.link) % REVIEW_PERIOD_WINDOWS == 0;
       boolean isExempt =
           switch (demand.prospect) {
             case ALARM -> true;
-            case CONTESTED_ALARM -> (windowIndex + demand.link) % REVIEW_PERIOD_WINDOWS == 0;
+            case CONTESTED_ALARM -> isReviewed;
             case SWITCH_ADVISORY -> ++switchLinkCount <= MAX_SWITCH_LINK_COUNT;
-            case UNDECIDED, EXPLAINED -> false;
+            case UNDECIDED, EXPLAINED, SETTLED -> false;
           };
       if (isExempt) {
         flowCounts.put(demand.link, demand.flowCount);
+      } else if (demand.prospect == Prospect.SETTLED
+          && ++settledCount > MAX_SETTLED_COUNT
+          && !isReviewed) {
+        flowCounts.put(demand.link, 0);
+      } else if (demand.prospect == Prospect.SETTLED || demand.prospect == Prospect.EXPLAINED) {
+        explained.add(demand);
       } else {
-        (demand.prospect == Prospect.EXPLAINED ? explained : undecided).add(demand);
+        undecided.add(demand);
       }
     }
     shareFlows(undecided, UNDECIDED_FLOW_COUNT, flowCounts);

@@ -136,6 +136,8 @@ public final class Inference {
       candidate.limitScores(Hypotheses.computeSuspectScore(observation.getTopology()));
     } else if (assessment.attribution().isPresent()) {
       candidate.isCongested = false;
+    } else if (candidate.isCongested && assessment.isThinned()) {
+      candidate.limitScores(Hypotheses.computeSuspectScore(observation.getTopology()));
     } else if (candidate.isCongested && candidate.quietWindowCount > 1) {
       candidate.resetEvidence();
     }

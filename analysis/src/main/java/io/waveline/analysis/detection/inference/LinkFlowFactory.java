@@ -203,24 +203,18 @@ record LinkFlowFactory(
 
   /** It depends on the flow's paths only, and not on whether the flow is slow. */
   private double estimateOtherCauseProbability(OutlierFlow record) {
-    double probability = 0;
-    for (int band = 0; band < Severity.BAND_COUNT; band++) {
-      probability += sumCauseRates(record, band);
-    }
-    return probability;
-  }
 
-  /** Returns the rate that the other causes add to {@code band} on the paths. */
-  private double sumCauseRates(OutlierFlow record, int band) {
     double rate = 0;
     for (int index = 0; index < record.hops().length; index++) {
       int hop = record.hops()[index];
       WindowEvidence cause = causesByLink.get(hop >> 2);
       if (cause != null && hop >> 2 != link) {
-        rate +=
-            cause.rates[Episode.getCell(hop & 3, band)]
-                * record.weights()[index]
-                / LinkRows.FULL_WEIGHT;
+        for (int band = 0; band < Severity.BAND_COUNT; band++) {
+          rate +=
+              cause.rates[Episode.getCell(hop & 3, band)]
+                  * record.weights()[index]
+                  / LinkRows.FULL_WEIGHT;
+        }
       }
     }
     return rate;

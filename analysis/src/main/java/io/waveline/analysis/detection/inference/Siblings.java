@@ -14,6 +14,7 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -65,8 +66,10 @@ final class Siblings {
   private final Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink =
       new Int2ObjectOpenHashMap<>();
 
-  /** By candidate link: what each selected cause without an alarm explains on it. */
-  private final Int2ObjectOpenHashMap<List<Overlap>> overlaps = new Int2ObjectOpenHashMap<>();
+  /**
+   * By {@link #getOverlapKey}: what each selected cause without an alarm explains on a candidate.
+   */
+  private final Long2ObjectOpenHashMap<List<Overlap>> overlaps = new Long2ObjectOpenHashMap<>();
 
   /** By cell of another link: the outliers that {@code cause} explains. */
   private record Overlap(int causeLink, WindowEvidence cause, float[] counts) {}
@@ -97,7 +100,8 @@ final class Siblings {
             .forEach(
                 (link, counts) ->
                     overlaps
-                        .computeIfAbsent((int) link, _ -> new ArrayList<>())
+                        .computeIfAbsent(
+                            getOverlapKey(link, cause.candidate.link), _ -> new ArrayList<>())
                         .add(new Overlap(cause.candidate.link, cause, counts)));
       }
     }
@@ -272,7 +276,8 @@ final class Siblings {
     float[] others = new float[Episode.CELL_COUNT];
     float[] covered = new float[Episode.CELL_COUNT];
     double rate = getHighestRate(evidence, firstBand);
-    for (Overlap overlap : overlaps.getOrDefault(link, List.of())) {
+    for (Overlap overlap :
+        overlaps.getOrDefault(getOverlapKey(link, evidence.candidate.link), List.of())) {
       if (overlap.causeLink != link && groupLinks.contains(overlap.causeLink)) {
         double rateRatio =
             Math.min(1, rate / Math.max(1e-9, getHighestRate(overlap.cause, firstBand)));
@@ -293,6 +298,11 @@ final class Siblings {
       own[cell] += others[cell];
     }
     return new SiblingExcess(own, shared, new float[Episode.CELL_COUNT]);
+  }
+
+  /** Only causes between the same tiers are ever read together. */
+  private long getOverlapKey(int link, int causeLink) {
+    return (long) sumTiers(causeLink) << Integer.SIZE | link;
   }
 
   private int sumTiers(int link) {

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -62,8 +63,15 @@ final class RivalFits {
   private final Observation observation;
   private final PossiblePaths paths;
 
+  /** By link, and zero between calls of {@link #computeShares}. */
+  private final double[] weightSums;
+
+  private final int[] lastMembers;
+
   RivalFits(Int2ObjectMap<WindowEvidence> evidenceByLink, Observation observation) {
     this.observation = observation;
+    weightSums = new double[observation.getTopology().getLinkCount()];
+    lastMembers = new int[weightSums.length];
     this.evidenceByLink = evidenceByLink;
     paths = new PossiblePaths(observation.context().routing());
   }
@@ -214,23 +222,40 @@ final class RivalFits {
     }
   }
 
-  /** Returns, by link, the share of the slow flows of {@code evidence} that may cross it. */
-  private static Int2DoubleMap computeShares(WindowEvidence evidence) {
-    Int2DoubleOpenHashMap shares = new Int2DoubleOpenHashMap();
-    Int2IntOpenHashMap lastMembers = new Int2IntOpenHashMap();
+  /**
+   * Returns, by link, the share of the slow flows of {@code evidence} that may cross it. Only
+   * possible rivals are listed.
+   */
+  private Int2DoubleMap computeShares(WindowEvidence evidence) {
+    IntArrayList links = new IntArrayList();
     double total = 0;
     for (int index = 0; index < evidence.members.size(); index++) {
       Member member = evidence.members.get(index);
       double weight = member.responsibility * member.responsibility;
       total += weight;
       for (int hop : member.flow.record.hops()) {
-        if (weight > 0 && lastMembers.put(hop >> 2, index + 1) != index + 1) {
-          shares.addTo(hop >> 2, weight);
+        int link = hop >> 2;
+        if (weight > 0 && lastMembers[link] != index + 1) {
+          if (lastMembers[link] == 0) {
+            links.add(link);
+          }
+          lastMembers[link] = index + 1;
+          weightSums[link] += weight;
         }
       }
     }
-    for (Int2DoubleMap.Entry entry : shares.int2DoubleEntrySet()) {
-      entry.setValue(entry.getDoubleValue() / total);
+    Int2DoubleOpenHashMap shares = new Int2DoubleOpenHashMap();
+    for (int link : evidence.candidate.location.findTiedLinks()) {
+      if (lastMembers[link] != 0) {
+        shares.put(link, weightSums[link] / total);
+      }
+    }
+    for (int link : links.toIntArray()) {
+      if (weightSums[link] / total >= RIVAL_SHARE) {
+        shares.put(link, weightSums[link] / total);
+      }
+      weightSums[link] = 0;
+      lastMembers[link] = 0;
     }
     return shares;
   }

@@ -44,6 +44,13 @@ class FitBudgetTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void fitsTheStrongestSettledSuspectsAndAQuarterOfTheOthers() {
+    assertThat(FitBudget.allocateFlowCounts(createDemands(116, Prospect.SETTLED), 0).values())
+        .filteredOn(flowCount -> flowCount > 0)
+        .hasSize(16 + 25);
+  }
+
   private static List<Demand> createDemands(int linkCount, Prospect prospect) {
     return IntStream.range(0, linkCount)
         .mapToObj(link -> new Demand(link, prospect, SAMPLE_FLOW_COUNT))

@@ -18,7 +18,7 @@ final class CountRound {
   private final List<byte[]> summaries = new ArrayList<>();
   private Consumer<List<byte[]>> onSummaries = _ -> {};
   private int pendingRequestCount = 1;
-private boolean hasRequestedPartialCounts;
+  private boolean hasRequestedPartialCounts;
 
   CountRound(TreeNode root, long attempt, long windowStartMs) {
     this.root = root;
@@ -27,10 +27,12 @@ private boolean hasRequestedPartialCounts;
   }
 
   /** Optional, before {@link #sendQuery}. Only the first call has an effect. */
-void requestPartialCounts() {
-if (hasRequestedPartialCounts) { return; }
-hasRequestedPartialCounts = true;
-pendingRequestCount++;
+  void requestPartialCounts() {
+    if (hasRequestedPartialCounts) {
+      return;
+    }
+    hasRequestedPartialCounts = true;
+    pendingRequestCount++;
     root.executeRequest(
         TreeRequest.withoutQuery(TreeRequest.Type.PARTIAL_COUNTS, attempt, windowStartMs),
         answer ->

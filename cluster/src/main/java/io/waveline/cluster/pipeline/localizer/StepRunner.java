@@ -1,6 +1,4 @@
 package io.waveline.cluster.pipeline.localizer;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.waveline.analysis.Parallelism;
 import io.waveline.analysis.WindowContext;
@@ -19,7 +17,9 @@ import io.waveline.common.Compression;
 import io.waveline.common.Windows;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -35,8 +35,6 @@ final class StepRunner {
 
   /** Fewer participants' counts arrive in less time than encoding them twice takes. */
   private static final int MIN_PARTIAL_COUNT_PARTICIPANTS = 5;
-
-  
 
   private final NodeServices services;
   private final TreeNode root;
@@ -60,8 +58,8 @@ final class StepRunner {
   /** The next step, once it has decoded its checkpoint. That does not wait for the freeze. */
   private @Nullable Localizer preparedStep;
 
-/** Of the windows that have had no query, by their start. */
-private final Map<Long, CountRound> countRounds = new HashMap<>();
+  /** Of the windows that have had no query, by their start. */
+  private final Map<Long, CountRound> countRounds = new HashMap<>();
 
   private InputCheckpoint nextInput;
 
@@ -228,8 +226,10 @@ private final Map<Long, CountRound> countRounds = new HashMap<>();
   private void completeStep(Localizer step, WindowContext context) {
     if (context.hasAllRoutes()) {
       preparedStep = step;
-// If the routes are far ahead, most messages are still to come.
-if (queue.isEmpty() && !services.state().isWindowRouted(context.getEndMs())) { requestPartialCounts(context.startMs()); }
+      // If the routes are far ahead, most messages are still to come.
+      if (queue.isEmpty() && !services.state().isWindowRouted(context.getEndMs())) {
+        requestPartialCounts(context.startMs());
+      }
       startNextStep();
       return;
     }
@@ -248,12 +248,17 @@ if (queue.isEmpty() && !services.state().isWindowRouted(context.getEndMs())) { r
   }
 
   private void requestPartialCounts(long startMs) {
-if (requestsPartialCounts && announcedWindowMs >= startMs) { getCountRound(startMs).requestPartialCounts(); }
-}
+    if (requestsPartialCounts && announcedWindowMs >= startMs) {
+      getCountRound(startMs).requestPartialCounts();
+    }
+  }
 
-private CountRound getCountRound(long startMs) { return countRounds.computeIfAbsent(startMs, _ -> new CountRound(root, attempt, startMs)); }
+  private CountRound getCountRound(long startMs) {
+    return countRounds.computeIfAbsent(startMs, _ -> new CountRound(root, attempt, startMs));
+  }
 
-private void startNextStep() { Localizer step = preparedStep;
+  private void startNextStep() {
+    Localizer step = preparedStep;
     if (step == null || queue.isEmpty()) {
       return;
     }
@@ -283,8 +288,9 @@ private void startNextStep() { Localizer step = preparedStep;
     Consumer<List<byte[]>> onSummaries = summaries -> acceptSummaries(window, step, summaries);
     if (++roundCount == Localizer.LONGEST_ROUND) {
       loads.startCountRound(window.getStartMs());
-      getCountRound(window.getStartMs()).sendQuery(query, onSummaries.andThen(_ -> loads.finishCountRound()));
-countRounds.remove(window.getStartMs());
+      getCountRound(window.getStartMs())
+          .sendQuery(query, onSummaries.andThen(_ -> loads.finishCountRound()));
+      countRounds.remove(window.getStartMs());
       // The copies delay nothing while this node waits for the longest round.
       handOverCheckpoint(window);
     } else {
@@ -300,8 +306,10 @@ countRounds.remove(window.getStartMs());
 
   private void acceptSummaries(WindowCommit window, Localizer step, List<byte[]> summaries) {
     awaitingSummary = false;
-// In a backlog, the next window's counts travel while this one is concluded.
-if (roundCount > Localizer.LONGEST_ROUND && !queue.isEmpty()) { requestPartialCounts(queue.getFirst().getStartMs()); }
+    // In a backlog, the next window's counts travel while this one is concluded.
+    if (roundCount > Localizer.LONGEST_ROUND && !queue.isEmpty()) {
+      requestPartialCounts(queue.getFirst().getStartMs());
+    }
 
     window.logProgress("summary", summaries.stream().mapToLong(summary -> summary.length).sum());
     offload(
