@@ -57,7 +57,7 @@ drops half would look complete. They count in full for the switch's own links, a
 
 ## Variants beyond the reported conditions
 
-One run of `tiny` with five congested rack links and two faults was rewritten in 81 ways, and two more runs, one of them packet-sampled,
+One run of `tiny` with five congested rack links and two faults was rewritten in 86 ways, and two more runs, one of them packet-sampled,
 in 28. These went wrong:
 
 | Rewritten to | Before | Change |
@@ -134,7 +134,9 @@ Runs of one build differ by 10% and more. Small IPFIX datagrams and NetFlow v9 p
   links), or one switch's interval is a fifth of the truth. The records are those of a quiet fabric or rack.
 - A timeout of minutes is known only once a record that long has arrived. Congestion before that raised 1 and 2 false alarms.
 - Total counters in the delta elements overstate the load, which hid one of two faults. `doctor` does not name it.
-- A switch that meters twice without element 61 doubles its load, which delayed one alarm by up to 35 s.
+- A switch that meters twice without element 61 doubles its load, which delayed or hid one of two faults.
+- Exchanged start and end times, or an end that is the export time, hid one or both faults without a `doctor` finding.
+- NetFlow v9 numbers that count sets, with a template in every second, gave a coverage of 0.81.
 - One sequence counter for each template lowered coverage by 2.7 points on average, and by 50 in one window, when the counters were close together.
 - IPFIX from a changing source port waits for its templates, as RFC 7011 requires.
 - Two processes with one source id behind a proxy that changes ports are not separated.
