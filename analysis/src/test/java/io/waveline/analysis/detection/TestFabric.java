@@ -50,6 +50,7 @@ final class TestFabric {
   int[] destinationPorts = SERVICE_PORTS;
   boolean reportsInterfaces = true;
   boolean spinesExport;
+  SamplingMode samplingMode = SamplingMode.FLOW;
   int workerCount = 1;
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
 
@@ -372,7 +373,7 @@ final class TestFabric {
               getExporterAddress(rack),
               statedHash,
               rack + statedSeedOffset,
-              SamplingMode.FLOW,
+              samplingMode,
               1));
       for (int spine = 0; spine < SPINE_COUNT; spine++) {
         if (!getUplinkId(rack, spine).equals(removedLink)) {

@@ -65,6 +65,7 @@ final class SwitchAttribution {
                     .findLoss(attribution.candidate.link)
                     .filter(attribution::isFault)
                     .map(attribution::concludeFromLoss))
+        .or(attribution::concludeFromMissingTraffic)
         .or(attribution::concludeOtherCause);
   }
 
@@ -98,6 +99,15 @@ final class SwitchAttribution {
                         .formatted(
                             formatNumber(observation.capacities().getSpeedGbps(candidate.link)),
                             formatNumber(speed.speedGbps()))));
+  }
+
+  private Optional<Conclusion> concludeFromMissingTraffic() {
+    return switches
+        .findBlackhole(candidate.link)
+        .filter(
+            blackhole ->
+                flowConclusion.kind() != Kind.LINK_FAULT
+                    && (blackhole.kind() == Kind.LINK_FAULT || !ports.isDown()));
   }
 
   private boolean hasUsualFlowsSince(long timeMs) {

@@ -7,6 +7,7 @@ import io.waveline.analysis.detection.deficit.DeficitMonitor;
 import io.waveline.analysis.detection.deficit.DeficitQuery;
 import io.waveline.analysis.detection.deficit.DeficitSample;
 import io.waveline.analysis.detection.deficit.PacketLoss;
+import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortMonitor;
 import io.waveline.analysis.detection.ports.PortSummary;
@@ -22,8 +23,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** The evidence from the switches' own counts of packets: deficits and port counters. */
+/**
+ * The evidence from the switches' own counts of packets: deficits, missing samples and port
+ * counters.
+ */
 public final class SwitchEvidence {
   /** A lower share of lost packets slows TCP too little to take a link out of service. */
   private static final double MIN_LOSS_RATE = 5e-4;
@@ -39,7 +44,10 @@ public final class SwitchEvidence {
   private static final Section PORTS = new Section("port_counters", 1);
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 
+  private static final Section MISSING = new Section("missing_traffic", 1);
+
   private final DeficitMonitor deficits;
+  private final MissingTraffic missingTraffic;
   final PortMonitor ports;
 
   /** By link with a present loss: the time since which its load is known to have been low. */
@@ -48,13 +56,16 @@ public final class SwitchEvidence {
   /** By link, for the latest window. */
   private final Map<Integer, PacketLoss> losses = new HashMap<>();
 
+  private Map<Integer, Conclusion> blackholes = Map.of();
   private Set<Integer> contradictedSwitches = Set.of();
 
   public SwitchEvidence() {
-    this(new DeficitMonitor(), new PortMonitor());
+    this(new DeficitMonitor(), new PortMonitor(), new MissingTraffic());
   }
 
-  private SwitchEvidence(DeficitMonitor deficits, PortMonitor ports) {
+  private SwitchEvidence(
+      DeficitMonitor deficits, PortMonitor ports, MissingTraffic missingTraffic) {
+    this.missingTraffic = missingTraffic;
     this.deficits = deficits;
     this.ports = ports;
   }
@@ -69,7 +80,8 @@ public final class SwitchEvidence {
    */
   public List<Screen.Hit> listHits(Topology topology) {
     return IntStream.concat(
-            lowLoadStartsMs.keySet().stream().mapToInt(Integer::intValue),
+            Stream.concat(lowLoadStartsMs.keySet().stream(), missingTraffic.listBlockedLinks())
+                .mapToInt(Integer::intValue),
             ports.listTrackedLinks().filter(link -> isFaulty(ports.describeLink(link, topology))))
         .mapToObj(link -> new Screen.Hit(link, 2 * Hypotheses.computeThreshold(topology), 0))
         .toList();
@@ -99,10 +111,13 @@ public final class SwitchEvidence {
       }
     }
     lowLoadStartsMs.keySet().retainAll(losses.keySet());
+    blackholes = missingTraffic.advanceWindow(observation);
     watchlist.candidates.forEach(
         (link, candidate) ->
             candidate.hasSwitchEvidence =
-                losses.containsKey(link) || isFaulty(describePorts(link, topology)));
+                losses.containsKey(link)
+                    || blackholes.containsKey(link)
+                    || isFaulty(describePorts(link, topology)));
   }
 
   private static boolean mayBeFull(int directedLink, Observation observation) {
@@ -135,6 +150,10 @@ public final class SwitchEvidence {
                     && traffic.computeErrorRate() >= MIN_LOSS_RATE);
   }
 
+  Optional<Conclusion> findBlackhole(int link) {
+    return Optional.ofNullable(blackholes.get(link));
+  }
+
   Optional<PacketLoss> findLoss(int link) {
     return Optional.ofNullable(losses.get(link));
   }
@@ -146,6 +165,7 @@ public final class SwitchEvidence {
   public void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(DEFICITS, deficits::writeTo);
     checkpoint.writeSection(PORTS, ports::writeTo);
+    checkpoint.writeSection(MISSING, missingTraffic::writeTo);
     checkpoint.writeSection(
         LOADS,
         writer ->
@@ -160,7 +180,10 @@ public final class SwitchEvidence {
             checkpoint
                 .readSection(DEFICITS, DeficitMonitor::readFrom)
                 .orElseGet(DeficitMonitor::new),
-            checkpoint.readSection(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new));
+            checkpoint.readSection(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
+            checkpoint
+                .readSection(MISSING, MissingTraffic::readFrom)
+                .orElseGet(MissingTraffic::new));
     checkpoint
         .readSection(LOADS, SwitchEvidence::readLoads)
         .orElse(List.of())

@@ -8,6 +8,7 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.SWITCHE
 import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
 
 import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
@@ -28,6 +29,7 @@ public final class SlowHost implements Cause {
   private static final double QUOTA_EVIDENCE = 4;
 
   private static final double MAX_FACTOR = 200;
+  private static final double MAX_SAMPLED_WAIT_MS = 1000;
 
   private static final Mechanism ANY_SCOPE = Mechanism.create(Scope.values());
 
@@ -75,7 +77,7 @@ public final class SlowHost implements Cause {
     if (!suspect.isHostLink()) {
       return Optional.empty();
     }
-    Fit fit = fault.flows().fitMechanisms(MECHANISMS);
+    Fit fit = fault.flows().fitMechanisms(limitWaits(MECHANISMS, fault.flows()));
     double evidence = fault.compareWith(fit);
     return Optional.of(
         new Comparison(
@@ -84,6 +86,22 @@ public final class SlowHost implements Cause {
             isRuledOut(evidence)
                 ? "a busy host would slow its flows by one factor or one wait, whatever their size"
                 : describeHarm(fit.harm())));
+  }
+
+  /** An application's long waits precede its first data packet, and so any sampled span. */
+  static List<Mechanism> limitWaits(List<Mechanism> mechanisms, FlowSelection flows) {
+    return flows.isPacketSampled()
+        ? mechanisms.stream()
+            .map(
+                mechanism ->
+                    mechanism.withPrior(
+                        harm ->
+                            harm.getValue(WAIT_MS) > MAX_SAMPLED_WAIT_MS
+                                    && harm.getValue(Parameter.BLOCKING) == 0
+                                ? Double.NEGATIVE_INFINITY
+                                : 0))
+            .toList()
+        : mechanisms;
   }
 
   /** Packet sampling sees only large flows, to which a factor in one direction is a ceiling. */

@@ -117,7 +117,7 @@ public final class SlowServices implements Cause {
   private static Fit fitService(FlowSelection flows) {
     double waitLogWeight = flows.isPacketSampled() ? -SAMPLED_CONSTANT_WAIT_EVIDENCE : 0;
     return Fit.selectBest(
-        MECHANISMS.stream()
+        SlowHost.limitWaits(MECHANISMS, flows).stream()
             .map(flows::fitMechanism)
             .map(fit -> fit.addLogPrior(waitLogWeight * fit.harm().getValue(CONSTANT_WAIT))));
   }

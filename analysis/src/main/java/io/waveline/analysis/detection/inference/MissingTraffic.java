@@ -1,0 +1,164 @@
+package io.waveline.analysis.detection.inference;
+
+import io.waveline.analysis.detection.lifecycle.Conclusion;
+import io.waveline.analysis.detection.lifecycle.Measurement;
+import io.waveline.analysis.detection.localization.Location;
+import io.waveline.analysis.verdict.Symptom;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds blackholes under packet sampling. A blocked connection sends only a few packets, so its
+ * records disappear instead of becoming outliers. See {@link Collapse} for the evidence.
+ */
+final class MissingTraffic {
+  /** Collapses that begin within this time at one device have one cause. */
+  private static final long MAX_ONSET_DIFFERENCE_MS = 10_000;
+
+  /** More links that collapse together are those of a switch, and not one path. */
+  private static final int MAX_SERIES_LENGTH = 4;
+
+  /** Bounds the work of a window in which the links of whole switches collapse. */
+  private static final int MAX_PROBED_LINK_COUNT = 16;
+
+  /** The links that an older collapse began with may have left the set for reasons of their own. */
+  private static final long MAX_AGE_MS = 45_000;
+
+  /** By directed link. */
+  private final TreeMap<Integer, Collapse> collapses = new TreeMap<>();
+
+  /** Returns the links that may have a conclusion in the next window. */
+  Stream<Integer> listBlockedLinks() {
+    return collapses.entrySet().stream()
+        .filter(entry -> entry.getValue().mayBeBlackhole())
+        .map(entry -> entry.getKey() >> 1);
+  }
+
+  /** Takes in one window, and returns the conclusions by link. */
+  Map<Integer, Conclusion> advanceWindow(Observation observation) {
+
+    collapses.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
+    for (int link = 0; link < observation.getTopology().getDirectedLinkCount(); link++) {
+      if (Collapse.hasCollapsed(link, observation)) {
+        collapses.computeIfAbsent(link, key -> Collapse.create(key, observation));
+      }
+    }
+    int probedCount = 0;
+    for (Map.Entry<Integer, Collapse> entry : collapses.entrySet()) {
+      Collapse next = entry.getValue().addWindow(entry.getKey(), observation);
+      boolean isNew =
+          next.isBlackhole()
+              && !entry.getValue().isBlackhole()
+              && !observation.getTopology().isHostLink(entry.getKey() >> 1);
+      probedCount += isNew ? 1 : 0;
+      entry.setValue(
+          isNew
+                  && (probedCount > MAX_PROBED_LINK_COUNT
+                      || next.hasLostRoutes(entry.getKey(), observation))
+              ? next.markRerouted()
+              : next);
+    }
+
+    Map<Integer, Conclusion> conclusions = new TreeMap<>();
+    collapses.forEach(
+        (link, collapse) -> {
+          if (collapse.isBlackhole()
+              && !collapse.isRecovering(link, observation)
+              && observation.context().startMs() - collapse.onsetMs() < MAX_AGE_MS) {
+            locateBlackhole(link, collapse, observation)
+                .ifPresent(
+                    links ->
+                        conclusions.put(
+                            link >> 1,
+                            createConclusion(link, links, collapse, observation.getTopology())));
+          }
+        });
+    return conclusions;
+  }
+
+  /**
+   * Links in series with a blackhole collapse with it. So do those in series with a drained link,
+   * those of a switch or a rack that is down, and all parallel links if their destinations are.
+   */
+  private Optional<List<Integer>> locateBlackhole(
+      int directedLink, Collapse collapse, Observation observation) {
+    Topology topology = observation.getTopology();
+    boolean isHostLink = topology.isHostLink(directedLink >> 1);
+    if (!isHostLink && !Collapse.hasHealthyParallelLinks(directedLink, observation)) {
+      return Optional.empty();
+    }
+    List<Integer> links = new ArrayList<>(List.of(directedLink >> 1));
+    for (int index = 0; index < links.size(); index++) {
+      for (int adjacent : listAdjacentLinks(2 * links.get(index), topology).toArray()) {
+        Collapse other = collapses.get(adjacent);
+        if (other == null
+            || Math.abs(other.onsetMs() - collapse.onsetMs()) > MAX_ONSET_DIFFERENCE_MS
+            || links.contains(adjacent >> 1)
+            || (topology.isHostLink(adjacent >> 1) && !(isHostLink && other.mayBeBlackhole()))) {
+          continue;
+        }
+        if (isHostLink || other.isRerouted() || links.size() == MAX_SERIES_LENGTH) {
+          return Optional.empty();
+        }
+        links.add(adjacent >> 1);
+      }
+    }
+    return Optional.of(links);
+  }
+
+  /**
+   * Returns both directions of all links of the devices of {@code directedLink}, itself included.
+   */
+  private static IntStream listAdjacentLinks(int directedLink, Topology topology) {
+    return IntStream.of(
+            topology.getSourceDevice(directedLink), topology.getTargetDevice(directedLink))
+        .flatMap(
+            device ->
+                IntStream.range(0, topology.getPortCount(device))
+                    .map(port -> topology.getEgressLink(device, port)))
+        .flatMap(link -> IntStream.of(link, link ^ 1));
+  }
+
+  private static Conclusion createConclusion(
+      int directedLink, List<Integer> links, Collapse collapse, Topology topology) {
+    boolean isHostLink = topology.isHostLink(directedLink >> 1);
+    Location location =
+        new Location(
+            links,
+            Double.POSITIVE_INFINITY,
+            "the sampled packets of all of these links are missing");
+    return new Conclusion(
+        isHostLink ? Conclusion.Kind.HOST_OR_LINK : Conclusion.Kind.LINK_FAULT,
+        Symptom.BLACKHOLE,
+        collapse.onsetMs(),
+        Topology.NONE,
+        "most of the link's sampled packets are missing, "
+            + (isHostLink
+                ? "while connection attempts go on"
+                : "although its routes and its parallel links are unchanged"),
+        Optional.of(
+            new Measurement(location, true, directedLink & 1, collapse.summarizeEvidence())));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        collapses.entrySet(),
+        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
+  }
+
+  static MissingTraffic readFrom(BinaryReader reader) {
+    MissingTraffic traffic = new MissingTraffic();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      traffic.collapses.put(reader.readVarInt(), Collapse.readFrom(reader));
+    }
+    return traffic;
+  }
+}

@@ -1,0 +1,100 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.HOSTS_PER_RACK;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.fabric.SamplingMode;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Most records are one sampled packet, and a blocked flow leaves none, or rarely a SYN. */
+class MissingTrafficTest {
+  private static final String UPLINK = TestFabric.getUplinkId(2, 1);
+  private static final int HOST = 20;
+
+  private final TestFabric fabric = new TestFabric();
+
+  @BeforeEach
+  void learnBaselines() {
+    fabric.samplingMode = SamplingMode.PACKET;
+    fabric.rackExport =
+        (_, record, writer) -> {
+          if (record.sourcePort % 4 != 0) {
+            record.octets /= record.packets;
+            record.packets = 1;
+            record.startUs = record.endUs;
+          }
+          writer.addRecord(record);
+        };
+    fabric.runWindows(16, HEALTHY);
+  }
+
+  @Test
+  void raisesAnAlarmForABlackholeAndEndsItWhenTheRecordsReturn() {
+    fabric.runWindows(8, dropFlows(flow -> flow.crosses(UPLINK)));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+
+    fabric.runWindows(24, HEALTHY);
+    assertThat(fabric.listAlarmChanges())
+        .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
+  }
+
+  @Test
+  void reportsNothingWhenTheRoutesAvoidALink() {
+    fabric.drainUplink(2, 1);
+    fabric.runWindows(6, HEALTHY).avoidSpine(0);
+
+    assertNothingPublished(fabric.runWindows(6, HEALTHY));
+  }
+
+  @Test
+  void reportsNothingWhenOnlyTheReportedPathsLeaveALink() {
+    assertNothingPublished(fabric.runWindows(8, dropFlows(flow -> flow.sendsDataOver(UPLINK))));
+  }
+
+  @Test
+  void reportsNothingWhenARackOrAHostFallsIdle() {
+    assertNothingPublished(
+        fabric.runWindows(
+            8,
+            dropFlows(
+                flow ->
+                    Math.min(flow.source, flow.destination) < HOSTS_PER_RACK
+                        || flow.hasHost(HOST))));
+  }
+
+  @Test
+  void raisesAnAdvisoryForASilentHostWhosePeersKeepTrying() {
+    fabric.runWindows(
+        10,
+        flow -> {
+          flow.isStalled = flow.destination == HOST && flow.source % 16 == 0;
+          dropFlows(other -> other.hasHost(HOST) && !other.isStalled).accept(flow);
+        });
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(listAdvisedLinks(fabric)).containsExactly(List.of("host" + HOST));
+  }
+
+  /** A flow that ended long ago is not exported. */
+  private static Consumer<Flow> dropFlows(Predicate<Flow> isDropped) {
+    return flow -> flow.endMs = isDropped.test(flow) ? 0 : flow.endMs;
+  }
+
+  private static void assertNothingPublished(TestFabric fabric) {
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(listAdvisedLinks(fabric)).isEmpty();
+  }
+
+  private static List<List<String>> listAdvisedLinks(TestFabric fabric) {
+    return fabric.verdicts.stream()
+        .flatMap(verdict -> verdict.advisoryChanges().stream())
+        .map(change -> change.links())
+        .toList();
+  }
+}
