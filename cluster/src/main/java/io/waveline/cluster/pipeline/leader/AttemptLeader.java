@@ -48,9 +48,12 @@ public final class AttemptLeader {
   /** A new attempt repeats the work on open windows, which a small gain does not repay. */
   private static final double MIN_REBALANCE_GAIN = 1.3;
 
+  /** Applies while windows wait for an owner. */
+  private static final double MIN_BUSY_REBALANCE_GAIN = 1.2;
+
   /**
-   * In a backlog, several windows of each moved shard are sent again, and the choice of holders
-   * already evens out smaller differences.
+   * In a backlog that the owners do not cause, a move gains little, and several windows of each
+   * moved shard are sent again.
    */
   private static final double MIN_BACKLOG_REBALANCE_GAIN = 1.5;
 
@@ -232,6 +235,9 @@ public final class AttemptLeader {
         && countRoundMs < SHORT_COUNT_ROUND_MS
         && windowBytes > MAX_CHEAP_MOVE_BYTES * assignment.listParticipants().size()) {
       return Double.POSITIVE_INFINITY;
+    }
+    if (countRoundMs >= SHORT_COUNT_ROUND_MS) {
+      return MIN_BUSY_REBALANCE_GAIN;
     }
     return hasBacklog ? MIN_BACKLOG_REBALANCE_GAIN : MIN_REBALANCE_GAIN;
   }

@@ -21,7 +21,7 @@ final class NodeSpeeds {
    * An owner's network threads preempt its workers, so its cost of a byte falls with its load. The
    * speed is therefore a weighted geometric mean of the measured rate and the present load.
    */
-  private static final double RATE_WEIGHT = 0.8;
+  private static final double RATE_WEIGHT = 0.7;
 
   /** Shorter work for each core and window delays nothing, and is mostly fixed cost. */
   private static final double MIN_WORK_US = 250_000;
