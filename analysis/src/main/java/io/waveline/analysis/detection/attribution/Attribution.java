@@ -26,6 +26,7 @@ import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
 import io.waveline.analysis.detection.attribution.causes.WideService;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.Interruption;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
@@ -214,12 +215,14 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
             .isEmpty();
   }
 
-  /** A queue in both directions is rare, and can fit the factor of a slow host, so it gets none. */
+  /**
+   * A ceiling in both directions is rare, and can fit the factor of a slow host, so it gets none.
+   */
   private double computeTolerance() {
     if (fault.flows().isPacketSampled()) {
       return MIN_DECISIVE_SAMPLED_SHARE * fault.fit().computeLogPosterior();
     }
-    return fault.hasQueueInBothDirections()
+    return fault.fit().harm().scope() == Scope.BOTH_DIRECTIONS
         ? 0
         : MIN_DECISIVE_EVIDENCE
             * (double)

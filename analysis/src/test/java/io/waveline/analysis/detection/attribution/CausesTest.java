@@ -12,6 +12,7 @@ import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.Congestion;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
+import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
@@ -34,6 +35,23 @@ class CausesTest {
   @Test
   void findsLoss() {
     assertFault(link.impairFlows(flow -> flow.losePackets(0.02)), Symptom.LOSS);
+  }
+
+  @Test
+  void tellsTimeoutsOnNearlyEveryFlowFromADelay() {
+    link.impairFlows(flow -> flow.isExported = flow.octets > 10_000 && flow.octets < 1e6);
+    link.impairFlows(
+        flow -> flow.isExported,
+        flow -> {
+          flow.durationMs += flow.isNew && flow.drawFraction() < 0.2 ? 1000 : 0;
+          for (int packet = 0; packet < flow.packets; packet++) {
+            flow.durationMs += flow.drawFraction() < (packet < 3 ? 0.2 : 0.07) ? 35 : 0;
+          }
+        });
+    LinkFault fault = link.attributeCause().fault();
+    assertThat(fault.getSymptom()).isEqualTo(Symptom.LOSS);
+    assertThat(fault.fit().harm().getValue(Parameter.TIMEOUT_MS))
+        .isCloseTo(35, withinPercentage(20));
   }
 
   @ParameterizedTest

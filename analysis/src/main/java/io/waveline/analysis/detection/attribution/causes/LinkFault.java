@@ -11,7 +11,6 @@ import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
-import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.OptionalLong;
@@ -34,12 +33,6 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     Fit path = PathHarms.fitFlows(flows);
     Outage outage = Outage.fitFlows(flows);
     return new LinkFault(flows, Fit.selectBest(Stream.of(path, outage.fit())), path, outage);
-  }
-
-  public boolean hasQueueInBothDirections() {
-    Harm harm = fit.harm();
-    return harm.scope() == Scope.BOTH_DIRECTIONS
-        && harm.getValue(DELAY_MS) >= PathHarms.MIN_NOTABLE_DELAY_MS;
   }
 
   boolean sparesFlows() {

@@ -49,6 +49,7 @@ final class PathHarms {
   private static final double DEFAULT_TIMEOUT_MS = 200;
 
   private static final double TYPICAL_PACKET_COUNT = 30;
+  private static final double TYPICAL_MEGABYTES = TYPICAL_PACKET_COUNT * 1500e-6;
 
   /** A shorter delay is within the error of the model for the rounds that loss adds. */
   static final double MIN_NOTABLE_DELAY_MS = 0.15;
@@ -81,6 +82,7 @@ final class PathHarms {
               .withRequired(TIMEOUT_MS)
               .withRequired(TIMEOUT_GROWTH)
               .withOptional(Parameter.SINGLE_TIMEOUT)
+              .withOptional(Parameter.TIMEOUT_CEILING)
               .withOptional(SHARE)
               .withOptional(SWITCHES_PER_SECOND)
               .withPrior(PathHarms::computeLogWeight));
@@ -120,6 +122,11 @@ final class PathHarms {
               .withRange(TIMEOUT_GROWTH, 0.5, 1)
               .withRange(TIMEOUT_MS, DEFAULT_TIMEOUT_MS, Double.MAX_VALUE)
               .withOptional(Parameter.SINGLE_TIMEOUT),
+          ANY_DIRECTION
+              .withRequired(Parameter.TIMEOUT_CEILING)
+              .withRequired(MS_PER_MEGABYTE)
+              .withRequired(TIMEOUT_MS)
+              .withRequired(TIMEOUT_RATE),
           createCeiling(Scope.UP),
           createCeiling(Scope.DOWN),
           Mechanism.create(Scope.BOTH_DIRECTIONS)
@@ -210,6 +217,13 @@ final class PathHarms {
     double timeoutMs = harm.getValue(TIMEOUT_MS);
     if (timeoutMs < MIN_ROUNDS_PER_TIMEOUT * harm.getValue(DELAY_MS)) {
       return 0;
+    }
+    if (harm.hasTimeoutCeiling()) {
+      double ceilingCount =
+          timeoutMs < MIN_GROWING_TIMEOUT_MS
+              ? 0
+              : TYPICAL_MEGABYTES * harm.getValue(MS_PER_MEGABYTE) / timeoutMs;
+      return (harm.getValue(TIMEOUT_RATE) + ceilingCount) / getQueueTimeoutRate(harm);
     }
     double growth =
         timeoutMs >= DEFAULT_TIMEOUT_MS && harm.getValue(TIMEOUT_GROWTH) >= 0.5

@@ -1,7 +1,6 @@
 package io.waveline.analysis.detection.attribution.causes;
 
 import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
-import static io.waveline.analysis.detection.attribution.model.Parameter.SHARE;
 
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
@@ -126,7 +125,6 @@ public final class UnsampledLoad implements Cause {
         evidence, Math.min(MAX_WAITING_EVIDENCE, evidence + EVIDENCE_PER_SECOND * steadySeconds));
   }
 
-  /** The queue meets all flows. */
   private static double compareTimeouts(Suspect suspect, LinkFault fault, boolean mayMissFlows) {
     double lineMs = suspect.getMsPerMegabyte();
     double smallMegabytes =
@@ -149,10 +147,11 @@ public final class UnsampledLoad implements Cause {
                   // A timeout that is shorter than every transfer only fits the spread of the
                   // ceiling.
                   double timeoutExcess =
-                      harm.getValue(Parameter.TIMEOUT_MS)
-                              < MIN_TIMEOUT_TRANSFERS
-                                  * smallMegabytes
-                                  * harm.getCeilingMsPerMegabyte()
+                      !harm.hasTimeoutCeiling()
+                              && harm.getValue(Parameter.TIMEOUT_MS)
+                                  < MIN_TIMEOUT_TRANSFERS
+                                      * smallMegabytes
+                                      * harm.getCeilingMsPerMegabyte()
                           ? 0
                           : PathHarms.computeTimeoutExcess(harm);
                   boolean isShaper =
@@ -160,8 +159,7 @@ public final class UnsampledLoad implements Cause {
                           || harm.scope() == Scope.BOTH_DIRECTIONS
                           || harm.getValue(DELAY_MS) < lineMs;
                   return (isShaper ? -SHAPER_EVIDENCE : 0)
-                      - TIMEOUT_EXPONENT
-                          * FastLog.log(Math.max(1, timeoutExcess) / harm.getValue(SHARE));
+                      - TIMEOUT_EXPONENT * FastLog.log(Math.max(1, timeoutExcess));
                 }));
   }
 

@@ -237,6 +237,52 @@ final class DurationColumns {
         _ -> createColumn((flow, durationMs) -> getTimedOutShare(flow, durationMs, timeoutMs)));
   }
 
+  /**
+   * Returns the times that the flows' timeouts take, if the ceiling of {@code harm} consists of
+   * them.
+   */
+  float[] getTimeoutSeries(Harm harm) {
+    float timeoutMs = (float) harm.getValue(TIMEOUT_MS);
+    float countPerFlow = (float) harm.getValue(Parameter.TIMEOUT_RATE);
+    float countPerOctet = (float) (1e-6 * harm.getValue(Parameter.MS_PER_MEGABYTE) / timeoutMs);
+    return columns.computeIfAbsent(
+        harm.selectParameters(
+            Parameter.TIMEOUT_CEILING,
+            TIMEOUT_MS,
+            Parameter.TIMEOUT_RATE,
+            Parameter.MS_PER_MEGABYTE),
+        _ ->
+            createColumn(
+                (flow, durationMs) ->
+                    getTimeoutSeriesShare(
+                        flow,
+                        durationMs,
+                        timeoutMs,
+                        countPerFlow + countPerOctet * flows[flow].dataOctets())));
+  }
+
+  /** Up to two timeouts are resolved, and more are spread around their mean. */
+  private float getTimeoutSeriesShare(
+      int flow, float durationMs, float timeoutMs, float meanCount) {
+    SampledSpan span = durations[flow].span;
+    if (span != null) {
+      return span.getTransferShare(
+          durationMs, meanCount * timeoutMs, Spread.MEDIUM.getLogVariance());
+    }
+    float waitedMs = subtractHealthyTime(flow, durationMs);
+    float probability = (float) StrictMath.exp(-meanCount);
+    float share = probability;
+    float remaining = 1 - probability;
+    for (int count = 1; count <= 2; count++) {
+      probability *= meanCount / count;
+      share += probability * Spread.NARROW.getShareWithin(waitedMs, count * timeoutMs);
+      remaining -= probability;
+    }
+    float manyCount = (float) Math.sqrt(meanCount * meanCount + 3 * 3);
+    Spread spread = meanCount > 25 ? Spread.NARROW : Spread.MEDIUM;
+    return share + Math.max(0, remaining) * spread.getShareWithin(waitedMs, manyCount * timeoutMs);
+  }
+
   /** Returns the durations of flows that lose a packet of their handshake. */
   float[] createHandshakeTimedOut() {
     return createColumn(

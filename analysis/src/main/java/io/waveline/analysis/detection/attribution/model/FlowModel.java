@@ -184,6 +184,7 @@ public final class FlowModel {
     private final float timeoutRate;
     private final float timeoutMs;
     private final boolean hasRepeatedTimeouts;
+    private final boolean hasTimeoutCeiling;
     private final int blocking;
     private final float resumedShare;
     private final float share;
@@ -197,7 +198,11 @@ public final class FlowModel {
       slowed = columns.getSlowed(harm);
       double windowMs = harm.getWindowMsPerMegabyte();
       double ceilingMs = harm.getCeilingMsPerMegabyte();
-      transfers = ceilingMs == 0 ? null : columns.getTransfers(harm, ceilingMs);
+      hasTimeoutCeiling = harm.hasTimeoutCeiling();
+      transfers =
+          hasTimeoutCeiling
+              ? columns.getTimeoutSeries(harm)
+              : ceilingMs == 0 ? null : columns.getTransfers(harm, ceilingMs);
       oppositeTransfers = windowMs == 0 ? null : columns.getTransfers(harm, windowMs);
       timeoutRate = (float) harm.getValue(Parameter.TIMEOUT_RATE);
       timeoutMs = (float) harm.getValue(Parameter.TIMEOUT_MS);
@@ -230,9 +235,11 @@ public final class FlowModel {
         harmedHead = (1 - unansweredShare) * slowed[tailIndex];
       } else {
         float timeoutCount =
-            timeoutRate
-                * ((reach & REACHES_DATA) * timeoutWeights[flow]
-                    + (reach >> 1) * ACK_TIMEOUT_WEIGHT);
+            hasTimeoutCeiling && (reach & REACHES_DATA) != 0
+                ? 0
+                : timeoutRate
+                    * ((reach & REACHES_DATA) * timeoutWeights[flow]
+                        + (reach >> 1) * ACK_TIMEOUT_WEIGHT);
 
         harmed =
             isUnanswered[flow]

@@ -23,6 +23,10 @@ public record Harm(Scope scope, IntList indexes) {
     return getValue(Parameter.REMOTE_ROUND_TRIP) / getValue(Parameter.RACK_ROUND_TRIP);
   }
 
+  public boolean hasTimeoutCeiling() {
+    return getIndex(Parameter.TIMEOUT_CEILING) > 0;
+  }
+
   public boolean isIntermittent() {
     return getIndex(Parameter.SWITCHES_PER_SECOND) > 0;
   }

@@ -74,7 +74,7 @@ public enum Parameter {
   REMOTE_ROUND_TRIP(createGrid(1, 4, 1000, 2.4)),
 
   /** The probability that a flow of one packet waits for a retransmission timeout. */
-  TIMEOUT_RATE(createGrid(0, 0.0004, 1, 2.1)),
+  TIMEOUT_RATE(createGrid(0, 0.0004, 1.5, 2.1)),
 
   /** The power of a flow's packets with which its timeouts grow. */
   TIMEOUT_GROWTH(0, 0.125, 0.5, 0.75, 1),
@@ -84,6 +84,12 @@ public enum Parameter {
 
   /** 1 if a flow has one timeout at most, as when only the loss of its last packets causes one. */
   SINGLE_TIMEOUT(0, 1),
+
+  /**
+   * 1 if the ceiling itself consists of whole timeouts, as under heavy loss. A flow's timeouts are
+   * then Poisson.
+   */
+  TIMEOUT_CEILING(0, 1),
 
   /** 1 if connection attempts get no answer, and 2 if established connections stall too. */
   BLOCKING(0, 1, 2),
