@@ -42,6 +42,22 @@ With lag 1 on those 12 runs, stride 16 against stride 1 named 113 against 112, w
 On the full fabric (755645f, one run with 32 faults of 50 s), both lags raised the same 21 alarms and no false one. With lag 2, four
 on host links came 5 to 10 s later, probably because workers learn a window later which hosts' records to retain.
 
+### At the surge's density
+
+Those fabrics have far fewer records for each core link than the full one. `benchmarks/dense-surge.yaml` has as many, on 6,144 hosts, and ten faults
+that begin in the first 25 s of a tenfold surge. With `TraceSample.MIN_RECORD_COUNT` set to 1 it gets the full fabric's strides, and with `MAX_STRIDE`
+set to 1 every record is traced. Commit fdb21f7, `evaluate --no-oracle --first-seed 8100000 --seeds 16`:
+
+| | Stride 1, lag 1 | Sampled, lag 1 | Sampled, lag 2 |
+| --- | --- | --- | --- |
+| Faults named, of 160 | 98 | 98 | 96 |
+| p50, p90 | 14.8 s, 31.1 s | 14.4 s, 30.7 s | 15.0 s, 35.3 s |
+| Delay against the first column | | -0.3 ± 0.6 s | 2.4 ± 0.9 s |
+| False alarms | 0 | 0 | 0 |
+
+The stride costs nothing measurable. **Lag 2, the full fabric's default, delays such faults by half a window on average**, four of them by
+25 to 35 s. We did not find out whether the second window with old thresholds or the later masks cause that.
+
 ## One window or two
 
 We first made lag 1 the default. The routes of a window's first second arrive about when the step before has ended, so lag 2 seemed
