@@ -89,7 +89,9 @@ public final class EventViews {
     String device = advisory.device();
     return switch (advisory.cause()) {
       case HOST_OR_LINK ->
-          "either " + requireNonNullElse(device, "the host") + " or its link is at fault";
+          device == null
+              ? "either bulk transfers fill the link, or it is at fault"
+              : "either " + device + " or its link is at fault";
       case LINK_SET -> "the flow records cannot tell which link is at fault";
       case SWITCH -> requireNonNullElse(device, "the switch") + " itself may be at fault";
       case INCOMPLETE_WINDOW -> "no alarm can be raised while records are missing elsewhere";

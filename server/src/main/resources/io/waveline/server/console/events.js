@@ -17,7 +17,7 @@ export const ADVISORY_CAUSES = {
   host_or_link: {
     name: "Host or its link",
     advice:
-      "Check that the host is up and not rate-limited, then the switch port's state and error counters.",
+      "Check that the host is up and not rate-limited, then the switch port's state and error counters. Between switches, check the port's load.",
   },
   link_set: {
     name: "One of several links",

@@ -18,8 +18,6 @@ import java.util.List;
 
 /** Advances the watchlist by one complete window: localizes, accumulates and attributes. */
 public final class Inference {
-  /** From this score on, the links that are tied with a candidate stay on the watchlist. */
-  private static final double MIN_TIED_SCORE = 8;
 
   /** A candidate stays until its score is this far below the entry score of the screen. */
   private static final double RETENTION_SLACK = 1.5;
@@ -33,19 +31,13 @@ public final class Inference {
    */
   private static final double FREEZE_EVIDENCE = 4;
 
+  /** Before this age no baseline is frozen, and a host's outliers only show that it is slow. */
   private static final int MIN_FROZEN_AGE = 5;
 
   private static final int MAX_FROZEN_WINDOWS = FabricRates.MEMORY_WINDOWS;
 
   /** A score that is still below the threshold after this many frozen windows is model error. */
   private static final int MAX_UNDECIDED_WINDOWS = 30;
-
-  private static final double CHANGING_SCORE = 6;
-
-  /**
-   * Until its offsets have learned this many windows, a host's outliers only show that it is slow.
-   */
-  private static final int MIN_HOST_AGE = 4;
 
   private final Watchlist watchlist;
   private final Observation observation;
@@ -117,7 +109,7 @@ public final class Inference {
     boolean isObsolete = lifecycle.advanceCandidate(evidence);
     boolean isNewHost =
         observation.getTopology().isHostLink(candidate.link)
-            && observation.baselines().getAge(candidate.link) < MIN_HOST_AGE;
+            && observation.baselines().getAge(candidate.link) < MIN_FROZEN_AGE;
     if (isObsolete || isNewHost) {
       candidate.resetEvidence();
     }
@@ -225,7 +217,7 @@ public final class Inference {
   /** A link that is tied with a cause has no score, but must stay to be compared with it. */
   private void markTiedLinks(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
-    if (candidate.alarm == null && candidate.getScore() >= MIN_TIED_SCORE) {
+    if (candidate.alarm == null && candidate.getScore() >= Watchlist.MIN_COMPARED_SCORE) {
       evidence.findLocation().getOtherLinks().forEach(tiedLinks::set);
     }
   }
@@ -263,7 +255,7 @@ public final class Inference {
     boolean isFrozen =
         (hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
             && (isUnresolvedFault(evidence) || ++candidate.frozenWindowCount <= maxFrozenCount);
-    candidate.isChanging = isFrozen && candidate.getScore() >= CHANGING_SCORE;
+    candidate.isChanging = isFrozen && candidate.getScore() >= CAUSE_EVIDENCE;
     if (isFrozen) {
       frozenLinks.set(candidate.link);
     }

@@ -18,7 +18,6 @@ final class SiblingEvidence {
    */
   private static final float MAX_SUM = 24;
 
-  private static final float MIN_SUM = -48;
   private static final float MAX_INCREMENT = 12;
 
   /**
@@ -69,7 +68,7 @@ final class SiblingEvidence {
               ? NOT_COMPARED
               : Math.clamp(
                   (sum == NOT_COMPARED ? 0 : sum) + Math.min(MAX_INCREMENT, increments[index]),
-                  MIN_SUM,
+                  -MAX_SUM,
                   MAX_SUM);
     }
   }

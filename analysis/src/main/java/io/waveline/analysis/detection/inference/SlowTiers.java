@@ -12,14 +12,21 @@ public final class SlowTiers {
   /**
    * Returns the candidate's directions whose source switch has slow links to that tier only. The
    * switch forwards its other flows well, so the cause is among those links: a wrong seed or route
-   * spreads the slow flows of one over all of them.
+   * spreads the slow flows of one over all of them. Other links than uplinks count only while they
+   * cast doubt on the whole switch.
    */
   public static IntStream findSpreadDirections(Candidate candidate, Topology topology) {
     return IntStream.range(0, 2)
         .filter(
             end -> {
               Vote peers = countVotes(candidate, end, true, topology);
-              return peers.isMostlySlow()
+              boolean isUplink =
+                  topology.getTier(Siblings.getEndDevice(topology, candidate.link, end))
+                      < topology.getTier(Siblings.getEndDevice(topology, candidate.link, 1 - end));
+              return (isUplink
+                      || !CountCause.SWITCH.isRuledOut(
+                          candidate.episode.siblings.countVotes(end).evidence()))
+                  && peers.isMostlySlow()
                   && !peers.hasHealthyMinority()
                   && CountCause.SWITCH.isRuledOut(
                       countVotes(candidate, end, false, topology).evidence());

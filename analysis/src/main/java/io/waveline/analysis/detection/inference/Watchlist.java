@@ -38,7 +38,8 @@ public final class Watchlist {
   /** The most that a new candidate inherits from the screen, in nats. */
   private static final double MAX_INHERITED_SCORE = 4;
 
-  private static final double MIN_COMPARED_SCORE = 8;
+  /** From this score on, the links that are tied with a candidate are on the watchlist. */
+  static final double MIN_COMPARED_SCORE = 8;
 
   /** The outliers fetched for each channel and band of a candidate, and about the most in total. */
   private static final double MAX_CELL_FLOW_COUNT = 128;

@@ -38,7 +38,9 @@ record Proposal(
       reason = location.description();
     } else if (kind == Conclusion.Kind.HOST_OR_LINK) {
       cause = AdvisoryCause.HOST_OR_LINK;
-      device = topology.getDeviceName(topology.getSourceDevice(2 * candidate.link));
+      if (topology.isHostLink(candidate.link)) {
+        device = topology.getDeviceName(topology.getSourceDevice(2 * candidate.link));
+      }
     } else {
       cause = AdvisoryCause.INCOMPLETE_WINDOW;
       reason =

@@ -12,7 +12,6 @@ import io.waveline.analysis.detection.scoring.Severity;
  */
 final class AckRateBound {
   private static final double MAX_RATE_RATIO = 1.2;
-  private static final double CONFIDENCE_DEVIATIONS = 2;
 
   private AckRateBound() {}
 
@@ -41,7 +40,7 @@ final class AckRateBound {
     }
     double exposure = Math.max(1, exposures[Episode.getCell(direction, Severity.STALLED)]);
     double error = Math.sqrt((dataRate + nullRate + 1 / exposure) / exposure);
-    double maxRate = MAX_RATE_RATIO * (dataRate + CONFIDENCE_DEVIATIONS * error);
+    double maxRate = MAX_RATE_RATIO * (dataRate + OpaqueExposures.CONFIDENCE_DEVIATIONS * error);
     for (int band = firstBand; band < BAND_COUNT && ackRate > maxRate; band++) {
       rates[Episode.getCell(2 + direction, band)] *= maxRate / ackRate;
     }

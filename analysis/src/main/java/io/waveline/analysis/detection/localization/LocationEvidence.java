@@ -17,7 +17,7 @@ public final class LocationEvidence {
   private static final int MAX_RETAINED_COUNT = 128;
 
   /** The gain that must remain when another link is the cause, in nats. */
-  private static final double MARGIN = 6;
+  static final double MARGIN = 6;
 
   /**
    * The same if the other link has the higher gain, so that a second fault must rule out chance by

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * the outliers among any group of flows bound the size of the group without that assumption.
  */
 final class OpaqueExposures {
-  private static final double CONFIDENCE_DEVIATIONS = 2;
+  static final double CONFIDENCE_DEVIATIONS = 2;
   private static final double MIN_EXPOSURE_SHARE = 0.3;
 
   private OpaqueExposures() {}

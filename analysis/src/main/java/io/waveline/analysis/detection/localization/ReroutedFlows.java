@@ -5,9 +5,7 @@ import io.waveline.analysis.detection.inference.Episode;
 import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.SlowFlow;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
-import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
-import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
@@ -17,10 +15,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -37,13 +32,6 @@ final class ReroutedFlows {
    * A link with this priority has explained many slow flows recently, even if it is drained now.
    */
   private static final double MIN_FAULT_PRIORITY = 50;
-
-  /** What a link that is not known to be faulty needs among a cause's severe outliers. */
-  private static final int MIN_COMMON_COUNT = 3;
-
-  private static final double MIN_COMMON_SHARE = 0.6;
-  private static final double MIN_COMMON_EVIDENCE = 4;
-  private static final int MAX_CONTROL_FLOW_COUNT = 32;
 
   private static final int MAX_TRACED_FLOW_COUNT = 2048;
 
@@ -149,61 +137,13 @@ final class ReroutedFlows {
   }
 
   private void explainCause(WindowEvidence cause) {
-    List<SlowFlow> flows = cause.members.stream().map(member -> member.flow).distinct().toList();
-    Map<SlowFlow, IntSet> leftLinks = new LinkedHashMap<>();
-    for (SlowFlow flow : flows) {
-      if (flow.record.getBand() != Severity.MILD && tracedCount < MAX_TRACED_FLOW_COUNT) {
-        leftLinks.put(flow, findLeftLinks(flow.record));
+    for (SlowFlow flow : cause.members.stream().map(member -> member.flow).distinct().toList()) {
+      if (flow.record.getBand() != Severity.MILD
+          && tracedCount < MAX_TRACED_FLOW_COUNT
+          && findLeftLinks(flow.record).intStream().anyMatch(faultyLinks::get)) {
+        flow.baselineRate = 1;
       }
     }
-    int commonLink = findCommonLink(flows, leftLinks);
-    leftLinks.forEach(
-        (flow, links) -> {
-          if (links.contains(commonLink) || links.intStream().anyMatch(faultyLinks::get)) {
-            flow.baselineRate = 1;
-          }
-        });
-  }
-
-  /**
-   * Under route churn, a blackhole can stay unknown because all its flows have ambiguous paths. It
-   * is the link that the severe outliers have left significantly more often than the mild ones,
-   * which are mostly healthy flows. Returns that link or {@link Topology#NONE}.
-   */
-  private int findCommonLink(List<SlowFlow> flows, Map<SlowFlow, IntSet> leftLinks) {
-    List<IntSet> severe =
-        leftLinks.entrySet().stream()
-            .filter(entry -> entry.getKey().record.getBand() >= Severity.SEVERE)
-            .map(Map.Entry::getValue)
-            .toList();
-    Map<Integer, Integer> counts = new TreeMap<>();
-    severe.forEach(links -> links.forEach((int link) -> counts.merge(link, 1, Integer::sum)));
-    counts
-        .values()
-        .removeIf(count -> count < Math.max(MIN_COMMON_COUNT, MIN_COMMON_SHARE * severe.size()));
-    if (counts.isEmpty()) {
-      return Topology.NONE;
-    }
-    List<IntSet> mild =
-        flows.stream()
-            .filter(flow -> flow.record.getBand() == Severity.MILD)
-            .limit(MAX_CONTROL_FLOW_COUNT)
-            .map(flow -> findLeftLinks(flow.record))
-            .toList();
-    int commonLink = Topology.NONE;
-    double maxEvidence = MIN_COMMON_EVIDENCE;
-    for (Map.Entry<Integer, Integer> entry : counts.entrySet()) {
-      int link = entry.getKey();
-      double usualShare =
-          (mild.stream().filter(links -> links.contains(link)).count() + 1.0) / (mild.size() + 2);
-      double evidence =
-          FastLog.computeBinomialEvidence(entry.getValue(), severe.size(), usualShare);
-      if (evidence > maxEvidence) {
-        maxEvidence = evidence;
-        commonLink = link;
-      }
-    }
-    return commonLink;
   }
 
   /** Returns the links that the flow's data or ACKs would have crossed earlier, and now avoid. */

@@ -26,13 +26,8 @@ final class RivalFits {
   /** A link that could carry this share of a cause's slow flows is tried in its place. */
   private static final double RIVAL_SHARE = 0.5;
 
-  /** A rival with this share of the slow flows can be cleared only by its normal flows. */
+  /** A link with this share of flows between regions carries no others. */
   private static final double COVERING_SHARE = 0.9;
-
-  /** A rival's gain as the only cause, from which other causes are taken to have absorbed it. */
-  private static final double MIN_ABSORBED_GAIN = 200;
-
-  private static final double ABSORBED_RATIO = 4;
 
   private static final double MIN_INTER_REGION_SHARE = 0.1;
 
@@ -42,22 +37,18 @@ final class RivalFits {
   /** The error of a rival's rate that the difference of joint gains must exceed. */
   private static final double JOINT_RATE_FACTOR = 1.15;
 
-  private static final double UNWATCHED_SHARE = 0.75;
+  /** Chance gives this much gain or margin in most windows, so it is not accumulated. */
   private static final double MIN_TESTED_GAIN = 1;
-  private static final int MAX_COMPARISON_COUNT = 8192;
 
-  /** Chance leaves a small margin in most windows; this much of it is not accumulated. */
-  private static final double MAX_CHANCE_MARGIN = 1;
-
+  /** The same for a margin, as a share of a small gain. */
   private static final double CHANCE_MARGIN_SHARE = 0.15;
+
+  private static final int MAX_COMPARISON_COUNT = 8192;
 
   /** The error of a margin as a share of the gain, and that of its bound behind an opaque hash. */
   private static final double MARGIN_ERROR = 0.005;
 
   private static final double OPAQUE_MARGIN_ERROR = 0.05;
-
-  /** A rival that has gained this much more than a selected cause takes its place. */
-  private static final double REPLACEMENT_ADVANTAGE = 6;
 
   private final Int2ObjectMap<WindowEvidence> evidenceByLink;
   private final Observation observation;
@@ -127,13 +118,7 @@ final class RivalFits {
     double remainingGain = evidence.fitRates();
     rival.applyRates(rivalRates, -1);
     rival.restoreRates();
-    if (share >= COVERING_SHARE
-        && !evidence.isOpaque()
-        && rival.marginalEvidence
-            >= Math.max(MIN_ABSORBED_GAIN, ABSORBED_RATIO * Math.max(gain, rivalGain))) {
-      // Only the rival's other flows could clear it, and another cause has absorbed their outliers.
-      return new Comparison(rival.candidate.link, (float) gain, 0);
-    }
+
     // The rival's fitted rate ignores its normal flows, which the difference of the gains counts.
     double tolerance =
         hurtCount * FastLog.log(isJoint ? JOINT_RATE_FACTOR : WindowEvidence.CAUSE_RATE_FACTOR);
@@ -148,8 +133,12 @@ final class RivalFits {
             : gain;
     double margin =
         Math.min(maxMargin, Math.max(remainingGain, -advantage - tolerance))
-            - Math.min(MAX_CHANCE_MARGIN, CHANCE_MARGIN_SHARE * gain)
+            - Math.min(MIN_TESTED_GAIN, CHANCE_MARGIN_SHARE * gain)
             - MARGIN_ERROR * gain;
+    if (evidence.isOpaque() && 2 * gain < evidence.marginalEvidence) {
+      // The rest of what other causes explain can be one window's error in their uncertain paths.
+      margin = Math.min(margin, LocationEvidence.MARGIN - MIN_TESTED_GAIN);
+    }
     return new Comparison(
         rival.candidate.link,
         (float) (gain - margin),
@@ -196,7 +185,7 @@ final class RivalFits {
             comparison ->
                 comparison.advantage() > 0
                     && comparison.advantage() + earlier.getAdvantage(comparison.link())
-                        >= REPLACEMENT_ADVANTAGE)
+                        >= LocationEvidence.MARGIN)
         .max(Comparator.comparingDouble(Comparison::advantage))
         .map(comparison -> evidenceByLink.get(comparison.link()))
         .ifPresent(
@@ -270,7 +259,7 @@ final class RivalFits {
       return;
     }
     IntStream sharedLinks =
-        shares.keySet().intStream().filter(link -> shares.get(link) >= UNWATCHED_SHARE);
+        shares.keySet().intStream().filter(link -> shares.get(link) >= RIVAL_SHARE);
     IntStream.concat(
             sharedLinks,
             evidence.isSelected() && observation.counts().hasOpaqueFlows()

@@ -21,6 +21,8 @@ class CoreLinkCausesTest {
   void attributesAKnownDelayInOneDirectionToCollidingFlows() {
     learnQueueDelay().impairFlows(flow -> !flow.isUpward, flow -> addQueue(flow, 1000));
     assertLeadingCause(CollidingFlows.class);
+    assertThat(link.attributeCause().findLeadingAlternative().comparison().category().isAmbiguous())
+        .isTrue();
   }
 
   @ParameterizedTest

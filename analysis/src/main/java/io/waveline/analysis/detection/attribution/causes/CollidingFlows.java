@@ -45,7 +45,7 @@ public final class CollidingFlows implements Cause {
     return Optional.of(
         new Comparison(
             evidence,
-            Category.UNSPECIFIC,
+            Category.HOST_CEILING,
             isRuledOut(evidence)
                 ? "such flows would fill only one direction, and block no connection"
                 : "the flows of one direction have the delay of this fabric's full queues"));
