@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.attribution.model.HealthyDuration;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.attribution.sample.LinkSample;
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
@@ -116,6 +117,7 @@ final class SampleCollector {
       factory
           .createFlow(connection)
           .filter(flow -> flow.crossingProbability() > 0)
+          .filter(this::canShowHarm)
           .ifPresent(flows::add);
     }
     sample.addWindow(flows, maxFlowCount);
@@ -141,6 +143,12 @@ final class SampleCollector {
                 .stream()
                 .filter(entry -> entry.getValue() < 0.5)
                 .mapToInt(Map.Entry::getKey));
+  }
+
+  /** On a core link, the paces of many hosts average out. */
+  private boolean canShowHarm(LinkFlow flow) {
+    return !observation.getTopology().isHostLink(candidate.link)
+        || !new HealthyDuration(flow, observation.peers()::findDistribution).isOftenIdle(flow);
   }
 
   /**

@@ -57,21 +57,31 @@ final class Suspects {
               episode.hostPairs.countWithoutMainPair(band) - expected,
               expected);
     }
-    double stalledCount = 0;
-    double usualCount = 1;
-    for (int direction = 0; direction < 2; direction++) {
-      stalledCount +=
-          observation.counts().getOutlierCount(link, direction, Severity.STALLED)
-              + observation.counts().getOutlierCount(link, direction, Severity.SEVERE);
-      usualCount += observation.baselines().getMeanArrivalCount(2 * link + direction);
-    }
     return new Suspect.Counts(
         candidate.getScore() - Hypotheses.computeSelectionCost(topology),
         change.isStartUpFault() ? candidate.getScore() : change.computeChangeEvidence(),
         change.computeExcessEvidence(),
         spreadEvidence,
         episode.impairedSlots.size() * Timing.SLOT_MS,
-        stalledCount / usualCount);
+        computeStalledShare());
+  }
+
+  /** A stalled request on a mostly idle connection is no outlier, so all records count in part. */
+  private double computeStalledShare() {
+    double stalledCount = 0;
+    double usualArrivalCount = 1;
+    double recordCount = 0;
+    double usualRecordCount = 1;
+    for (int direction = 0; direction < 2; direction++) {
+      stalledCount +=
+          observation.counts().getOutlierCount(link, direction, Severity.STALLED)
+              + observation.counts().getOutlierCount(link, direction, Severity.SEVERE);
+      usualArrivalCount += observation.baselines().getMeanArrivalCount(2 * link + direction);
+      recordCount += observation.counts().getExposure(link, direction, Severity.STALLED);
+      usualRecordCount +=
+          observation.baselines().getMeanExposure(2 * link + direction, Severity.STALLED);
+    }
+    return Math.max(stalledCount / usualArrivalCount, recordCount / usualRecordCount / 2);
   }
 
   private Suspect.Load describeLoad(WindowEvidence evidence, Watchlist watchlist) {

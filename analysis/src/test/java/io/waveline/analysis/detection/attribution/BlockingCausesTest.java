@@ -141,6 +141,19 @@ class BlockingCausesTest {
     assertThat(link.attributeCause().isLinkFault()).isTrue();
   }
 
+  @Test
+  void takesSinglePacketsTowardADeadHostForNoRecovery() {
+    link.impairFlows(
+        flow -> {
+          flow.isExported = !flow.isUpward && (flow.isNew || flow.packets == 1);
+          flow.isUnanswered = flow.isNew;
+          flow.durationMs = 0;
+        });
+
+    assertThat(link.attributeCause().fault().outage().recurrence().stallEvidence()).isZero();
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
+
   private static boolean isAttempt(Flow flow) {
     return flow.isServed && flow.isNew;
   }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import java.util.stream.DoubleStream;
 
 /**
  * A firewall or a security group that excludes some ports, peers or subnets. The flows of one such
@@ -25,7 +24,7 @@ public final class AddressFilter implements Cause {
   private static final double EXCEPTION_SHARE = 0.03;
 
   /**
-   * The log odds against a rule for some subnets, and for some hosts or ports. The second is high
+   * The log odds against a rule for some subnets or ports, and for some hosts. The second is high
    * enough for an alarm where no peer has two flows, since no partial blackhole could be named
    * there otherwise.
    */
@@ -35,6 +34,12 @@ public final class AddressFilter implements Cause {
 
   /** The log odds against a rule that also stops the connections that the host opens. */
   private static final double BOTH_ROLES_EVIDENCE = 7;
+
+  /**
+   * The possible shares of new connections among flows without TCP flags. Ports get no such
+   * freedom, since their flows differ in whether a stall leaves a record.
+   */
+  private static final List<Double> NEW_SHARES = List.of(0.1, 0.3, 0.6, 1 - EXCEPTION_SHARE);
 
   private static final Mechanism INBOUND_RULE =
       Outage.createMechanism(Scope.HOST_AS_SERVER).withRange(RESUMED_SHARE, 0, 0.5);
@@ -88,7 +93,7 @@ public final class AddressFilter implements Cause {
                 outcomes ->
                     outcomes.hasStalls() && outcomes.otherCounts[0] + outcomes.otherCounts[1] > 0)
             .count();
-    return Math.min((double) mixedCount, computeMixingEvidence(flows, endpoint));
+    return Math.min((double) mixedCount, computeMixingEvidence(flows, endpoint, NEW_SHARES));
   }
 
   private static Collection<Outcomes> groupFlows(
@@ -101,11 +106,11 @@ public final class AddressFilter implements Cause {
 
   private static double compareGroups(List<LinkFlow> flows) {
     return Math.min(
-        SUBNET_EVIDENCE + computeMixingEvidence(flows, LinkFlow::endpointGroup),
-        PEER_EVIDENCE
+        SUBNET_EVIDENCE
             + Math.min(
-                computeMixingEvidence(flows, LinkFlow::peer),
-                computeMixingEvidence(flows, LinkFlow::servicePort)));
+                computeMixingEvidence(flows, LinkFlow::endpointGroup, NEW_SHARES),
+                computeMixingEvidence(flows, LinkFlow::servicePort, List.of(1 - EXCEPTION_SHARE))),
+        PEER_EVIDENCE + computeMixingEvidence(flows, LinkFlow::peer, NEW_SHARES));
   }
 
   /** Returns the flows that may be connection attempts, from the time of the stalls. */
@@ -124,15 +129,16 @@ public final class AddressFilter implements Cause {
    * Returns the log-likelihood ratio of independent outcomes over outcomes by group. A record
    * without TCP flags may be of an open connection, which a stateful filter spares.
    */
-  private static double computeMixingEvidence(List<LinkFlow> flows, ToIntFunction<LinkFlow> group) {
+  private static double computeMixingEvidence(
+      List<LinkFlow> flows, ToIntFunction<LinkFlow> group, List<Double> newShares) {
     Collection<Outcomes> groups = groupFlows(flows, group);
     Outcomes all = new Outcomes();
     flows.forEach(all::addFlow);
     double blockedShare =
         (0.5 + groups.stream().filter(Outcomes::hasStalls).count()) / (1 + groups.size());
     double grouped =
-        DoubleStream.of(0.1, 0.3, 0.6, 1 - EXCEPTION_SHARE)
-            .map(
+        newShares.stream()
+            .mapToDouble(
                 newShare ->
                     groups.stream()
                         .mapToDouble(outcomes -> outcomes.computeMixture(blockedShare, newShare))
@@ -172,7 +178,8 @@ public final class AddressFilter implements Cause {
 
     double computeMixture(double blockedShare, double newShare) {
       double blocked =
-          FastLog.log(blockedShare) + computeLogLikelihood(1 - EXCEPTION_SHARE, newShare);
+          FastLog.log(blockedShare)
+              + computeLogLikelihood(Math.max(1 - EXCEPTION_SHARE, getStalledShare(0)), newShare);
       double background = EXCEPTION_SHARE * blockedShare;
       double admitted =
           FastLog.log(1 - blockedShare) + computeLogLikelihood(background, background);

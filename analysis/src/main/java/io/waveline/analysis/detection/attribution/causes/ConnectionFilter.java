@@ -32,7 +32,7 @@ public final class ConnectionFilter implements Cause {
   /**
    * The grids are coarse, so the shares of accepted and of dropped attempts err by these factors.
    */
-  private static final double RESUMED_TOLERANCE = 0.4;
+  private static final double RESUMED_TOLERANCE = 0.55;
 
   private static final double SHARE_TOLERANCE = 1.2;
 

@@ -8,8 +8,9 @@ import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Each connection of a host lasts longer by one wait, whatever its size: a proxy closes it only
@@ -25,8 +26,11 @@ public final class ConnectionOverhead implements Cause {
 
   private static final double SHORT_CONSTANT_EVIDENCE = 16;
 
-  /** Without TCP flags, a shorter wait on a share of the flows is a retransmission timeout. */
-  private static final double MIN_UNFLAGGED_WAIT_MS = 500;
+  /** A whole connection has a SYN, a segment and a FIN in each direction. */
+  private static final float MIN_CONNECTION_PACKETS = 3;
+
+  /** The cost of estimating one service's share of new connections. */
+  private static final double SERVICE_SHARE_EVIDENCE = 1;
 
   private static final Mechanism WAIT =
       LinkFault.addModelError(
@@ -56,26 +60,24 @@ public final class ConnectionOverhead implements Cause {
     if (!suspect.isHostLink() || flows.stream().noneMatch(LinkFlow::mayContainHandshake)) {
       return Optional.empty();
     }
-    // Of the flows without TCP flags, as many are taken to be new as their outliers suggest.
-    double newShare =
-        Math.min(
-            1,
-            computeOutlierShare(
-                    flows,
-                    flow -> !flow.hasTrait(LinkFlow.NEW_CONNECTION | LinkFlow.REUSED_CONNECTION))
-                / computeOutlierShare(flows, flow -> flow.hasTrait(LinkFlow.NEW_CONNECTION)));
+    Map<Integer, Double> newShares =
+        flows.stream()
+            .filter(ConnectionOverhead::mayBeUnflaggedConnection)
+            .collect(
+                Collectors.groupingBy(
+                    LinkFlow::getService,
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), ConnectionOverhead::estimateNewShare)));
     Fit fit =
         fault
             .flows()
             .scaleExposures(
                 flow ->
-                    flow.hasTrait(LinkFlow.NEW_CONNECTION)
-                        ? 1
-                        : flow.mayContainHandshake() ? newShare : 0)
-            .fitMechanism(
-                flows.stream().anyMatch(flow -> flow.hasTrait(LinkFlow.NEW_CONNECTION))
-                    ? WAIT
-                    : WAIT.withRange(WAIT_MS, MIN_UNFLAGGED_WAIT_MS, Double.MAX_VALUE));
+                    mayBeUnflaggedConnection(flow)
+                        ? newShares.getOrDefault(flow.getService(), 0.0)
+                        : flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 1 : 0)
+            .fitMechanism(WAIT)
+            .addLogPrior(-SERVICE_SHARE_EVIDENCE * newShares.size());
     double evidence = fault.compareWith(fit);
     return Optional.of(
         new Comparison(
@@ -87,15 +89,15 @@ public final class ConnectionOverhead implements Cause {
                     .formatted(Figures.formatNumber(fit.harm().getValue(WAIT_MS)))));
   }
 
-  private static double computeOutlierShare(List<LinkFlow> flows, Predicate<LinkFlow> isIncluded) {
-    double outlierCount = 1;
-    double flowCount = 1;
-    for (LinkFlow flow : flows) {
-      if (isIncluded.test(flow)) {
-        outlierCount += flow.hasTrait(LinkFlow.OUTLIER) ? 1 : 0;
-        flowCount += flow.getSampleWeight();
-      }
-    }
-    return outlierCount / flowCount;
+  private static boolean mayBeUnflaggedConnection(LinkFlow flow) {
+    return flow.mayContainHandshake()
+        && !flow.hasTrait(LinkFlow.NEW_CONNECTION)
+        && flow.dataPackets() >= MIN_CONNECTION_PACKETS;
+  }
+
+  /** Of a service's flows without TCP flags, as many are taken to be new as are outliers. */
+  private static double estimateNewShare(List<LinkFlow> flows) {
+    return (0.5 + (double) flows.stream().filter(flow -> flow.hasTrait(LinkFlow.OUTLIER)).count())
+        / flows.stream().mapToDouble(LinkFlow::getSampleWeight).reduce(1, Double::sum);
   }
 }

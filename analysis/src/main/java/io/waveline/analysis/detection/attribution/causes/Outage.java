@@ -54,8 +54,11 @@ public record Outage(Fit fit, Recurrence recurrence) {
     Fit fit = flows.fitMechanism(ANY);
     Recurrence recurrence = Recurrence.measureGaps(flows.model().getFlows());
     if (recurrence.stallEvidence() > 0) {
-      Fit flapping = flows.refineFit(FLAPPING, fit).addLogPrior(recurrence.stallEvidence());
-      fit = Fit.selectBest(Stream.of(fit, flapping));
+      Fit flapping = flows.refineFit(FLAPPING, fit);
+      // The gaps are those of all flows, so they count no more than the selected flows do.
+      double gapEvidence =
+          Math.clamp(flapping.computeLogPosterior(), 0, recurrence.stallEvidence());
+      fit = Fit.selectBest(Stream.of(fit, flapping.addLogPrior(gapEvidence)));
     }
     return new Outage(fit, recurrence);
   }

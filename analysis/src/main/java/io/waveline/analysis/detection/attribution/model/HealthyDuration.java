@@ -16,6 +16,12 @@ public final class HealthyDuration {
   /** Flows beyond this quantile are nearly all outliers of the medium band or a higher one. */
   private static final float TAIL_SHARE = 1f / 256;
 
+  /** A group is often idle if this share of its records lasts this long, in all and per packet. */
+  private static final float MIN_IDLE_SHARE = 0.3f;
+
+  private static final float MIN_IDLE_MS = 500;
+  private static final float MIN_IDLE_MS_PER_PACKET = 2;
+
   /** A size class has streams if this share of its records is at least half as long as a slice. */
   private static final float MIN_STREAM_SHARE = 0.25f;
 
@@ -60,6 +66,20 @@ public final class HealthyDuration {
 
   boolean isStream() {
     return isStream;
+  }
+
+  /**
+   * Returns whether such records often span the idle time between requests on an open connection.
+   * Their durations then show the application's pace, which differs between hosts, and no harm.
+   */
+  public boolean isOftenIdle(LinkFlow flow) {
+    return !flow.hasTrait(
+            LinkFlow.NEW_CONNECTION
+                | LinkFlow.UNANSWERED
+                | LinkFlow.SLICE
+                | LinkFlow.PACKET_SAMPLED)
+        && findDurationMs(MIN_IDLE_SHARE)
+            >= Math.max(MIN_IDLE_MS, MIN_IDLE_MS_PER_PACKET * flow.dataPackets());
   }
 
   /** Returns the duration from which a flow is in the slow tail, which is sampled more densely. */

@@ -28,7 +28,7 @@ public record Recurrence(double stallEvidence, double silenceEvidence) {
   public static Recurrence measureGaps(List<LinkFlow> flows) {
     double silenceEvidence = sumEvidence(findGaps(flows, Stalls::isStartedWithHost));
     return new Recurrence(
-        Math.max(silenceEvidence, sumEvidence(findGaps(flows, flow -> !Stalls.isStalled(flow)))),
+        Math.max(silenceEvidence, sumEvidence(findGaps(flows, Stalls::hasSucceeded))),
         silenceEvidence);
   }
 

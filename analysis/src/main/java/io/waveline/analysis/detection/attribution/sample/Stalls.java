@@ -27,6 +27,16 @@ public final class Stalls {
     return flow.durationMs() < MIN_STALL_MS;
   }
 
+  /**
+   * One packet toward a host, which an exporter may have cut from a stalled flow, shows nothing.
+   */
+  static boolean hasSucceeded(LinkFlow flow) {
+    return !isStalled(flow)
+        && (flow.hasTrait(LinkFlow.SENT_BY_HOST)
+            || flow.dataPackets() > 1
+            || flow.durationMs() > 0);
+  }
+
   /** A TCP record that ends before any retransmission was acknowledged, unless it was cut. */
   static boolean isAcknowledged(LinkFlow flow) {
     return isShort(flow)
