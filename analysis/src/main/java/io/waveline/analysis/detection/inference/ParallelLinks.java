@@ -1,7 +1,9 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,9 +28,19 @@ public final class ParallelLinks {
 
   private final int firstCoreLink;
 
+  /** By switch: its tier and its first rack, which the switches that can replace it share. */
+  private final long[] switchGroups;
+
+  private final BitSet soleLinks = new BitSet();
+
   private ParallelLinks(Topology topology) {
     int[] firstRacks = findFirstRacks(topology);
     firstCoreLink = 2 * topology.getHostCount();
+    switchGroups =
+        IntStream.range(0, firstRacks.length)
+            .mapToLong(
+                device -> (long) topology.getTier(device) << Integer.SIZE | firstRacks[device])
+            .toArray();
     Map<List<Integer>, IntArrayList> linksByEnds = new HashMap<>();
     for (int link = firstCoreLink; link < topology.getDirectedLinkCount(); link++) {
       int source = topology.getSourceDevice(link);
@@ -49,6 +61,11 @@ public final class ParallelLinks {
               .map(index -> links.getInt(index * step))
               .toArray();
       links.forEach((int link) -> sets[link - firstCoreLink] = set);
+      Int2IntOpenHashMap countsBySource = new Int2IntOpenHashMap();
+      links.forEach((int link) -> countsBySource.addTo(topology.getSourceDevice(link), 1));
+      links.forEach(
+          (int link) ->
+              soleLinks.set(link, countsBySource.get(topology.getSourceDevice(link)) == 1));
     }
   }
 
@@ -60,6 +77,16 @@ public final class ParallelLinks {
   /** Returns the set of a directed core link, or an even sample of a large one. Do not modify. */
   public int[] getSet(int directedLink) {
     return sets[directedLink - firstCoreLink];
+  }
+
+  /** Returns whether the source of {@code directedLink} has no other link in its set. */
+  public boolean isSoleLink(int directedLink) {
+    return soleLinks.get(directedLink);
+  }
+
+  /** Returns whether two switches have the same tier and racks, so that a path has only one. */
+  public boolean areAlternatives(int firstSwitch, int secondSwitch) {
+    return switchGroups[firstSwitch] == switchGroups[secondSwitch];
   }
 
   /** Returns, by switch, the lowest index of a switch with no switch below it in its subtree. */

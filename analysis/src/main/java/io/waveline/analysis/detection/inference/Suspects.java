@@ -154,12 +154,7 @@ final class Suspects {
     int device = Siblings.getEndDevice(topology, link, end);
     int neighborTier = topology.getTier(Siblings.getEndDevice(topology, link, 1 - end));
     Vote vote = episode.siblings.countVotes(end);
-    Vote peers =
-        episode.siblings.countVotes(
-            end,
-            port ->
-                topology.getTier(topology.getTargetDevice(topology.getEgressLink(device, port)))
-                    == neighborTier);
+    Vote peers = SlowTiers.countVotes(candidate, end, true, topology);
     String name = topology.getDeviceName(device);
     if (peers.hasHealthyMinority() && !topology.isHostLink(link)) {
       return;

@@ -16,6 +16,7 @@ public final class ReportedHops {
   private final CounterMap linkReports;
   private final long[] reportKeys;
   private final Topology topology;
+  private final ParallelLinks parallelLinks;
   private final Set<Integer> contradictedSwitches;
 
   /**
@@ -25,6 +26,7 @@ public final class ReportedHops {
       CounterMap linkReports, Set<Integer> contradictedSwitches, Topology topology) {
     this.contradictedSwitches = contradictedSwitches;
     this.topology = topology;
+    parallelLinks = ParallelLinks.of(topology);
     this.linkReports = linkReports;
     reportKeys =
         Arrays.stream(linkReports.getSortedKeys())
@@ -51,18 +53,44 @@ public final class ReportedHops {
     }
     int[] hops = record.hops();
     int[] weights = first == end ? record.weights() : record.weights().clone();
+    int[] reportedHops = new int[end - first];
+    int roleMask = record.sourceHost() < record.destinationHost() ? 0 : 2;
+    Arrays.setAll(reportedHops, index -> ReportKeys.getHop(reportKeys[first + index]) ^ roleMask);
     for (int index = 0; index < hops.length && first < end; index++) {
-      int step = getStep(hops[index]);
-      for (int report = first; report < end && weights[index] != LinkRows.FULL_WEIGHT; report++) {
-        int reportedHop =
-            ReportKeys.getHop(reportKeys[report])
-                ^ (record.sourceHost() < record.destinationHost() ? 0 : 2);
-        if (getStep(reportedHop) == step) {
-          weights[index] = reportedHop == hops[index] ? LinkRows.FULL_WEIGHT : 0;
-        }
+      if (weights[index] != LinkRows.FULL_WEIGHT) {
+        weights[index] = narrowWeight(hops[index], weights[index], reportedHops);
       }
     }
     return weights;
+  }
+
+  private int narrowWeight(int hop, int weight, int[] reportedHops) {
+    int link = ReportKeys.getDirectedLink(hop);
+    for (int reportedHop : reportedHops) {
+      int reportedLink = ReportKeys.getDirectedLink(reportedHop);
+      if (reportedHop == hop) {
+        return LinkRows.FULL_WEIGHT;
+      } else if (getStep(reportedHop) == getStep(hop)) {
+        weight = 0;
+      } else if (weight > 0 && ((reportedHop ^ hop) & 2) == 0) {
+        weight = narrowNextLink(link, weight, reportedLink);
+        weight = narrowNextLink(link ^ 1, weight, reportedLink ^ 1);
+      }
+    }
+    return weight;
+  }
+
+  /**
+   * A switch with one link onward fixes the next hop too. A flow can be an outlier at only one of
+   * two such hops, which would otherwise seem to carry different flows.
+   */
+  private int narrowNextLink(int link, int weight, int reportedLink) {
+    int source = topology.getSourceDevice(link);
+    int reportedSwitch = topology.getTargetDevice(reportedLink);
+    if (!parallelLinks.isSoleLink(link) || !parallelLinks.areAlternatives(source, reportedSwitch)) {
+      return weight;
+    }
+    return source == reportedSwitch ? LinkRows.FULL_WEIGHT : 0;
   }
 
   /**
@@ -72,7 +100,7 @@ public final class ReportedHops {
   double computeImbalance(int link, int channel, LinkCounts counts) {
     double reportedSum = 0;
     double exposureSum = 0;
-    for (int parallel : ParallelLinks.of(topology).getSet(2 * link + (channel & 1))) {
+    for (int parallel : parallelLinks.getSet(2 * link + (channel & 1))) {
       int hop = ReportKeys.encodeHop(parallel, channel >> 1);
       reportedSum += (double) linkReports.get(ReportKeys.getRecordCountKey(hop));
       exposureSum += counts.getExposure(hop >> 2, hop & 3, Severity.STALLED);

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.localization;
 
+import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.LocationEvidence.Comparison;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
@@ -36,6 +37,9 @@ final class RivalFits {
 
   /** The error of a rival's rate that the difference of joint gains must exceed. */
   private static final double JOINT_RATE_FACTOR = 1.15;
+
+  /** An unwatched link with this share of the slow flows leaves no margin. */
+  private static final double UNWATCHED_SHARE = 0.75;
 
   /** Chance gives this much gain or margin in most windows, so it is not accumulated. */
   private static final double MIN_TESTED_GAIN = 1;
@@ -135,8 +139,13 @@ final class RivalFits {
         Math.min(maxMargin, Math.max(remainingGain, -advantage - tolerance))
             - Math.min(MIN_TESTED_GAIN, CHANCE_MARGIN_SHARE * gain)
             - MARGIN_ERROR * gain;
-    if (evidence.isOpaque() && 2 * gain < evidence.marginalEvidence) {
-      // The rest of what other causes explain can be one window's error in their uncertain paths.
+    if (evidence.isOpaque()
+        && gain
+            < Math.min(
+                evidence.marginalEvidence / 2,
+                2 * Hypotheses.computeThreshold(observation.getTopology()))) {
+      // A small rest of what other causes explain can be one window's error in their uncertain
+      // paths.
       margin = Math.min(margin, LocationEvidence.MARGIN - MIN_TESTED_GAIN);
     }
     return new Comparison(
@@ -259,7 +268,7 @@ final class RivalFits {
       return;
     }
     IntStream sharedLinks =
-        shares.keySet().intStream().filter(link -> shares.get(link) >= RIVAL_SHARE);
+        shares.keySet().intStream().filter(link -> shares.get(link) >= UNWATCHED_SHARE);
     IntStream.concat(
             sharedLinks,
             evidence.isSelected() && observation.counts().hasOpaqueFlows()
@@ -280,7 +289,7 @@ final class RivalFits {
     return counts
         .keySet()
         .intStream()
-        .filter(link -> counts.get(link) >= RIVAL_SHARE * sample.size());
+        .filter(link -> counts.get(link) >= UNWATCHED_SHARE * sample.size());
   }
 
   private List<WindowEvidence> findRivals(WindowEvidence evidence, Int2DoubleMap shares) {

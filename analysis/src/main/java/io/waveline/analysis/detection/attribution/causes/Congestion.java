@@ -52,13 +52,20 @@ public final class Congestion implements Cause {
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
     List<Direction> directions = suspect.load().directions();
+    // Every flow crosses one of the parallel links in each direction. OppositeQueue judges the
+    // flows that avoid this link's queue.
+    List<Boolean> mayFillParallelLinks =
+        directions.stream()
+            .map(
+                direction ->
+                    direction.hasArrivalSurge() || isFullForSomeFlows(suspect, fault, direction))
+            .toList();
     Map<Long, Double> sharesBySecondAndDirection = new HashMap<>();
     ToDoubleFunction<LinkFlow> fullShare =
         flow -> {
           double share = 0;
           for (int direction = 0; direction < 2; direction++) {
-            // A surge of flows fills the parallel links too, one of which every flow crosses.
-            if (flow.crossesDirection(direction) || directions.get(direction).hasArrivalSurge()) {
+            if (flow.crossesDirection(direction) || mayFillParallelLinks.get(direction)) {
               share =
                   Math.max(
                       share,
@@ -137,6 +144,12 @@ public final class Congestion implements Cause {
         direction.timeline().estimateUtilization(timeMs, suspect.load().sliceLatencyMs());
     return Math.clamp(
         (utilization - usual) / Math.max(NOTABLE_SHARE, FULL_UTILIZATION - usual), 0, 1);
+  }
+
+  private static boolean isFullForSomeFlows(Suspect suspect, LinkFault fault, Direction direction) {
+    int index = suspect.load().directions().indexOf(direction);
+    return estimateUtilization(suspect, fault, direction) > FULL_UTILIZATION
+        && fault.flows().listFlows().stream().anyMatch(flow -> flow.crossesDirection(index));
   }
 
   private static int findMainPort(FlowSelection flows) {
