@@ -107,6 +107,19 @@ class CausesTest {
     assertOnlyCause(fillCoreQueue(), new Congestion(), Category.CONGESTION);
   }
 
+  @Test
+  void attributesQueuesInBothDirectionsToCongestionIfOneIsFull() {
+    link.downwardUtilization = 0.95;
+    fillCoreQueue()
+        .impairFlows(
+            flow -> flow.isUpward,
+            flow -> {
+              flow.addLatency(4);
+              flow.limitRate(200);
+            });
+    assertLeadingCause(link, Category.CONGESTION);
+  }
+
   @ParameterizedTest
   @CsvSource({"8000, true", "30000, false"})
   void waitsForLoadThatTheRecordsCannotShowYet(long elapsedMs, boolean isLoadComplete) {

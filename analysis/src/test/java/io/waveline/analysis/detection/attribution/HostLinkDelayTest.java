@@ -5,6 +5,7 @@ import static io.waveline.analysis.detection.attribution.TestLink.PORTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,18 +23,19 @@ class HostLinkDelayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, false", "12, false", "3, true", "30, true"})
-  void learnsTheDelayOfAQueueFromAnotherLinksCeiling(double delayMs, boolean isLinkFault) {
+  @CsvSource({"3, 10, false", "3, 12, false", "3, 3, true", "3, 30, true", "2, 10, true"})
+  void learnsTheDelayOfAQueueFromTheCeilingsOfOtherLinks(
+      int linkCount, double delayMs, boolean isLinkFault) {
     TestLink link = createDelay(delayMs);
-    link.queueDepths.addLink(7, createQueue().attributeCause().fault(), link.speedGbps, false);
+    addQueues(link, linkCount);
     assertThat(link.attributeCause().isLinkFault()).isEqualTo(isLinkFault);
   }
 
   @Test
   void forgetsAQueueWhoseCeilingIsRefuted() {
     TestLink link = createDelay(QUEUE_DELAY_MS);
-    link.queueDepths.addLink(7, createQueue().attributeCause().fault(), link.speedGbps, false);
-    link.queueDepths.addLink(7, link.attributeCause().fault(), link.speedGbps, false);
+    addQueues(link, 3);
+    link.queueDepths.addLink(0, link.attributeCause().fault(), link.speedGbps, false);
     assertThat(link.attributeCause().isLinkFault()).isTrue();
   }
 
@@ -55,6 +57,13 @@ class HostLinkDelayTest {
             .impairFlows(flow -> flow.port != PORTS[0], flow -> flow.addLatency(40))
             .impairFlows(flow -> flow.isExported = flow.drawFraction() < 0.1);
     assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
+
+  private static void addQueues(TestLink link, int linkCount) {
+    LinkFault queue = createQueue().attributeCause().fault();
+    for (int index = 0; index < linkCount; index++) {
+      link.queueDepths.addLink(index, queue, link.speedGbps, false);
+    }
   }
 
   private static TestLink createDelay(double delayMs) {

@@ -126,6 +126,11 @@ public final class Congestion implements Cause {
                           + recordCount * (factor - 1 - FastLog.log(factor)))
               .min()
               .orElseThrow();
+      // The other direction may be full too, of flows that are not exported yet.
+      if (fault.hasHarmOfQueue()
+          && estimateUtilization(suspect, fault, busier) >= FULL_UTILIZATION) {
+        harmEvidence = Math.min(0, harmEvidence);
+      }
       // A full link's flows also meet the queues next to it, which the model leaves out.
       evidence +=
           Math.min(harmEvidence, harmEvidence / (1 + FULL_LINK_DISCOUNT * loadShare * loadShare));

@@ -50,7 +50,8 @@ final class Latency {
   private static final Mechanism DELAYS =
       PathHarms.UNIFORM
           .withRange(DELAY_MS, PathHarms.MIN_NOTABLE_DELAY_MS, Double.MAX_VALUE)
-          .withRange(ROUNDS_PER_MEGABYTE, 0, 1 / MIN_SOCKET_WINDOW_MEGABYTES);
+          .withRange(ROUNDS_PER_MEGABYTE, 0, 1 / MIN_SOCKET_WINDOW_MEGABYTES)
+          .withRange(Parameter.TIMEOUT_CEILING, 0, 0);
 
   private Latency() {}
 
@@ -118,6 +119,8 @@ final class Latency {
   static double compareWithQueue(Suspect suspect, LinkFault fault) {
     Mechanism queue =
         PathHarms.createSharedQueue(suspect)
+            .withRange(Parameter.TIMEOUT_CEILING, 0, 0)
+            .withRange(Parameter.RACK_ROUND_TRIP, 1, 1)
             .withPrior(
                 harm ->
                     -WINDOW_EXPONENT

@@ -35,6 +35,15 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return new LinkFault(flows, Fit.selectBest(Stream.of(path, outage.fit())), path, outage);
   }
 
+  /**
+   * Returns whether the flows have both a delay and a ceiling, and no more timeouts than a queue
+   * gives.
+   */
+  boolean hasHarmOfQueue() {
+    return getSymptom() == Symptom.REDUCED_RATE
+        && fit.harm().getValue(DELAY_MS) >= PathHarms.MIN_NOTABLE_DELAY_MS;
+  }
+
   boolean sparesFlows() {
     return fit.harm().getValue(SHARE) < 1;
   }

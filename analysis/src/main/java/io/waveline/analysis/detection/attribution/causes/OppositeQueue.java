@@ -35,11 +35,14 @@ public final class OppositeQueue implements Cause {
 
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
+    // What fills one direction often fills the other, as a shuffle does.
     double evidence =
-        Math.min(
-            fault.compareWith(fault.flows().createHealthyFit()),
-            PathHarms.compareWithQueue(
-                fault, fault.flows(), PathHarms.QUEUE.withRange(Parameter.SHARE, 0, 0.5)));
+        fault.hasHarmOfQueue()
+            ? 0
+            : Math.min(
+                fault.compareWith(fault.flows().createHealthyFit()),
+                PathHarms.compareWithQueue(
+                    fault, fault.flows(), PathHarms.QUEUE.withRange(Parameter.SHARE, 0, 0.5)));
     return Optional.of(
         new Comparison(
             evidence,

@@ -144,6 +144,10 @@ final class PathHarms {
         && harm.getValue(TIMEOUT_MS) < MIN_GROWING_TIMEOUT_MS) {
       return Double.NEGATIVE_INFINITY;
     }
+    if (harm.hasTimeoutCeiling()
+        && harm.getCeilingMsPerMegabyte() > harm.getValue(MS_PER_MEGABYTE)) {
+      return Double.NEGATIVE_INFINITY;
+    }
     return harm.isIntermittent() ? -INTERMITTENCE_EVIDENCE : 0;
   }
 

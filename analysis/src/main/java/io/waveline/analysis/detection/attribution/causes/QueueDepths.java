@@ -26,8 +26,13 @@ public final class QueueDepths {
   /** A size is known if this share of the links had it. */
   private static final double MIN_SHARE = 0.12;
 
+  /** A link with a reduced rate has a queue and a ceiling too, so it takes three such links. */
+  private static final float CEILING_WEIGHT = 0.4f;
+
+  private record Queue(float megabytes, float weight) {}
+
   /** The latest queue of each link, oldest first. */
-  private final SequencedMap<Integer, Float> megabytesByLink = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Queue> queuesByLink = new LinkedHashMap<>();
 
   /**
    * Learns the delay of {@code link} if the exported load explains it, or if it comes with a
@@ -36,16 +41,19 @@ public final class QueueDepths {
   public void addLink(int link, LinkFault fault, double speedGbps, boolean isCongested) {
     Harm harm = fault.pathFit().harm();
     double delayMs = harm.getValue(Parameter.DELAY_MS);
-    if (delayMs >= PathHarms.MIN_NOTABLE_DELAY_MS
+    if (delayMs >= PathHarms.MIN_NOTABLE_DELAY_MS / MAX_ERROR_FACTOR
         && fault.isEvident()
         && harm.getValue(Parameter.VARYING_DELAY) == 0
         && (isCongested || Latency.showsQueue(fault))) {
-      megabytesByLink.putLast(link, (float) computeMegabytes(delayMs, speedGbps));
-      if (megabytesByLink.size() > MAX_LINK_COUNT) {
-        megabytesByLink.pollFirstEntry();
+      queuesByLink.putLast(
+          link,
+          new Queue(
+              (float) computeMegabytes(delayMs, speedGbps), isCongested ? 1 : CEILING_WEIGHT));
+      if (queuesByLink.size() > MAX_LINK_COUNT) {
+        queuesByLink.pollFirstEntry();
       }
     } else if (!isCongested && fault.getSymptom() == Symptom.LATENCY) {
-      megabytesByLink.remove(link);
+      queuesByLink.remove(link);
     }
   }
 
@@ -55,13 +63,16 @@ public final class QueueDepths {
       return false;
     }
     double megabytes = computeMegabytes(delayMs, speedGbps);
-    double linkCount = 0;
-    for (float knownMegabytes : megabytesByLink.values()) {
-      double factor = Math.max(knownMegabytes / megabytes, megabytes / knownMegabytes);
-      linkCount +=
-          (factor <= USUAL_ERROR_FACTOR ? 0.5 : 0) + (factor <= MAX_ERROR_FACTOR ? 0.5 : 0);
+    double nearWeight = 0;
+    double totalWeight = 0;
+    for (Queue queue : queuesByLink.values()) {
+      double factor = Math.max(queue.megabytes / megabytes, megabytes / queue.megabytes);
+      nearWeight +=
+          queue.weight
+              * ((factor <= USUAL_ERROR_FACTOR ? 0.5 : 0) + (factor <= MAX_ERROR_FACTOR ? 0.5 : 0));
+      totalWeight += queue.weight;
     }
-    return linkCount > MIN_SHARE * megabytesByLink.size();
+    return nearWeight >= Math.max(1, MIN_SHARE * totalWeight);
   }
 
   private static double computeMegabytes(double delayMs, double speedGbps) {
@@ -70,13 +81,17 @@ public final class QueueDepths {
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(
-        megabytesByLink.entrySet(),
-        (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue()));
+        queuesByLink.entrySet(),
+        (entry, _) ->
+            writer
+                .writeVarLong(entry.getKey())
+                .writeFloat(entry.getValue().megabytes)
+                .writeFloat(entry.getValue().weight));
   }
 
   public void readFrom(BinaryReader reader) {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      megabytesByLink.put(reader.readVarInt(), reader.readFloat());
+      queuesByLink.put(reader.readVarInt(), new Queue(reader.readFloat(), reader.readFloat()));
     }
   }
 }

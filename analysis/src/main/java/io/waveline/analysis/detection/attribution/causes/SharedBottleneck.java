@@ -21,7 +21,10 @@ final class SharedBottleneck {
    * A shaper would have to be set just above the demand, and the number of its flows would then
    * wander widely. A steady ceiling's odds fall with this power of that number.
    */
-  private static final double STEADY_SHAPER_EXPONENT = 3.5;
+  private static final double STEADY_SHAPER_EXPONENT = 2.4;
+
+  /** The prior of a bulk transfer falls with this power of its flows. */
+  private static final double BULK_FLOW_EXPONENT = 0.5;
 
   private SharedBottleneck() {}
 
@@ -57,8 +60,11 @@ final class SharedBottleneck {
         fault.fit().harm().getValue(Parameter.MS_PER_MEGABYTE) / suspect.getMsPerMegabyte();
     double expectedBulkRecordCount =
         Math.max(0, 1 - utilization) * flowsPerLink / suspect.load().samplingInterval();
+
     return Math.min(
-        expectedBulkRecordCount,
-        STEADY_SHAPER_EXPONENT * FastLog.log(1 + direction.usualUtilization() * flowsPerLink));
+        expectedBulkRecordCount + BULK_FLOW_EXPONENT * FastLog.log(Math.max(1, flowsPerLink)),
+        UnsampledLoad.SHAPER_EVIDENCE
+            + STEADY_SHAPER_EXPONENT
+                * FastLog.log(1 + direction.usualUtilization() * flowsPerLink));
   }
 }

@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 /**
  * A queue whose load the records cannot show yet. Long flows slow the other flows of a link at
  * once, but are first exported an active timeout later, and their records may be missing. They fill
- * one direction, which every flow of a host link crosses.
+ * one direction, which every flow of a host link crosses, or rarely both, with the delay of known
+ * queues.
  */
 public final class UnexportedLoad implements Cause {
   /** A few long flows cannot keep a link full at a loss that causes more timeouts than this. */
@@ -45,6 +46,13 @@ public final class UnexportedLoad implements Cause {
                         PathHarms.QUEUE))
             .min()
             .orElseThrow();
+    if (fault.hasHarmOfQueue()
+        && suspect
+            .load()
+            .queueDepths()
+            .isKnownDelay(fault.fit().harm().getValue(Parameter.DELAY_MS), suspect.speedGbps())) {
+      evidence = Math.min(0, evidence);
+    }
     String reason =
         suspect.load().isComplete()
             ? "the slowdown began %d s ago, and a long flow is first exported after %d s"

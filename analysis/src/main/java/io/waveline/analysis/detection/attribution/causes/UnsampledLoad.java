@@ -27,7 +27,7 @@ public final class UnsampledLoad implements Cause {
   private static final double DISTANCE_EXPONENT = 8;
 
   /** A ceiling in both directions or without a queue takes a shaper, which is this much rarer. */
-  private static final double SHAPER_EVIDENCE = 4;
+  static final double SHAPER_EVIDENCE = 4;
 
   /** The longer a delay lasts while no large flow shows a ceiling, the less likely a queue is. */
   private static final double EVIDENCE_PER_SECOND = 0.25;
