@@ -63,7 +63,8 @@ final class Accumulator {
       // This may be a new event, whose own load has not been exported yet.
       candidate.episode.onsetMs = Episode.NO_TIME;
       candidate.episode.isRecurring =
-          previousScore >= Hypotheses.computeThreshold(observation.getTopology());
+          hadOnset
+              && candidate.getScore() >= Hypotheses.computeThreshold(observation.getTopology());
     }
 
     candidate.quietWindowCount = isActive ? 0 : candidate.quietWindowCount + 1;
