@@ -25,6 +25,7 @@ import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
 import io.waveline.analysis.detection.attribution.causes.WideService;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.Interruption;
@@ -64,8 +65,13 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                   new UnknownCause()))
           .toList();
 
-  /** Another cause displaces a ceiling only by this many nats for each outlier. */
+  /**
+   * Another cause displaces a ceiling only by this many nats for each outlier, and by this share of
+   * the fault's evidence.
+   */
   private static final double MIN_DECISIVE_EVIDENCE = 0.07;
+
+  private static final double MIN_DECISIVE_SHARE = 0.02;
 
   /** Packet sampling gives a slow flow less evidence, of which another cause needs this share. */
   private static final double MIN_DECISIVE_SAMPLED_SHARE = 0.03;
@@ -203,7 +209,14 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
   /** Returns whether no load accounts for a ceiling, and no other cause fits decisively better. */
   private boolean isUnsettledCeiling(Alternative ceiling) {
     double tolerance = computeTolerance();
-    return Math.min(0, ceiling.computeLogOdds()) <= computeLogOdds() + tolerance
+    return alternatives.stream()
+            .allMatch(
+                other ->
+                    Math.min(0, ceiling.computeLogOdds())
+                        <= other.computeLogOdds()
+                            + (other.cause instanceof SlowHost && resemblesFactor()
+                                ? 0
+                                : tolerance))
         && fault.fit().harm().getValue(Parameter.MS_PER_MEGABYTE)
                 + fault.fit().harm().getValue(Parameter.DELAY_MS)
             > 0
@@ -215,20 +228,23 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
             .isEmpty();
   }
 
-  /**
-   * A ceiling in both directions is rare, and can fit the factor of a slow host, so it gets none.
-   */
+  /** A constant delay and a ceiling in both directions are rare, and can fit any factor. */
+  private boolean resemblesFactor() {
+    Harm harm = fault.fit().harm();
+    return harm.scope() == Scope.BOTH_DIRECTIONS
+        && harm.getValue(Parameter.VARYING_DELAY) == 0
+        && !fault.flows().isPacketSampled();
+  }
+
   private double computeTolerance() {
+    double logPosterior = fault.fit().computeLogPosterior();
     if (fault.flows().isPacketSampled()) {
-      return MIN_DECISIVE_SAMPLED_SHARE * fault.fit().computeLogPosterior();
+      return MIN_DECISIVE_SAMPLED_SHARE * logPosterior;
     }
-    return fault.fit().harm().scope() == Scope.BOTH_DIRECTIONS
-        ? 0
-        : MIN_DECISIVE_EVIDENCE
-            * (double)
-                fault.flows().listFlows().stream()
-                    .filter(flow -> flow.hasTrait(LinkFlow.OUTLIER))
-                    .count();
+    long outlierCount =
+        fault.flows().listFlows().stream().filter(flow -> flow.hasTrait(LinkFlow.OUTLIER)).count();
+    return Math.max(
+        MIN_DECISIVE_EVIDENCE * (double) outlierCount, MIN_DECISIVE_SHARE * logPosterior);
   }
 
   /** Flows that a host receives in excess are congestion, even if they fit a slow host better. */

@@ -155,6 +155,14 @@ class CausesTest {
   }
 
   @Test
+  void advisesOnACeilingOfAHostsOnlyService() {
+    link.impairFlows(flow -> flow.isExported = flow.port == PORTS[0]);
+    assertLeadingCause(
+        link.impairFlows(flow -> flow.limitRate(50 + 100 * flow.drawFraction())),
+        Category.HOST_CEILING);
+  }
+
+  @Test
   void takesALongDelayWithASmallWindowForACeiling() {
     link.impairFlows(flow -> flow.limitRate(10)).impairFlows(flow -> flow.addLatency(50));
     assertLeadingCause(link, Category.HOST_CEILING);
