@@ -125,7 +125,20 @@ They were measured only together, twice with three alternating runs; medians of 
 | NetFlow v9, 22 records | 50.4, 52.0 | 50.5, 55.1 |
 | sFlow, 6 samples | 115.6, 113.3 | 118.7, 115.4 |
 
-Runs of one build differ by 10% and more. Small IPFIX datagrams and NetFlow v9 probably remain a few percent slower.
+Runs of one build differ by 10% and more. A later comparison showed sFlow 12% slower in all four runs. Writing the three rare fields of a row
+with one store, and reading a structure's type and length together, removed that.
+
+A more precise method loads both jars into one JVM and alternates 25 passes of `DecodeBenchmark`. The median ratio to 236a423, in each of four JVMs:
+
+| Input | Ratios |
+| --- | --- |
+| IPFIX, 22 records | 0.98, 0.98, 1.00, 1.04 |
+| IPFIX, 3 records | 0.99, 1.02, 1.03, 1.08 |
+| NetFlow v9, 22 records | 0.99, 1.00, 1.00, 1.01 |
+| sFlow, 6 samples | 0.91, 0.94, 0.98, 1.63 |
+
+The 1.63 was not explained, and seven other JVMs did not repeat it. Staging the rare fields only when a row has one gained nothing, and was removed.
+The cache miss in the session table is 10 to 20% of the time in both builds.
 
 ## Left
 
