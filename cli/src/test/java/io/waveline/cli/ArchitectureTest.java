@@ -76,6 +76,11 @@ class ArchitectureTest {
   }
 
   @Test
+  void productionClassesAreNotNamedLikeTests() {
+    noClasses().should().haveNameMatching(".*Tests?").check(CLASSES);
+  }
+
+  @Test
   void runtimeServerAndFabricHaveNoPackageCycles() {
     slices()
         .matching("io.waveline.(**)")

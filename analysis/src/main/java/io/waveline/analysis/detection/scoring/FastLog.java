@@ -41,15 +41,4 @@ public final class FastLog {
         ? 0
         : count * log(count / Math.max(expected, 1e-9)) - (count - expected);
   }
-
-  /**
-   * Returns the evidence in nats that {@code count} of {@code total} exceeds {@code usualShare}.
-   */
-  public static double computeBinomialEvidence(int count, int total, double usualShare) {
-    double share = (double) count / total;
-    return share <= usualShare
-        ? 0
-        : count * log(share / usualShare)
-            + (count == total ? 0 : (total - count) * log((1 - share) / (1 - usualShare)));
-  }
 }

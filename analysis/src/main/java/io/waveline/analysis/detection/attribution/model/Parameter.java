@@ -112,10 +112,6 @@ public enum Parameter {
     this.grid = grid;
   }
 
-  int getValueCount() {
-    return grid.length;
-  }
-
   double getValue(int index) {
     return grid[index];
   }
