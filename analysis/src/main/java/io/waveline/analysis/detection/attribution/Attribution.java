@@ -94,7 +94,11 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
    */
   public static Attribution attributeCause(Suspect suspect, FlowSelection flows) {
     if (!suspect.isHostLink()) {
-      return attributeBesideCongestion(suspect, flows);
+      Attribution attribution = attributeBesideCongestion(suspect, flows);
+      return SurgeFlows.selectOtherFlows(suspect, attribution.fault)
+          .filter(_ -> attribution.isLinkFault())
+          .map(others -> compareCauses(suspect, others))
+          .orElse(attribution);
     }
     Optional<Interruption> interruption = Interruption.findLongest(flows.listFlows());
     Attribution attribution =

@@ -106,6 +106,11 @@ final class RivalFits {
   /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
   private Comparison compareRival(
       WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival, double share) {
+    int link = evidence.candidate.link;
+    if (observation.maskedLinks().get(link) && !observation.getTopology().isHostLink(link)) {
+      // The rival's counts lack the masked flows, so only the flows that avoid it give a margin.
+      return new Comparison(rival.candidate.link, (float) ((share + MARGIN_ERROR) * gain), 0);
+    }
     rival.removeRates();
     boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || rival.isOpaque());
     double ownGain = rival.isSelected() || isJoint ? evidence.fitRates() : gain;

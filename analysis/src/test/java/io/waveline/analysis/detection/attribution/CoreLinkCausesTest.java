@@ -57,6 +57,16 @@ class CoreLinkCausesTest {
     assertLeadingCause(WideService.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void findsADelayDuringASurgeOnlyIfOtherPortsHaveIt(boolean delaysAllPorts) {
+    int surgePort = TestLink.PORTS[0];
+    link.hasArrivalSurge = true;
+    link.impairFlows(flow -> flow.isExported = flow.port == surgePort || flow.drawFraction() < 0.2)
+        .impairFlows(flow -> delaysAllPorts || flow.port == surgePort, flow -> flow.addLatency(4));
+    assertThat(link.attributeCause().isLinkFault()).isEqualTo(delaysAllPorts);
+  }
+
   private void assertLeadingCause(Class<?> expected) {
     Attribution attribution = link.attributeCause();
     assertThat(attribution.isLinkFault()).isFalse();

@@ -32,6 +32,7 @@ final class TestLink {
   double speedGbps = 10;
   int samplingInterval = 4096;
   boolean isLoadComplete = true;
+  boolean hasArrivalSurge;
   long maxSliceLatencyMs = 12_000;
   double downwardUtilization = 0.05;
   double downwardArrivalRatio = 1;
@@ -161,7 +162,8 @@ final class TestLink {
     LoadTimeline timeline = new LoadTimeline();
     timeline.advanceTo(NOW_MS);
     timeline.addLoad(ONSET_MS, NOW_MS, utilization * (NOW_MS - ONSET_MS), true);
-    return new Suspect.Direction(timeline, 0.05, 10, false, arrivalRatio, maxSliceLatencyMs);
+    return new Suspect.Direction(
+        timeline, 0.05, 10, hasArrivalSurge, arrivalRatio, maxSliceLatencyMs);
   }
 
   private static double getMedianMs(long sizeClass) {

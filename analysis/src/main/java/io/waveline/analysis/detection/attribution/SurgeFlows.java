@@ -1,0 +1,36 @@
+package io.waveline.analysis.detection.attribution;
+
+import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.detection.attribution.causes.Suspect;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.verdict.Symptom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The flows of an incast can be most of those of a core link, and have the delay and the ceiling of
+ * the queue that they fill elsewhere.
+ */
+final class SurgeFlows {
+  private SurgeFlows() {}
+
+  /** Returns the flows beside the main port, if a surge on that port may account for the fault. */
+  static Optional<FlowSelection> selectOtherFlows(Suspect suspect, LinkFault fault) {
+    Symptom symptom = fault.getSymptom();
+    if ((symptom != Symptom.LATENCY && symptom != Symptom.REDUCED_RATE)
+        || suspect.load().directions().stream().noneMatch(Suspect.Direction::hasArrivalSurge)) {
+      return Optional.empty();
+    }
+    Map<Integer, Float> countsByPort = new TreeMap<>();
+    fault
+        .flows()
+        .listFlows()
+        .forEach(
+            flow -> countsByPort.merge(flow.servicePort(), flow.getSampleWeight(), Float::sum));
+    return countsByPort.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(main -> fault.flows().filterFlows(flow -> flow.servicePort() != main.getKey()))
+        .filter(others -> others.indexes().length > 0);
+  }
+}
