@@ -37,6 +37,23 @@ calibration seeds. Other changes to the detector landed in between, so only figu
 | Rare records without a SYN are ranked among new connections | In one independent dataset, two core blackholes that were never listed got an alarm |
 | A score is cut to 10 after 30 quiet seconds | Not measured: `events-with-partial-data:100281` had stopped failing by then |
 
+## Result
+
+Commit 2c96f2c, seeds from 9,100,000 on. 16 runs of the former `unseen-kinds` case had 1,686 events, 1,170 of them of the twelve
+kinds, and raised 12 false alarms. Before, 23 runs with 2,298 events raised 309. This no longer measures how the detector generalizes.
+
+| False alarms | What they were |
+| --- | --- |
+| 4 | Parallel links between regions in one run, with a varying delay of about 1 ms. The cause was not found |
+| 2 | Rack uplinks in one run, whose best fit is hardly a harm |
+| 2, 2 | `dependency_outage` and `idle_timeout_change` on host links; three of the four fits have waits above 4 s, where durations are censored |
+| 1, 1 | `socket_memory_pressure`, `bulk_copy` |
+
+The first six have under 0.1 nats for each flow. On a core link, any fit above zero still rules the unknown cause out.
+
+In 20 runs of `blackhole`, `flapping`, `faults-on-pools` and `faults-among-operations`, all 65 clear blackholes and flapping faults were
+named, 64 within 30 s. Of all kinds, 92 of 93 clear and 19 of 27 marginal faults were named, with no false alarm.
+
 ## Failures
 
 - **Gaps tested by their time alone.** Healthy flows are sampled one in eight in a sample's first window, and stalled flows are
