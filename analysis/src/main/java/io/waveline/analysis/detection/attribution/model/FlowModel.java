@@ -49,6 +49,9 @@ public final class FlowModel {
 
   private final List<LinkFlow> flows;
   private final DurationColumns columns;
+  private final DelayColumns delays;
+  private final TimeoutColumns timeouts;
+  private final Map<Harm, float[]> slowedColumns = new HashMap<>();
   private final float[] handshakeTimedOut;
   private final float unansweredRate;
   private final boolean[] isUnanswered;
@@ -86,7 +89,10 @@ public final class FlowModel {
     columns =
         new DurationColumns(
             flows, flows.stream().map(flow -> new HealthyDuration(flow, distributions)).toList());
-    handshakeTimedOut = columns.createHandshakeTimedOut();
+    delays = new DelayColumns(columns);
+    timeouts = new TimeoutColumns(columns);
+    slowedColumns.put(Harm.NONE, columns.healthy);
+    handshakeTimedOut = timeouts.createHandshakeTimedOut();
     isUnanswered = new boolean[flows.size()];
     isReused = new boolean[flows.size()];
     normalShares = new float[flows.size()];
@@ -154,6 +160,37 @@ public final class FlowModel {
     return logScale;
   }
 
+  /**
+   * Returns the durations under the blocking, the delay, or the factor and wait of {@code harm}.
+   */
+  private float[] getSlowed(Harm harm) {
+    return slowedColumns.computeIfAbsent(
+        harm.selectParameters(
+            Parameter.BLOCKING,
+            Parameter.DELAY_MS,
+            Parameter.HANDSHAKE_ROUNDS,
+            Parameter.REQUEST_ROUNDS,
+            Parameter.FIRST_ROUND_PACKETS,
+            Parameter.REUSED_SHARE,
+            Parameter.VARYING_DELAY,
+            Parameter.EXACT_DELAY,
+            Parameter.FACTOR,
+            Parameter.SPARES_PACED,
+            Parameter.NARROW_FACTOR,
+            Parameter.WAIT_MS,
+            Parameter.CONSTANT_WAIT),
+        this::createSlowed);
+  }
+
+  private float[] createSlowed(Harm harm) {
+    if (harm.getValue(Parameter.BLOCKING) > 0) {
+      return timeouts.createBlocked(harm);
+    }
+    return harm.getValue(Parameter.DELAY_MS) > 0
+        ? delays.createDelayed(harm)
+        : columns.createSlowed(harm);
+  }
+
   private float getProbability(float[] column, int flow, float unansweredShare) {
     return isUnanswered[flow]
         ? unansweredShare
@@ -195,19 +232,19 @@ public final class FlowModel {
 
     ActiveHarm(Harm harm) {
       reaches = reachesByScope.computeIfAbsent(harm.scope(), FlowModel.this::findReaches);
-      slowed = columns.getSlowed(harm);
+      slowed = getSlowed(harm);
       double windowMs = harm.getWindowMsPerMegabyte();
       double ceilingMs = harm.getCeilingMsPerMegabyte();
       hasTimeoutCeiling = harm.hasTimeoutCeiling();
       transfers =
           hasTimeoutCeiling
-              ? columns.getTimeoutSeries(harm)
-              : ceilingMs == 0 ? null : columns.getTransfers(harm, ceilingMs);
-      oppositeTransfers = windowMs == 0 ? null : columns.getTransfers(harm, windowMs);
+              ? timeouts.getTimeoutSeries(harm)
+              : ceilingMs == 0 ? null : delays.getTransfers(harm, ceilingMs);
+      oppositeTransfers = windowMs == 0 ? null : delays.getTransfers(harm, windowMs);
       timeoutRate = (float) harm.getValue(Parameter.TIMEOUT_RATE);
       timeoutMs = (float) harm.getValue(Parameter.TIMEOUT_MS);
       hasRepeatedTimeouts = harm.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
-      timedOut = timeoutRate == 0 ? null : columns.getTimedOut(harm);
+      timedOut = timeoutRate == 0 ? null : timeouts.getTimedOut(harm);
       timeoutWeights =
           timeoutWeightsByGrowth.computeIfAbsent(
               harm.getValue(Parameter.TIMEOUT_GROWTH), FlowModel.this::computeTimeoutWeights);
@@ -280,7 +317,7 @@ public final class FlowModel {
       if (hasRepeatedTimeouts && timeoutShare > MISSED_SHARE) {
         timedOutWithin +=
             timeoutShare
-                * (columns.getShareAfterWait(point, (2 + timeoutCount) * timeoutMs)
+                * (timeouts.getShareAfterWait(point, (2 + timeoutCount) * timeoutMs)
                     - timedOutWithin);
       }
       within += timeoutShare * (Math.min(within, timedOutWithin) - within);
@@ -303,7 +340,7 @@ public final class FlowModel {
   private float[] computeTimeoutWeights(double growth) {
     float[] weights = new float[flows.size()];
     for (int index = 0; index < weights.length; index++) {
-      weights[index] = (float) StrictMath.pow(columns.countTimeoutUnits(index), growth);
+      weights[index] = (float) StrictMath.pow(timeouts.countTimeoutUnits(index), growth);
     }
     return weights;
   }
