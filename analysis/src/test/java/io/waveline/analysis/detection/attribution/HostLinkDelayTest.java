@@ -66,6 +66,23 @@ class HostLinkDelayTest {
     }
   }
 
+  @Test
+  void findsDoublingTimeoutsOnFlowsThatAreTooLongToRefuteADelay() {
+    TestLink link =
+        new TestLink(100)
+            .impairFlows(flow -> flow.isExported = flow.octets > 2e5 && flow.octets < 2e6)
+            .impairFlows(
+                flow -> flow.isExported,
+                flow -> {
+                  int timeoutCount = 0;
+                  for (int packet = 0; packet < flow.packets; packet++) {
+                    timeoutCount += flow.drawFraction() < 0.002 ? 1 : 0;
+                  }
+                  flow.durationMs += 200 * ((1 << Math.min(4, timeoutCount)) - 1);
+                });
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
   private static TestLink createDelay(double delayMs) {
     return new TestLink().impairFlows(flow -> flow.addLatency(delayMs));
   }

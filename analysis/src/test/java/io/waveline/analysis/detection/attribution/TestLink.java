@@ -42,7 +42,17 @@ final class TestLink {
   final QueueDepths queueDepths = new QueueDepths();
 
   private final Random random = new Random(1);
-  private final List<Flow> flows = IntStream.range(0, FLOW_COUNT).mapToObj(Flow::new).toList();
+  private final double healthyMsPerMegabyte;
+  private final List<Flow> flows;
+
+  TestLink() {
+    this(2);
+  }
+
+  TestLink(double healthyMsPerMegabyte) {
+    this.healthyMsPerMegabyte = healthyMsPerMegabyte;
+    flows = IntStream.range(0, FLOW_COUNT).mapToObj(Flow::new).toList();
+  }
 
   /** A flow that a test can impair. Its size is a power of two, which is also its peer group. */
   final class Flow {
@@ -154,7 +164,7 @@ final class TestLink {
     return FlowSelection.selectAll(
         new FlowModel(
             flows.stream().filter(flow -> flow.isExported).map(Flow::describeFlow).toList(),
-            TestLink::createDistribution,
+            this::createDistribution,
             1e-4));
   }
 
@@ -166,11 +176,11 @@ final class TestLink {
         timeline, 0.05, 10, hasArrivalSurge, arrivalRatio, maxSliceLatencyMs);
   }
 
-  private static double getMedianMs(long sizeClass) {
-    return 0.3 + Math.scalb(1e-6, (int) sizeClass) * 2;
+  private double getMedianMs(long sizeClass) {
+    return 0.3 + Math.scalb(1e-6, (int) sizeClass) * healthyMsPerMegabyte;
   }
 
-  private static ThroughputDistribution createDistribution(long sizeClass) {
+  private ThroughputDistribution createDistribution(long sizeClass) {
     double median = 1000 * Math.scalb(1.0, (int) sizeClass) / getMedianMs(sizeClass);
     float[] density = new float[LogThroughput.BIN_COUNT];
     for (int bin = 0; bin < density.length; bin++) {

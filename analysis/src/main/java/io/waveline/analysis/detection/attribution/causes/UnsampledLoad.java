@@ -9,6 +9,7 @@ import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,6 +29,14 @@ public final class UnsampledLoad implements Cause {
 
   /** A ceiling in both directions or without a queue takes a shaper, which is this much rarer. */
   static final double SHAPER_EVIDENCE = 4;
+
+  /** A shaper in both directions may have a queue of this delay although no flow shows one. */
+  private static final double MAX_UNOBSERVED_DELAY_MS = 0.5;
+
+  /** A ceiling shows if at least this share of the flows comes within the second factor of it. */
+  private static final double MIN_LIMITED_SHARE = 0.02;
+
+  private static final double LIMITED_FACTOR = 1.5;
 
   /** The longer a delay lasts while no large flow shows a ceiling, the less likely a queue is. */
   private static final double EVIDENCE_PER_SECOND = 0.25;
@@ -129,6 +138,7 @@ public final class UnsampledLoad implements Cause {
     double lineMs = suspect.getMsPerMegabyte();
     double smallMegabytes =
         1e-6 * fault.flows().listFlows().stream().mapToDouble(LinkFlow::dataOctets).min().orElse(0);
+    boolean showsQueue = showsDelayOrCeiling(fault);
     return PathHarms.compareWithQueue(
         fault,
         fault.flows(),
@@ -139,6 +149,12 @@ public final class UnsampledLoad implements Cause {
                 fault.pathFit().harm().getValue(Parameter.ARBITRARY_SHARE))
             .withPrior(
                 harm -> {
+                  // Long flows cannot refute a short delay, which would excuse any timeouts.
+                  if (!showsQueue
+                      && harm.scope() == Scope.BOTH_DIRECTIONS
+                      && harm.getValue(DELAY_MS) > MAX_UNOBSERVED_DELAY_MS) {
+                    return Double.NEGATIVE_INFINITY;
+                  }
                   if ((!mayMissFlows || harm.scope() == Scope.BOTH_DIRECTIONS)
                       && !SquareRootLaw.isPossibleAtHost(harm)) {
                     return -DISTANCE_EXPONENT * FastLog.log(harm.getDistanceFactor())
@@ -161,6 +177,19 @@ public final class UnsampledLoad implements Cause {
                   return (isShaper ? -SHAPER_EVIDENCE : 0)
                       - TIMEOUT_EXPONENT * FastLog.log(Math.max(1, timeoutExcess));
                 }));
+  }
+
+  /** A fitted ceiling far above the flows' throughput only trims the fastest of their peers. */
+  private static boolean showsDelayOrCeiling(LinkFault fault) {
+    Harm harm = fault.pathFit().harm();
+    double maxMsPerOctet = 1e-6 * LIMITED_FACTOR * harm.getCeilingMsPerMegabyte();
+    List<LinkFlow> flows = fault.flows().listFlows();
+    long limitedCount =
+        flows.stream()
+            .filter(flow -> flow.durationMs() < maxMsPerOctet * flow.dataOctets())
+            .count();
+    return harm.getValue(DELAY_MS) >= PathHarms.MIN_NOTABLE_DELAY_MS
+        || (double) limitedCount >= MIN_LIMITED_SHARE * flows.size();
   }
 
   /** An overloaded shaper lets few flows start, so that none may show its ceiling. */
