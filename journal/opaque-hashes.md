@@ -113,4 +113,4 @@ elephants. Then, on fresh seeds (`--seeds 20 --first-seed 7200000`, 47c2e62), wi
 | `opaque-every-hop` | 72 of 77 | 65 | 16.0 |
 
 Left: the switches behind a blackhole export nothing, which would tell its link from the next ones, but a missing report is not used. A second
-fault under a stronger one is often explained away by the factor of 1.7 for uncertain hops. The screen does not see reported hops.
+fault under a stronger one is often explained away by the factor of 1.7 for uncertain hops. The screen does not see reported hops. [core-links.md](core-links.md) continues this.
