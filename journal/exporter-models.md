@@ -92,6 +92,9 @@ fabrics, traffic and 279 faults.
 | `one-vendor` | 248 (88.9%) | 0 | 0.14 points |
 | `mixed-vendors` | 246 (88.2%) | 0 | 0.72 points |
 
+At b9e25a8 the same pairs gave 247 and 247 by an alarm, 267 and 265 with advisories, 1 and 0 false alarms, and a worst error of 0.8 points.
+50 calibration pairs at cb6bd54 gave 205 and 202 of 250.
+
 At 0ee8269, before attribution replaced the gate, 60 other pairs gave 264 and 263 of 269, one false alarm each, and 1.5 points.
 
 ## Decoding speed
@@ -136,6 +139,9 @@ A more precise method loads both jars into one JVM and alternates 25 passes of `
 | IPFIX, 3 records | 0.99, 1.02, 1.03, 1.08 |
 | NetFlow v9, 22 records | 0.99, 1.00, 1.00, 1.01 |
 | sFlow, 6 samples | 0.91, 0.94, 0.98, 1.63 |
+
+Three alternating runs at b9e25a8 on an idle machine gave medians of 51.0, 103.9, 53.3 and 104.2 ns for these inputs, against 50.7, 98.9, 49.3 and 121.0.
+The first three are within the range of 236a423. Paired ratios at that commit were 0.99, 1.02, 1.01 and 0.93.
 
 The 1.63 was not explained, and seven other JVMs did not repeat it. Staging the rare fields only when a row has one gained nothing, and was removed.
 The cache miss in the session table is 10 to 20% of the time in both builds.

@@ -92,6 +92,10 @@ outlier, and the rule for that case needed a surge and a mean load of 60%. Three
 A surge into a host that adds 5% is now a suspect, and a full link with mostly inbound flows is congested. All 33 then had a finding, and no other
 host had the new one. Without the condition on inbound flows, sampled long flows gave about 100 wrong findings in each window of the full fabric.
 
+At b9e25a8, all 30 hosts under incast and all 20 slow hosts had a finding on the live cluster. Of 60 page loads of the full fabric, at a load average
+of 51 on 32 cores, 59 took 141 to 826 ms. One took 1,020 ms: a new browser's first page on a node that had served none, with 280 and 360 ms in
+the first `cluster` and alarm requests. At a load average of 27, those first pages took 214 to 571 ms. Requests at a node's start, to load the classes, were not tried.
+
 ## Left
 
 - A finding beyond the 16 of a window line is remembered for one window, not a minute.
