@@ -20,8 +20,9 @@ link, on a detector that others were changing too.
 | The span's distribution | 1/55 | 10/23 | 2/9 | 1 |
 | With the ceiling by distance, and the priors on waits and timeouts | 19/55 | 16/23 | 5/9 | 0 |
 | After, whole runs (2fbe998) | 22/57 | 17/23 | 8/10 | 0 in 322 events |
+| With later changes to all sampling modes (b9e25a8) | 29/57 | 16/23 | 7/10 | 1, a shaper |
 
-- In all, 55 of the 98 are named. Advisories on starved or slow hosts fell from 122 to 35.
+- In all, 55 of the 98 were named at 2fbe998, and 60 at b9e25a8. Advisories on starved or slow hosts fell from 122 to 35.
 - The ceiling by distance also helps flow sampling. In a replay of the hardest cases, clear loss went from 111 to 115 of 139, and false alarms from 21 to 22.
 - The limit of 1 s on a service's wait named 2 more of 4 flapping links from an independent generator, and changed nothing in ours.
 - Missing traffic names 22 of the 51 blackholes, mostly after 16 to 32 s. 14 of the rest are behind opaque hashes. 92 runs with 1,294 drains, route
@@ -39,6 +40,11 @@ link, on a detector that others were changing too.
 
 ## Left open
 
+- Other seeds at 82df961 had 3 false alarms in 1,482 events, none from missing traffic, which named 19 of 44 core blackholes.
+- Two were bulk transfers on core links: a fit of blocking ruled out unexported load. Between sampled packets, blocking looks like a queue's timeouts, so
+  `UnexportedLoad` should take no evidence from such a fit. With that on b9e25a8 neither recurred. It came too late to be checked for recall, and is not in.
+- The third, and one more at b9e25a8, was a starved host taken for loss by distance in both directions. Requiring one direction would probably remove them.
+- With timestamps in seconds, mild loss shows only in flows between regions. `second-timestamps:2390` therefore still blames a healthy border link.
 - Heavy loss in both directions leaves a load of many times the ceiling, which an aggregate shaper gives only if it is set near the demand. By the
   estimated counts that would still be over ten false alarms a week, so it is an advisory.
 - The gaps between single samples would show flapping far better than spans do. They are not in a link's sample.

@@ -45,6 +45,24 @@ The first scoring, at 6e6d94b, had an advisory for the starved host, and instead
 link. The detector changed after that was seen, so the first two runs are no longer unseen. The three faults without any result are on host links:
 1% silent loss twice, and a partial blackhole. A first attempt at the third run ended after one event, when a host process exited without a message; the cause is unknown.
 
+## What real TCP does differently from the models
+
+| Event | In the records | Consequence |
+| --- | --- | --- |
+| CPU quota | About 55 ms for each turn of the application, like latency. But the flows end in one phase of the 100 ms period | `CpuQuota` tests that phase. On five runs it removed 1 false alarm and 4 advisories. The lab imitates a quota with signals; a real cgroup and other periods are untested |
+| Overloaded shaper | A delay of 88 ms, and timeouts on two thirds of the flows. 1 to 5% loss leaves most small flows untouched | A queue's timeouts now grow with its delay |
+| 25% of the rate at 40% load | A ceiling, and one wait on a share of the flows | A slow host fitted better by 20 to 160 nats, so there was sometimes no advisory |
+| Partial blackhole from a host | Its own SYNs reach no switch. pmacct cuts the retries of one attempt into several records | It passed for a filter, and is now named |
+| 1% loss on a host link | A few timeouts a minute | Mostly missed without port counters |
+| Only persistent connections | Every record lasts the active timeout | Without port counters, 5 of 20 faults were named at 436cde3. Not addressed |
+
+Three new runs at b9e25a8 had no false alarm; see [accuracy.md](../docs/accuracy.md). They were recorded while the machine was overloaded, and their
+results were first read at that commit. The three earlier runs now have none either, without port counters.
+
+On a dataset from another lab, a reduced rate behind 16 opaque links adds only about 4% of mildly slow flows. A second burst of them restarted the wait for unexported load, which then ended in a
+pause. Judging the link in that pause named both such faults when it was tried, and changed nothing in 30 paired runs with 1,971 events. At b9e25a8 one of
+them, `a11-s3`, is missed again; the cause was not examined.
+
 ## Design
 
 - Faults apply in a namespace of cables. A filter in the receiving switch would run after its packet capture.
