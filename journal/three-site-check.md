@@ -72,6 +72,45 @@ equal to `analyze`, 230 recomputed by `verify`, 42 of 42 link faults named, and 
 fabric, whose hosts have 20 times the flows of those above, so it does not test the late alarms on host links. Old and corrupted disks were
 injected only on loopback, in 12 minutes on five nodes, which passed too. All runs on separate machines took about 67 core-hours.
 
+## Third run, at 24f0f83
+
+The same seed and workload. No record was lost and the longest pause was 16 s, but of the first seven loss faults on host links four got
+no alarm and one took 48 s. The run was stopped at 1,009 s, with nine violations.
+
+The first was advised as a shaper of 270 to 490 Mbit/s, on a host whose healthy flows reach 80 Mbit/s. In the dataset of 24 faults, the
+fault's own fit was right: 0.0037 timeouts a packet, of 208 ms, without a delay. The shaper's fit added a queue of 1.3 to 1.7 ms in both directions.
+Flows of 100 ms cannot refute that, and the timeouts allowed to a queue grow with the square of its delay.
+
+| Such a queue is limited to 0.5 ms | Alarms of 24 | Slowest | False alarms on 384 shapers in both directions |
+| --- | --- | --- | --- |
+| Never (2c96f2c) | 23 | 58 s | 3 |
+| If the fault's fit has no delay | 24 | 18 s | 12 |
+| If it also has no ceiling that 2% of the flows approach (chosen) | 24 | 18 s | 3 |
+| The same, but a ceiling that consists of timeouts does not count | not run | | 9 |
+
+The last two rows repeat only the seven runs with a false alarm on a shaper in the second. On 48 new runs with 960 shapers, rate limits,
+bulk transfers and pauses, half of them with only large flows, the chosen rule changed neither the 28 false alarms nor the 91 misses. So it is
+safe there but narrow: on long flows, timeouts of equal length fit a ceiling, and still count as a possible shaper.
+
+## Fourth run
+
+Commit 7b82bb1 with that rule, which is b9e25a8, and with the change to young baselines below, which was then dropped. It passed with the same seed,
+workload and limits: 25 of 25 faults, loss named within 37.2 s, and a longest pause of 18.4 s.
+
+The first seven failures and all signals kept their times. The last partitions came 45 to 90 s late, because commands to the test network were delayed. So the leader stayed cut off
+for 71 s and returned at the moment a link was cut, one more analyzer was cut off, and the one-way cut overlapped the kill of a relay. The symmetric cut
+hit the localizer's site but not the leader's, and the one-way cut hit both.
+
+## A fault learned by a young baseline
+
+At cdfeb79 a loss of 10% on a host link, from the 70th second of a fabric, was never named. Other causes won for four windows. Meanwhile
+the link's expected outliers rose from 0.45 to 5.7 a window, at a score of 170: while a baseline has fewer than 24 windows, `isHostDrift` takes any
+excess whose strongest band is the mild one for a converging offset, and learns it.
+
+Freezing the baseline when the deeper bands together have more evidence named that link. It was not kept, because it gained nothing else: 120 misses and 2
+false alarms either way in 96 runs with early events. And 2c96f2c names the fault after 15 s, before it is learned, with the same results
+with and without the change on 120 seeds. Such a fault can still be learned if another cause wins for long enough.
+
 ## Review of the changed fault tests
 
 One assertion was weaker: the simulation skipped the time to name a fault if any window of the run had failed. It now does so only for one between the onset and the alarm. Seed 7381 was replaced by
@@ -82,3 +121,5 @@ a direct test of the same race. The conditions for a late message and for an unv
 - A relay that was paused for 30 s reports its buffered datagrams as `clock_offset` of their exporters.
 - After a power loss, a relay warns that its spool "is full or damaged" for the unsynced last second.
 - Two failures at once, and the loss of a whole site, were not measured at 4M records/s.
+- After a cut link healed, the third site kept all shards for the 150 s until the next failure.
+- In the 48 new runs above, 17 of 104 series of host pauses and 3 of 100 tenant rate limits raised an alarm, the latter all with only large flows.
