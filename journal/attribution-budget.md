@@ -18,6 +18,10 @@ up to 182 suspects of about 750 flows, at 35 ms each. For 181 of them the counts
 The first version failed because a thin sample lets the priors win. A young fault, which the counts did not yet allow an alarm, was
 thus recorded as beaten by another cause, and waited for its next whole fit.
 
+With more causes, even a fit of 24 flows took 3 ms, or 0.5 s for the 190 parallel links that a surge slowed (seed 7100002). Those that two
+fits have settled are now fitted in every fourth window, beyond the 16 strongest. That changed one replayed window from 2.7 to 2.3 CPU-s,
+and had no paired evaluation of its own.
+
 ## Left
 
 - Suspects that could get an alarm have no limit besides that of sampling, 128 full samples or about 6 CPU-s. That usually lasts three

@@ -46,6 +46,8 @@ at once, and the launcher cannot know that the machine is dedicated.
 
 ## Left
 
+[surge-recovery.md](surge-recovery.md) takes these up.
+
 - Attribution has no limit on its work in a window. A limit on the suspects that are fitted would change verdicts, and needs an evaluation.
 - A relay's buffer of unacknowledged records is a quarter of a sender's, 256 MiB at most. It probably caps a relay near 1.4M records/s
   during a surge, although its CPU would allow more than twice that. A larger one was not tried.
