@@ -64,7 +64,8 @@ Packet deficits and port counters have their own entry.
 
 ## Left open
 
-The figures are in [accuracy.md](../docs/accuracy.md). A third of a week was simulated instead of three, since the rate was already plain.
+This is the state at 436cde3; [queue-or-fault.md](queue-or-fault.md) continues it. That commit raised 236 false alarms in 94,065 events, or 722 a week,
+and named 98.5% of clear faults, 93.3% of marginal ones and 93.6% of all inside the promise. A third of a week was simulated instead of three, since the rate was already plain.
 
 - The first result on the twelve unseen kinds, at c47fa34, was 298 false alarms in 1,528 events. `idle_timeout_change` has 217 of them.
   None has been examined, and the kinds are not in the weekly mix.
