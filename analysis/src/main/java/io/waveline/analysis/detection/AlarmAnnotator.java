@@ -1,7 +1,7 @@
 package io.waveline.analysis.detection;
 
 import io.waveline.analysis.detection.baseline.LinkBaselines;
-import io.waveline.analysis.detection.inference.Observation;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.LinkExplanation;

@@ -3,10 +3,9 @@ package io.waveline.analysis.detection;
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.exporters.ExporterModels;
-import io.waveline.analysis.detection.inference.Capacities;
-import io.waveline.analysis.detection.inference.Observation;
-import io.waveline.analysis.detection.inference.Reports;
 import io.waveline.analysis.detection.localization.Positions;
+import io.waveline.analysis.detection.observation.Capacities;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.Statistic;
 import io.waveline.analysis.verdict.Diagnostics;
@@ -14,6 +13,7 @@ import io.waveline.analysis.verdict.Diagnostics.Contradiction;
 import io.waveline.analysis.verdict.Diagnostics.LongTimeout;
 import io.waveline.analysis.verdict.Diagnostics.RecordCounts;
 import io.waveline.analysis.verdict.Diagnostics.UncoveredLink;
+import io.waveline.analysis.verdict.Figures;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
@@ -57,7 +57,7 @@ final class DiagnosticsBuilder {
                 entry ->
                     new Contradiction(
                         topology.getDeviceName(entry.getKey()),
-                        Reports.roundFigure(entry.getValue())))
+                        Figures.roundFigure(entry.getValue())))
             .toList();
     ExporterModels exporters = state.exports().getExporters();
     List<LongTimeout> longTimeouts = exporters.listLongTimeouts(topology);

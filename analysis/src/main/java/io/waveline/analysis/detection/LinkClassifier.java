@@ -2,8 +2,8 @@ package io.waveline.analysis.detection;
 
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.Positions;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.Diagnostics.RecordCounts;
 import io.waveline.analysis.verdict.LinkSet;

@@ -5,7 +5,10 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.LocalCoverage;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.analysis.verdict.Figures;
 import io.waveline.analysis.verdict.LinkExplanation.WindowCounts;
 import io.waveline.common.Windows;
 
@@ -191,7 +194,7 @@ final class Accumulator {
             observation.context().startMs(),
             Math.round(flowCount),
             Math.round(outlierCount),
-            Reports.roundFigure(expectedCount)));
+            Figures.roundFigure(expectedCount)));
   }
 
   private void addDepths(Episode episode) {

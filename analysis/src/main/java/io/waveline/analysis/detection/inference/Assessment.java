@@ -9,6 +9,8 @@ import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.LocalCoverage;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.fabric.Topology;

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.inference.FitBudget.Prospect;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.Windows;
 import java.util.EnumSet;

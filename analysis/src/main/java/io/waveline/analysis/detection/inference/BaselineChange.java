@@ -5,6 +5,7 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;

@@ -5,6 +5,7 @@ import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.LocationEvidence;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.verdict.Evidence;
+import io.waveline.analysis.verdict.Figures;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.LinkExplanation.WindowCounts;
 import io.waveline.common.BinaryReader;
@@ -124,7 +125,7 @@ public final class Candidate {
     return new Evidence(
         history.stream().mapToLong(WindowCounts::flows).sum(),
         history.stream().mapToLong(WindowCounts::outlierFlows).sum(),
-        Reports.roundFigure(
+        Figures.roundFigure(
             history.stream()
                 .mapToDouble(WindowCounts::expectedOutlierFlows)
                 .reduce(0, Double::sum)));

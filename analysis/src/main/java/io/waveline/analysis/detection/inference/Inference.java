@@ -8,6 +8,8 @@ import io.waveline.analysis.detection.lifecycle.Lifecycle;
 import io.waveline.analysis.detection.localization.Explainer;
 import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Incasts;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.OutlierFlow;

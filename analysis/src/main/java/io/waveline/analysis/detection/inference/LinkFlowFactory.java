@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.model.HealthyDuration;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;

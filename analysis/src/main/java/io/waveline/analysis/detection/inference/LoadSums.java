@@ -1,5 +1,8 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.observation.Incasts;
+import io.waveline.analysis.detection.observation.Observation;
+
 /** The load and the new flows of one direction of a link, summed over an episode's windows. */
 final class LoadSums {
   /** The sums decay, so that they cover about as much time as the sampled flows. */

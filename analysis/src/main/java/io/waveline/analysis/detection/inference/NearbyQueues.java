@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.analysis.detection.scoring.Severity;

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.observation.Capacities;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
 import java.util.List;

@@ -3,9 +3,12 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Incasts;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.Diagnostics;
+import io.waveline.analysis.verdict.Figures;
 import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.LinkExplanation.SampleFlow;
@@ -44,11 +47,6 @@ public final class Reports {
     this.observation = observation;
     topology = observation.getTopology();
     threshold = Hypotheses.computeThreshold(topology);
-  }
-
-  /** Rounds to three decimals. */
-  public static double roundFigure(double value) {
-    return Math.rint(value * 1000) / 1000;
   }
 
   /**
@@ -123,7 +121,8 @@ public final class Reports {
         (link, utilization) -> {
           String id = topology.getLinkId(link);
           if (utilization >= Incasts.FLOOD_UTILIZATION) {
-            congestion.add(new Findings.Congestion(id, roundFigure(Math.min(1, utilization))));
+            congestion.add(
+                new Findings.Congestion(id, Figures.roundFigure(Math.min(1, utilization))));
           } else if (!publishedSets.contains(Set.of(link)) && !watchlist.hasOpenAlarm(link)) {
             suspects.add(
                 new Findings.Suspect(
@@ -168,8 +167,8 @@ public final class Reports {
             .orElse(0);
     return new Details(
         links,
-        roundFigure(threshold),
-        observation.isWarmingUp() ? 0 : roundFigure(maxScore),
+        Figures.roundFigure(threshold),
+        observation.isWarmingUp() ? 0 : Figures.roundFigure(maxScore),
         diagnostics);
   }
 
@@ -225,11 +224,11 @@ public final class Reports {
         topology.getLinkId(link),
         getStatus(assessment),
         describeStatus(assessment),
-        roundFigure(candidate.getScore()),
+        Figures.roundFigure(candidate.getScore()),
         describeDirection(candidate),
         candidate.summarizeEvidence(),
         getUtilization(candidate),
-        roundFigure(observation.coverage().getSubtreeCoverage(link)),
+        Figures.roundFigure(observation.coverage().getSubtreeCoverage(link)),
         List.copyOf(candidate.history),
         samples,
         candidate.alarm == null ? assessment.describeAlternatives() : candidate.alarmAlternatives);
@@ -254,7 +253,7 @@ public final class Reports {
         record.ports() >>> Short.SIZE,
         record.ports() & 0xffff,
         (long) record.octets(),
-        roundFigure(record.durationMs()),
+        Figures.roundFigure(record.durationMs()),
         record.level(),
         listLinks(record, 0),
         listLinks(record, 1));
@@ -268,7 +267,7 @@ public final class Reports {
   }
 
   private double getUtilization(Candidate candidate) {
-    return roundFigure(
+    return Figures.roundFigure(
         candidate.isCongested
             ? candidate.peakUtilization
             : observation.getHigherUtilization(candidate.link));

@@ -6,6 +6,7 @@ import io.waveline.analysis.detection.attribution.sample.LinkSample;
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
 import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.rounds.SampleRequest;
 import io.waveline.analysis.detection.scoring.Severity;

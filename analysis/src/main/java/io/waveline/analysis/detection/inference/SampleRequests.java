@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.rounds.SampleRequest;

@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.analysis.detection.inference.SiblingEvidence.Vote;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.lifecycle.Conclusion.Kind;
 import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.localization.Location;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
 import io.waveline.analysis.detection.scoring.FabricLayout;

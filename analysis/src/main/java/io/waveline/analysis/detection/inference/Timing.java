@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;

@@ -11,6 +11,7 @@ import io.waveline.analysis.detection.lifecycle.Advisories;
 import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.lifecycle.RemovedAlarms;
 import io.waveline.analysis.detection.localization.PortProfile;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;

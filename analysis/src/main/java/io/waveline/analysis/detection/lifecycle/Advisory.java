@@ -1,7 +1,7 @@
 package io.waveline.analysis.detection.lifecycle;
 
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AdvisoryReason;

@@ -2,12 +2,12 @@ package io.waveline.analysis.detection.lifecycle;
 
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.Hypotheses;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.inference.Watchlist;
 import io.waveline.analysis.detection.lifecycle.Conclusion.Kind;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.localization.Positions;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AdvisoryReason;

@@ -1,8 +1,8 @@
 package io.waveline.analysis.detection.lifecycle;
 
-import io.waveline.analysis.detection.inference.Observation;
-import io.waveline.analysis.detection.inference.ParallelLinks;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.observation.ParallelLinks;
 import io.waveline.analysis.verdict.AlarmReason;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;

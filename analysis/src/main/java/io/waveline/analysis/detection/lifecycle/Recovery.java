@@ -2,8 +2,8 @@ package io.waveline.analysis.detection.lifecycle;
 
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.Hypotheses;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.AlarmReason;

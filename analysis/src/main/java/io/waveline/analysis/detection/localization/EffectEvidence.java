@@ -6,8 +6,8 @@ import static io.waveline.analysis.detection.scoring.Severity.LEVEL_COUNT;
 
 import io.waveline.analysis.detection.inference.Episode;
 import io.waveline.analysis.detection.inference.Hypotheses;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 

@@ -3,9 +3,9 @@ package io.waveline.analysis.detection.localization;
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.inference.Candidate;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
 import io.waveline.analysis.detection.localization.WindowEvidence.SlowFlow;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.LinkRows;

@@ -3,8 +3,8 @@ package io.waveline.analysis.detection.localization;
 import static io.waveline.analysis.detection.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;

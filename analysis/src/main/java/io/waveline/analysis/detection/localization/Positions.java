@@ -1,9 +1,9 @@
 package io.waveline.analysis.detection.localization;
 
 import io.waveline.analysis.detection.inference.Candidate;
-import io.waveline.analysis.detection.inference.ParallelLinks;
 import io.waveline.analysis.detection.inference.SlowTiers;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.ParallelLinks;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.PortCheck;
 import io.waveline.analysis.detection.rounds.Statistic;

@@ -1,6 +1,6 @@
 package io.waveline.analysis.detection.localization;
 
-import io.waveline.analysis.detection.inference.ParallelLinks;
+import io.waveline.analysis.detection.observation.ParallelLinks;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.LinkRows;

@@ -2,8 +2,8 @@ package io.waveline.analysis.detection.localization;
 
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.Episode;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.WindowEvidence.SlowFlow;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.forwarding.FlowKey;

@@ -1,9 +1,9 @@
 package io.waveline.analysis.detection.localization;
 
 import io.waveline.analysis.detection.inference.Hypotheses;
-import io.waveline.analysis.detection.inference.Observation;
 import io.waveline.analysis.detection.localization.LocationEvidence.Comparison;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;

@@ -1,7 +1,7 @@
 package io.waveline.analysis.detection.localization;
 
-import io.waveline.analysis.detection.inference.ParallelLinks;
 import io.waveline.analysis.detection.localization.WindowEvidence.SlowFlow;
+import io.waveline.analysis.detection.observation.ParallelLinks;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;

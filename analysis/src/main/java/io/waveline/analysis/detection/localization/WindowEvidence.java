@@ -7,7 +7,7 @@ import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.Episode;
 import io.waveline.analysis.detection.inference.Hypotheses;
-import io.waveline.analysis.detection.inference.Observation;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;

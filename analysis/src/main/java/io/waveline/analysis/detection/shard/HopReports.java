@@ -2,7 +2,7 @@ package io.waveline.analysis.detection.shard;
 
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
-import io.waveline.analysis.detection.inference.ParallelLinks;
+import io.waveline.analysis.detection.observation.ParallelLinks;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.ReportKeys;

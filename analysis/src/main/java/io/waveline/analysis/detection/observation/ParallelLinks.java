@@ -1,4 +1,4 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.observation;
 
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;

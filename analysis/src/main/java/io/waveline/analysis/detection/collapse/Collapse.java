@@ -1,8 +1,11 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.collapse;
 
+import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.observation.ParallelLinks;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.Evidence;
+import io.waveline.analysis.verdict.Figures;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -143,7 +146,7 @@ record Collapse(
     return new Evidence(
         Math.round(recordCount + missingCount),
         Math.round(attemptCount + missingCount),
-        Reports.roundFigure(expectedAttemptCount));
+        Figures.roundFigure(expectedAttemptCount));
   }
 
   /**

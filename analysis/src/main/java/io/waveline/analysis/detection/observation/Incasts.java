@@ -1,18 +1,18 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.observation;
 
 import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Recognizes surges of new flows, and the links that they fill. */
-final class Incasts {
+public final class Incasts {
   private static final double SURGE_FACTOR = 2;
   private static final double SURGE_EVIDENCE = 8;
 
   /** A link's new flows can exceed their baseline by this factor without a cause. */
   private static final double USUAL_ARRIVAL_FACTOR = 1.2;
 
-  static final double FLOOD_UTILIZATION = 0.6;
+  public static final double FLOOD_UTILIZATION = 0.6;
 
   /**
    * A host link this full is flooded even if it always has been, if most of its flows are inbound.
@@ -26,14 +26,14 @@ final class Incasts {
 
   private Incasts() {}
 
-  static boolean isSurge(double arrivalCount, double expectedCount) {
+  public static boolean isSurge(double arrivalCount, double expectedCount) {
     return arrivalCount >= SURGE_FACTOR * expectedCount
         && FastLog.computeExcessEvidence(arrivalCount, USUAL_ARRIVAL_FACTOR * expectedCount + 0.5)
             >= SURGE_EVIDENCE;
   }
 
   /** Returns whether {@code directedLink} has far more new flows than usual in this window. */
-  static boolean hasSurge(int directedLink, Observation observation) {
+  public static boolean hasSurge(int directedLink, Observation observation) {
     return observation.baselines().getAge(directedLink >> 1) > 0
         && isSurge(
             observation.counts().getArrivalCount(directedLink),
@@ -45,7 +45,7 @@ final class Incasts {
    * in bursts. Its flows can be a peer group of their own, in which none is an outlier, so these
    * links need not be candidates.
    */
-  static Map<Integer, Double> findFloodedLinks(Observation observation) {
+  public static Map<Integer, Double> findFloodedLinks(Observation observation) {
     Map<Integer, Double> utilizations = new TreeMap<>();
     int directedLinkCount = observation.getTopology().getDirectedLinkCount();
     for (int directedLink = 0; directedLink < directedLinkCount; directedLink++) {

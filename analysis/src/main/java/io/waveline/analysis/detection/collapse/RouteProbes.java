@@ -1,4 +1,4 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.collapse;
 
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;

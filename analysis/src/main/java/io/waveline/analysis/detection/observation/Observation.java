@@ -1,4 +1,4 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.observation;
 
 import io.waveline.analysis.Parallelism;
 import io.waveline.analysis.WindowContext;
@@ -35,25 +35,25 @@ public record Observation(
   }
 
   /** Returns the time from the start of a long flow on {@code link} to its first slice. */
-  long getSliceLatencyMs(int link) {
+  public long getSliceLatencyMs(int link) {
     return sliceLatencies.getLatencyMs(link);
   }
 
   /** Returns the new flows that a window has at the fabric's present traffic. */
-  double getExpectedArrivalCount(int directedLink) {
+  public double getExpectedArrivalCount(int directedLink) {
     return baselines.getMeanArrivalCount(directedLink) * model.getArrivalFactor();
   }
 
   /**
    * Returns the evidence in nats that this window has more outliers than the null model expects.
    */
-  double computeExcessEvidence(int link, int channel, int band) {
+  public double computeExcessEvidence(int link, int channel, int band) {
     return FastLog.computeExcessEvidence(
         counts.getOutlierCount(link, channel, band),
         counts.getExposure(link, channel, band) * model.getRate(link, channel, band));
   }
 
-  double getUtilization(int directedLink) {
+  public double getUtilization(int directedLink) {
     return counts.getLoadBytes(directedLink) / capacities.getCapacityBytes(directedLink >> 1);
   }
 
@@ -62,7 +62,7 @@ public record Observation(
   }
 
   /** The sampled load can exceed the capacity; the load cannot. */
-  double getHigherUtilization(int link) {
+  public double getHigherUtilization(int link) {
     return Math.min(1, Math.max(getUtilization(2 * link), getUtilization(2 * link + 1)));
   }
 }

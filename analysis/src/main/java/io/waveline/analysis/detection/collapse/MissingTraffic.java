@@ -1,8 +1,9 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.collapse;
 
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.localization.Location;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
  * Finds blackholes under packet sampling. A blocked connection sends only a few packets, so its
  * records disappear instead of becoming outliers. See {@link Collapse} for the evidence.
  */
-final class MissingTraffic {
+public final class MissingTraffic {
   /** Collapses that begin within this time at one device have one cause. */
   private static final long MAX_ONSET_DIFFERENCE_MS = 10_000;
 
@@ -36,14 +37,14 @@ final class MissingTraffic {
   private final TreeMap<Integer, Collapse> collapses = new TreeMap<>();
 
   /** Returns the links that may have a conclusion in the next window. */
-  Stream<Integer> listBlockedLinks() {
+  public Stream<Integer> listBlockedLinks() {
     return collapses.entrySet().stream()
         .filter(entry -> entry.getValue().mayBeBlackhole())
         .map(entry -> entry.getKey() >> 1);
   }
 
   /** Takes in one window, and returns the conclusions by link. */
-  Map<Integer, Conclusion> advanceWindow(Observation observation) {
+  public Map<Integer, Conclusion> advanceWindow(Observation observation) {
 
     collapses.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
     for (int link = 0; link < observation.getTopology().getDirectedLinkCount(); link++) {
@@ -148,13 +149,13 @@ final class MissingTraffic {
             new Measurement(location, true, directedLink & 1, collapse.summarizeEvidence())));
   }
 
-  void writeTo(BinaryWriter writer) {
+  public void writeTo(BinaryWriter writer) {
     writer.writeList(
         collapses.entrySet(),
         (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
   }
 
-  static MissingTraffic readFrom(BinaryReader reader) {
+  public static MissingTraffic readFrom(BinaryReader reader) {
     MissingTraffic traffic = new MissingTraffic();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       traffic.collapses.put(reader.readVarInt(), Collapse.readFrom(reader));

@@ -1,4 +1,4 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.observation;
 
 import io.waveline.analysis.coverage.WindowCoverage;
 import io.waveline.analysis.detection.scoring.FabricLayout;
@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  */
 public final class LocalCoverage {
   /** An alarm requires this coverage of the exporters below its link. */
-  static final double MIN_LINK_COVERAGE = 0.8;
+  public static final double MIN_LINK_COVERAGE = 0.8;
 
   private final Topology topology;
   private final FabricLayout layout;
@@ -50,7 +50,7 @@ public final class LocalCoverage {
   }
 
   /** Returns the coverage of the exporters that see the flows in the link's upward direction. */
-  double getSubtreeCoverage(int link) {
+  public double getSubtreeCoverage(int link) {
     return getCoverage(getLowerSwitch(link));
   }
 

@@ -1,4 +1,4 @@
-package io.waveline.analysis.detection.inference;
+package io.waveline.analysis.detection.observation;
 
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.scoring.LinkSpeeds;
@@ -49,12 +49,12 @@ public final class Capacities {
   }
 
   /** Returns the bytes that fill one direction of {@code link} for a window. */
-  double getCapacityBytes(int link) {
+  public double getCapacityBytes(int link) {
     return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
   }
 
   /** Returns the speed of {@code link}, converted if the inventory has another unit. */
-  double getSpeedGbps(int link) {
+  public double getSpeedGbps(int link) {
     return LinkSpeeds.getSpeedGbps(topology, link);
   }
 
@@ -103,7 +103,7 @@ public final class Capacities {
     return getMean(link) <= MAX_FABRIC_UTILIZATION && getScale(link) > 1;
   }
 
-  double getUsualUtilization(int directedLink) {
+  public double getUsualUtilization(int directedLink) {
     return baselines.getMeanUtilization(directedLink) / getScale(directedLink >> 1);
   }
 
