@@ -56,6 +56,33 @@ class SiteCutTest {
     cluster.assertOfflineDigests(leaderId, WINDOW_COUNT);
   }
 
+  /** Nodes 1 and 4 share a zone, and either may be the one that the leader pings. */
+  @ParameterizedTest
+  @CsvSource({"1, 4", "4, 1"})
+  void detectsCutAlthoughARemovedMemberOfTheOtherSiteAnswers(int removedId, int remainingId) {
+    PipelineCluster cluster = new PipelineCluster(5, 3, 64 << 20, PipelineCluster.RETENTION);
+    cluster.commitRoutes(getWindowStartMs(100));
+    TestSender sender = cluster.startSender("relay1", 0, RACK_COUNT);
+    assertThat(cluster.getLeaderId()).isZero();
+    for (int memberId : List.of(3, removedId)) {
+      cluster.getAnalyzer(0).getControlLog().removeMember(memberId, () -> {}, _ -> {});
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+    }
+    assertThat(cluster.getAnalyzer(0).getControlLog().getMembers()).hasSize(3);
+
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(
+            List.of(PipelineCluster.getHost(0)),
+            List.of("relay1", PipelineCluster.getHost(remainingId)));
+    cluster.simulation.runFor(2 * Windows.LENGTH_MS);
+    sender.sendWindows(0, 1);
+    cluster.simulation.runFor(Windows.LENGTH_MS);
+
+    assertThat(sender.getOutcomeCounts()).isEqualTo(Map.of(ACKED, RACK_COUNT));
+  }
+
   static List<String> listHosts(int site) {
     return Stream.concat(
             Stream.of("relay" + site),

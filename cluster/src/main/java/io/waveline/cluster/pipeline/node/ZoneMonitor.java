@@ -55,7 +55,7 @@ public final class ZoneMonitor {
 
   private void pingZone(Zone zone, List<Integer> memberIds) {
     int memberId = zone.contactId;
-    if (memberId < 0 || zone.silenceMs > NodeServices.TICK_MS) {
+    if (!memberIds.contains(memberId) || zone.silenceMs > NodeServices.TICK_MS) {
       List<Integer> liveIds =
           memberIds.stream().filter(services.membership()::isProbablyAlive).toList();
       List<Integer> candidateIds = liveIds.isEmpty() ? memberIds : liveIds;
