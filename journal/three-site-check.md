@@ -111,6 +111,20 @@ Freezing the baseline when the deeper bands together have more evidence named th
 false alarms either way in 96 runs with early events. And 2c96f2c names the fault after 15 s, before it is learned, with the same results
 with and without the change on 120 seeds. Such a fault can still be learned if another cause wins for long enough.
 
+## Simulation, at b9e25a8
+
+Three of 10,000 seeds failed. All nine planted bugs were caught.
+
+**Seed 7038** stalled for 41 s during a cut between sites, and then refused a relay's records as late. The first guess, that the third site's
+only analyzer was excluded for a failed step, was not the cause. The leader kept pinging a removed member as the contact of its zone. That process
+still answered, so the cut to the zone's remaining member went unreported. The fix changes the seed's random draws, so its passing
+proves nothing; `SiteCutTest` has the case, and fails without the fix. Only 500 further seeds ran after it.
+
+**Seeds 6291 and 6552** published 1,648 and 1,632 of 2,208 records as `complete`. In both, the tenfold surge began in the window's last 2 s,
+and records were then lost: in one a slow sender expired, in the other a node shed messages. No later sequence number in the window shows the size of such a loss.
+Both also fail without the latest change to coverage, 28f1736. They are not fixed. The cluster knows that it shed messages or stopped waiting, so it could commit
+that fact with the window, but `analyze` would need the same input to keep P2.
+
 ## Review of the changed fault tests
 
 One assertion was weaker: the simulation skipped the time to name a fault if any window of the run had failed. It now does so only for one between the onset and the alarm. Seed 7381 was replaced by
