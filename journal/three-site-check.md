@@ -94,7 +94,7 @@ safe there but narrow: on long flows, timeouts of equal length fit a ceiling, an
 
 ## Fourth run
 
-Commit 7b82bb1 with that rule, which is b9e25a8, and with the change to young baselines below, which was then dropped. It passed with the same seed,
+Commit 7b82bb1 with that rule (later committed as b9e25a8) and with the change to young baselines below, which was then dropped. It passed with the same seed,
 workload and limits: 25 of 25 faults, loss named within 37.2 s, and a longest pause of 18.4 s.
 
 The first seven failures and all signals kept their times. The last partitions came 45 to 90 s late, because commands to the test network were delayed. So the leader stayed cut off
@@ -110,6 +110,16 @@ excess whose strongest band is the mild one for a converging offset, and learns 
 Freezing the baseline when the deeper bands together have more evidence named that link. It was not kept, because it gained nothing else: 120 misses and 2
 false alarms either way in 96 runs with early events. And 2c96f2c names the fault after 15 s, before it is learned, with the same results
 with and without the change on 120 seeds. Such a fault can still be learned if another cause wins for long enough.
+
+## Random faults, at b9e25a8
+
+The workload of the run at fa0e04e, with newly drawn faults. They began at 231 s instead of 50 s, so the run had 26 minutes of them and not 30. One relay machine was also
+lost late in the run, for an unknown reason. The run failed: six of ten ceilings got no advisory, where fa0e04e had named all. It was not repeated.
+
+The first 265 s of such traffic reproduce a miss in `analyze`. The ceiling is exactly 1,000 ms a megabyte, between the grid's 813 and 1,097. The fit takes 813,
+a delay and a share of one half, and a slow host's factor beats it by 13 to 22 nats. The likely remedy is a finer grid for exact ceilings; it was not tried.
+
+`waveline evaluate coverage --seeds 12 --first-seed 1310000` raised no alarm in its 36 runs. Of the 12 collector crashes during an incast, seven made windows incomplete and five did not.
 
 ## Simulation, at b9e25a8
 
