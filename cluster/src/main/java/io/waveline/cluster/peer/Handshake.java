@@ -8,7 +8,7 @@ import io.waveline.runtime.Endpoint;
 /** The first frame of a connection, sent by the node that opened it. */
 record Handshake(
     String clusterId, int senderId, Endpoint senderAddress, int receiverId, Channel channel) {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   byte[] encode() {
     return new BinaryWriter()
