@@ -16,12 +16,14 @@ import static io.waveline.flow.MessageLayout.RECORD_COUNT_OFFSET;
 import static io.waveline.flow.MessageLayout.SEQUENCE_INCREMENT_OFFSET;
 import static io.waveline.flow.MessageLayout.SEQUENCE_OFFSET;
 import static io.waveline.flow.MessageLayout.SOURCE_PORT_OFFSET;
+import static io.waveline.flow.MessageLayout.UNCONFIRMED_TEMPLATE;
 import static io.waveline.flow.MessageLayout.UNDECODED_BYTES_OFFSET;
 import static io.waveline.flow.MessageLayout.VERSION;
 import static io.waveline.flow.MessageLayout.getAddressLength;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.LittleEndian;
@@ -84,7 +86,7 @@ public final class FlowMessage {
   private void validateLayout(int availableBytes, int index) {
     if (data[offset] < OLDEST_VERSION || data[offset] > VERSION) {
       throw createError(
-          index, "unsupported format version %d; expected 2 or 3", data[offset] & 0xff);
+          index, "unsupported format version %d; expected 2 to 4", data[offset] & 0xff);
     }
     if (availableBytes < MIN_LENGTH || getLength() > availableBytes) {
       throw createError(index, "truncated after %d bytes", availableBytes);
@@ -92,7 +94,8 @@ public final class FlowMessage {
     if (!ExportProtocol.isValidCode(data[offset + PROTOCOL_OFFSET])) {
       throw createError(index, "unknown protocol code %d", data[offset + PROTOCOL_OFFSET] & 0xff);
     }
-    if ((getFlags() & ~(IPV6_EXPORTER | IPV6_ADDRESS_BASE | HAS_COUNTERS)) != 0) {
+    if ((getFlags() & ~(IPV6_EXPORTER | IPV6_ADDRESS_BASE | HAS_COUNTERS | UNCONFIRMED_TEMPLATE))
+        != 0) {
       throw createError(index, "unknown flags 0x%x", getFlags());
     }
     if (hasCounters() && getHeaderEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
@@ -218,6 +221,36 @@ public final class FlowMessage {
         getPayloadHash());
   }
 
+  /** Returns whether the sender decoded records with a template that may be out of date. */
+  public boolean hasUnconfirmedTemplate() {
+    return (getFlags() & UNCONFIRMED_TEMPLATE) != 0;
+  }
+
+  /** Returns whether another sender may have decoded more or other records from the datagram. */
+  public boolean isProvisional() {
+    return hasUnconfirmedTemplate() || getUndecodedBytes() > 0;
+  }
+
+  /** Returns a hash of the identity and the records, equal for copies with the same records. */
+  public long hashRecords() {
+    int start = getRecordSectionOffset();
+    var hasher = Hashing.komihash5_0();
+    return hasher.hashLongLongLongToLong(
+        hashId(),
+        getRecordCount(),
+        hasher.hashBytesToLong(data, start, offset + getLength() - start));
+  }
+
+  /** Hashes all that a verdict depends on: not the format version or the template's state. */
+  public ContentHash hashContent() {
+    if (!hasUnconfirmedTemplate()) {
+      return ContentHash.of(data, offset + 1, getLength() - 1);
+    }
+    byte[] confirmed = toByteArray();
+    confirmed[FLAGS_OFFSET] = (byte) (getFlags() & ~UNCONFIRMED_TEMPLATE);
+    return new FlowMessage().wrap(confirmed, 0).hashContent();
+  }
+
   /** Compares identities without allocating. */
   public boolean hasSameId(FlowMessage other) {
     return getPayloadHash() == other.getPayloadHash()
@@ -230,11 +263,14 @@ public final class FlowMessage {
 
   /**
    * Orders copies of one message; the least is the one that counts. It has the fewest undecoded
-   * bytes, then the most dropped samples, then the earliest export time, then the lexicographically
-   * least bytes after the format version.
+   * bytes, then a confirmed template, then the most dropped samples, then the earliest export time,
+   * then the lexicographically least bytes after the format version.
    */
   public int compareCopies(FlowMessage other) {
     int order = Integer.compare(getUndecodedBytes(), other.getUndecodedBytes());
+    if (order == 0) {
+      order = Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
+    }
     if (order == 0) {
       order = Integer.compare(other.getDroppedSampleCount(), getDroppedSampleCount());
     }

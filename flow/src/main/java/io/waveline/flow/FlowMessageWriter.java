@@ -26,6 +26,7 @@ public final class FlowMessageWriter {
   private int domain;
   private int sequence;
   private long exportTimeMs;
+  private boolean hasUnconfirmedTemplate;
 
   /** Starts an IPFIX message from source port 0. */
   public FlowMessageWriter start(
@@ -51,6 +52,7 @@ public final class FlowMessageWriter {
     this.exportTimeMs = exportTimeMs & MessageLayout.EXPORT_TIME_MASK;
     rows.start(this.exportTimeMs);
     counters.clear();
+    hasUnconfirmedTemplate = false;
     return this;
   }
 
@@ -66,6 +68,12 @@ public final class FlowMessageWriter {
   /** Adds a counter sample. A message holds at most 65535. */
   public FlowMessageWriter addCounters(InterfaceCounters sample) {
     counters.add(sample);
+    return this;
+  }
+
+  /** See {@link FlowMessage#hasUnconfirmedTemplate}. */
+  public FlowMessageWriter markTemplateUnconfirmed() {
+    hasUnconfirmedTemplate = true;
     return this;
   }
 
@@ -127,9 +135,11 @@ public final class FlowMessageWriter {
 
   private void writeHeader(int length, int flags, long payloadHash) {
     byte[] buffer = this.buffer;
-    LittleEndian.putInt(buffer, 0, length << 8 | MessageLayout.VERSION);
+    int version = hasUnconfirmedTemplate ? MessageLayout.VERSION : MessageLayout.DEFAULT_VERSION;
+    LittleEndian.putInt(buffer, 0, length << 8 | version);
     buffer[MessageLayout.PROTOCOL_OFFSET] = (byte) protocol.getCode();
-    buffer[MessageLayout.FLAGS_OFFSET] = (byte) flags;
+    buffer[MessageLayout.FLAGS_OFFSET] =
+        (byte) (flags | (hasUnconfirmedTemplate ? MessageLayout.UNCONFIRMED_TEMPLATE : 0));
     LittleEndian.putShort(buffer, MessageLayout.SOURCE_PORT_OFFSET, sourcePort);
     LittleEndian.putInt(buffer, MessageLayout.DOMAIN_OFFSET, domain);
     LittleEndian.putInt(buffer, MessageLayout.SEQUENCE_OFFSET, sequence);

@@ -17,7 +17,10 @@ import io.waveline.common.LittleEndian;
  * </pre>
  */
 final class MessageLayout {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** Version 4 adds only {@link #UNCONFIRMED_TEMPLATE}, so other messages keep this one. */
+  static final int DEFAULT_VERSION = 3;
 
   /** Every message of this version or a later one is also valid in the present version. */
   static final int OLDEST_VERSION = 2;
@@ -37,6 +40,7 @@ final class MessageLayout {
   static final int IPV6_EXPORTER = 1;
   static final int IPV6_ADDRESS_BASE = 2;
   static final int HAS_COUNTERS = 4;
+  static final int UNCONFIRMED_TEMPLATE = 8;
   static final long EXPORT_TIME_MASK = (1L << 48) - 1;
 
   // The fields of a row, in order. Byte i of the widths holds the width of field i in bits.

@@ -142,6 +142,38 @@ class AdmissionTest {
   }
 
   @Test
+  void copyDecodedWithARestoredTemplateLosesUntilTheTemplateIsRefreshed() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    partner.accept(createMessage(0, 0, TEMPLATE));
+    admission.restoreTemplates(partner.saveTemplates());
+
+    partner.accept(createMessage(0, 0, DATA));
+    admission.accept(createMessage(0, 0, DATA));
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+    assertThat(sink.messages.getLast().hashContent())
+        .isEqualTo(partnerSink.messages.getLast().hashContent());
+
+    admission.accept(createMessage(0, 0, TEMPLATE));
+    admission.accept(createMessage(0, 0, DATA));
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isZero();
+  }
+
+  @Test
+  void restoredTemplateDecodesNothingOnceADataSetDidNotFitIt() {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, buildSet(256, encode(4, 7, 1000, 1))));
+    admission.accept(createMessage(0, 0, buildSet(256, encode(4, 7, 2000, 2, 7, 3000, 3))));
+    assertThat(sink.records).isEmpty();
+
+    admission.accept(createMessage(0, 0, buildIpfixTemplate(256, 10, 4, 1, 4, 2, 4)));
+    assertThat(sink.records).extracting("octets").containsExactly(1000L, 2000L, 3000L);
+  }
+
+  @Test
   void feedSpansExactlyTheWindowsFromFirstToLastRecord() throws IOException {
     List<Datagram> datagrams =
         List.of(

@@ -118,8 +118,8 @@ class FlowMessageTest {
     }
     batch[0] = 2;
     assertThat(FlowMessage.validate(batch, 0, batch.length)).isEqualTo(2);
-    batch[0] = 4;
+    batch[0] = 5;
     assertThatThrownBy(() -> FlowMessage.validate(batch, 0, batch.length))
-        .hasMessageContaining("version 4");
+        .hasMessageContaining("version 5");
   }
 }

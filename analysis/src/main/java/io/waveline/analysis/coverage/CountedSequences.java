@@ -1,16 +1,14 @@
 package io.waveline.analysis.coverage;
 
-import io.waveline.common.BinaryReader;
-import io.waveline.common.BinaryWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.BiConsumer;
 
 /**
- * The sequence numbers that recent windows counted from streams without export times (sFlow). Two
- * relays may assign such a datagram to different windows; only the first of them counts it.
+ * The sequence numbers of the sFlow datagrams that the last two windows counted. They are all that
+ * a checkpoint of analysis version 3 or earlier knows of these datagrams.
  */
 public final class CountedSequences {
   private final SortedMap<StreamKey, List<SequenceRun>> runsByStream = new TreeMap<>();
@@ -21,28 +19,15 @@ public final class CountedSequences {
     }
   }
 
-  /** Returns whether an earlier window counted a given sequence number of {@code key}. */
-  public IntPredicate getPredicate(StreamKey key) {
-    List<SequenceRun> runs = runsByStream.get(key);
-    return runs == null
-        ? _ -> false
-        : sequence -> runs.stream().anyMatch(run -> run.contains(sequence));
-  }
-
-  public void writeTo(BinaryWriter writer) {
-    writer.writeList(
-        runsByStream.entrySet(),
-        (entry, output) -> {
-          entry.getKey().writeTo(output);
-          output.writeList(entry.getValue(), SequenceRun::writeTo);
+  /** Passes each stream and each of its sequence numbers to {@code action}. */
+  public void forEachSequence(BiConsumer<StreamKey, Long> action) {
+    runsByStream.forEach(
+        (key, runs) -> {
+          for (SequenceRun run : runs) {
+            for (int sequence = run.startSequence(); run.contains(sequence); sequence++) {
+              action.accept(key, Integer.toUnsignedLong(sequence));
+            }
+          }
         });
-  }
-
-  public static CountedSequences readFrom(BinaryReader reader) {
-    CountedSequences counted = new CountedSequences();
-    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      counted.addRuns(StreamKey.readFrom(reader), reader.readList(SequenceRun::readFrom));
-    }
-    return counted;
   }
 }

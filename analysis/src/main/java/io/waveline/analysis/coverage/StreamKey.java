@@ -19,7 +19,7 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
     return new StreamKey(exporter, protocol, 0, 0);
   }
 
-  static StreamKey readFrom(BinaryReader reader) {
+  public static StreamKey readFrom(BinaryReader reader) {
     return new StreamKey(
         readAddress(reader), reader.readByte(), reader.readVarLong(), reader.readVarInt());
   }
@@ -32,7 +32,7 @@ public record StreamKey(IpAddress exporter, int protocol, long domain, int sourc
     writer.writeVarLong(address.high()).writeVarLong(address.low() ^ IpAddress.IPV4_PREFIX);
   }
 
-  void writeTo(BinaryWriter writer) {
+  public void writeTo(BinaryWriter writer) {
     writeAddress(exporter, writer);
     writer.writeByte(protocol).writeVarLong(domain).writeVarLong(sourcePort);
   }

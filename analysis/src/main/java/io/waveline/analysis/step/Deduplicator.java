@@ -2,19 +2,21 @@ package io.waveline.analysis.step;
 
 import io.waveline.analysis.MessageList;
 import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.coverage.CountedSequences;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.analysis.coverage.StreamTally;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the messages that count in a window as they arrive, and tallies them for coverage. */
@@ -30,6 +32,9 @@ final class Deduplicator {
 
   /** By switch: the domain of its latest message. */
   private final @Nullable DomainMessages[] recentDomains;
+
+  /** Copies with records that lost against a provisional copy with other records. */
+  final List<FlowMessage> conflictingCopies = new ArrayList<>();
 
   private ContentHash digest = new ContentHash(0, 0);
 
@@ -51,49 +56,92 @@ final class Deduplicator {
       digest = addHash(digest, message, 1);
       return false;
     }
-    FlowMessage copy = messages.getMessage(copyIndex, new FlowMessage());
+    FlowMessage copy = getMessage(copyIndex);
     if (message.compareCopies(copy) >= 0) {
+      recordConflict(message, copy);
       return false;
     }
+    recordConflict(copy, message);
     digest = addHash(addHash(digest, copy, -1), message, 1);
     domain.replaceMessage(copyIndex, message);
     return !message.hasSameRecords(copy);
   }
 
   /**
-   * Summarizes the frozen window, without the sFlow datagrams that are already {@code counted}.
+   * Summarizes the frozen window, without the sFlow datagrams that {@code history} may have.
    *
    * @param sflowMessages receives the other sFlow datagrams, by exporter and in sequence order
    */
-  InputSummary createSummary(CountedSequences counted, MessageList sflowMessages) {
+  InputSummary createSummary(SflowHistory history, MessageList sflowMessages) {
     List<DomainMessages> sortedDomains = new ArrayList<>(domains.values());
     sortedDomains.sort(
         Comparator.<DomainMessages>comparingInt(domain -> domain.exporterSwitch)
             .thenComparing(domain -> domain.key));
     List<StreamTally> tallies = new ArrayList<>();
-    MessageList repeatedMessages = new MessageList();
+    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
+    RejectedMessages rejected = findConflictingCopies();
+    ContentHash sum = digest;
     for (DomainMessages domain : sortedDomains) {
       if (!domain.isSflow()) {
         tallies.addAll(domain.computeTallies(_ -> true));
         continue;
       }
-      IntPredicate wasCounted = counted.getPredicate(domain.key);
-      tallies.addAll(
-          domain.computeTallies(
-              index -> {
-                FlowMessage message = messages.getMessage(index, new FlowMessage());
-                boolean isNew = !wasCounted.test((int) message.getSequence());
-                (isNew ? sflowMessages : repeatedMessages)
-                    .addMessage(message, domain.exporterSwitch);
-                return isNew;
-              }));
+      int[] indexes = domain.listMessageIndexes();
+      List<Fingerprint> datagrams =
+          Arrays.stream(indexes).mapToObj(index -> Fingerprint.of(getMessage(index))).toList();
+      List<SflowStream.Novelty> novelties =
+          history.getStream(domain.key).classifyDatagrams(datagrams);
+      IntOpenHashSet countedIndexes = new IntOpenHashSet();
+      for (int position = 0; position < indexes.length; position++) {
+        FlowMessage message = getMessage(indexes[position]);
+        if (novelties.get(position) == SflowStream.Novelty.NEW) {
+          countedIndexes.add(indexes[position]);
+          sflowMessages.addMessage(message, domain.exporterSwitch);
+          sflowDatagrams
+              .computeIfAbsent(domain.key, _ -> new ArrayList<>())
+              .add(datagrams.get(position));
+        } else {
+          sum = addHash(sum, message, -1);
+        }
+        if (novelties.get(position) == SflowStream.Novelty.UNKNOWN) {
+          rejected.addPossibleCopy(domain.key, message.getSequence());
+        }
+      }
+      tallies.addAll(domain.computeTallies(countedIndexes::contains));
     }
     tallies.sort(Comparator.comparing(StreamTally::getKey));
-    ContentHash sum = digest;
-    for (int index = 0; index < repeatedMessages.size(); index++) {
-      sum = addHash(sum, repeatedMessages.getMessage(index, new FlowMessage()), -1);
+    return new InputSummary(sum, tallies, sflowDatagrams, rejected);
+  }
+
+  boolean hasDomain(StreamKey key) {
+    return domains.containsKey(
+        new Domain(key.exporter().high(), key.exporter().low(), key.protocol(), key.domain()));
+  }
+
+  private void recordConflict(FlowMessage discarded, FlowMessage retained) {
+    if (isConflict(discarded, retained)) {
+      conflictingCopies.add(new FlowMessage().wrap(discarded.getData(), discarded.getOffset()));
     }
-    return new InputSummary(sum, tallies);
+  }
+
+  private RejectedMessages findConflictingCopies() {
+    RejectedMessages rejected = new RejectedMessages();
+    for (FlowMessage copy : conflictingCopies) {
+      if (isConflict(copy, getMessage(getDomain(copy).addIfAbsent(copy)))) {
+        rejected.addConflictingCopy(copy);
+      }
+    }
+    return rejected;
+  }
+
+  private static boolean isConflict(FlowMessage discarded, FlowMessage retained) {
+    return retained.isProvisional()
+        && discarded.getRecordCount() > 0
+        && !discarded.hasSameRecords(retained);
+  }
+
+  private FlowMessage getMessage(int index) {
+    return messages.getMessage(index, new FlowMessage());
   }
 
   private DomainMessages getDomain(FlowMessage message) {
@@ -118,18 +166,14 @@ final class Deduplicator {
             message.getDomain());
     DomainMessages domain = domains.get(key);
     if (domain == null) {
-      domain =
-          new DomainMessages(
-              new StreamKey(message.getExporter(), key.protocol, key.id, 0), context, messages);
+      domain = new DomainMessages(DomainMessages.createKey(message), context, messages);
       domains.put(key, domain);
     }
     return domain;
   }
 
   private static ContentHash addHash(ContentHash sum, FlowMessage message, int sign) {
-    // Without the format version: every version of a message gives the same verdict.
-    ContentHash hash =
-        ContentHash.of(message.getData(), message.getOffset() + 1, message.getLength() - 1);
+    ContentHash hash = message.hashContent();
     return new ContentHash(sum.high() + sign * hash.high(), sum.low() + sign * hash.low());
   }
 }

@@ -110,6 +110,18 @@ final class DomainMessages {
     writeTallyFields(findPosition(MESSAGE_INDEX, index), copy);
   }
 
+  static StreamKey createKey(FlowMessage message) {
+    return new StreamKey(
+        message.getExporter(), message.getProtocol().getCode(), message.getDomain(), 0);
+  }
+
+  /** Returns the message indexes in sequence order. */
+  int[] listMessageIndexes() {
+    return Arrays.stream(sortEntries())
+        .mapToInt(sortKey -> getField((int) sortKey, MESSAGE_INDEX))
+        .toArray();
+  }
+
   boolean isDomainOf(FlowMessage message) {
     return key.exporter().low() == message.getExporterLow()
         && key.exporter().high() == message.getExporterHigh()

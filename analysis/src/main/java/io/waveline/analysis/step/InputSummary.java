@@ -1,20 +1,34 @@
 package io.waveline.analysis.step;
 
+import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.analysis.coverage.StreamTally;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Which messages a set of workers counted.
  *
  * @param messageDigest the sum of the messages' content hashes, in which order cannot matter
  * @param tallies sorted by stream
+ * @param sflowDatagrams the counted ones of each stream, in sequence order
  */
-record InputSummary(ContentHash messageDigest, List<StreamTally> tallies) {
+record InputSummary(
+    ContentHash messageDigest,
+    List<StreamTally> tallies,
+    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams,
+    RejectedMessages rejected) {
   static InputSummary merge(List<InputSummary> parts) {
+    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
+    RejectedMessages rejected = new RejectedMessages();
+    for (InputSummary part : parts) {
+      sflowDatagrams.putAll(part.sflowDatagrams);
+      rejected.addAll(part.rejected);
+    }
     return new InputSummary(
         new ContentHash(
             parts.stream().mapToLong(part -> part.messageDigest.high()).sum(),
@@ -22,15 +36,32 @@ record InputSummary(ContentHash messageDigest, List<StreamTally> tallies) {
         parts.stream()
             .flatMap(part -> part.tallies.stream())
             .sorted(Comparator.comparing(StreamTally::getKey))
-            .toList());
+            .toList(),
+        sflowDatagrams,
+        rejected);
   }
 
   static InputSummary readFrom(BinaryReader reader) {
-    return new InputSummary(ContentHash.readFrom(reader), reader.readList(StreamTally::readFrom));
+    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      sflowDatagrams.put(StreamKey.readFrom(reader), Fingerprint.readAll(reader));
+    }
+    return new InputSummary(
+        ContentHash.readFrom(reader),
+        reader.readList(StreamTally::readFrom),
+        sflowDatagrams,
+        RejectedMessages.readFrom(reader));
   }
 
   void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        sflowDatagrams.entrySet(),
+        (entry, _) -> {
+          entry.getKey().writeTo(writer);
+          Fingerprint.writeAll(entry.getValue(), writer);
+        });
     messageDigest.writeTo(writer);
     writer.writeList(tallies, StreamTally::writeTo);
+    rejected.writeTo(writer);
   }
 }

@@ -28,6 +28,7 @@ public final class Localizer {
 
   private WindowContext context;
   private final CoverageEstimator coverageEstimator;
+  private final SflowHistory sflowHistory;
   private final Detector detector;
   private final BinaryWriter digestInput = new BinaryWriter();
   private final byte[] previousCheckpoint;
@@ -36,6 +37,7 @@ public final class Localizer {
   private int emptyWindowCount;
 
   private byte[] query;
+  private RejectedMessages rejected = new RejectedMessages();
   private @Nullable WindowCoverage coverage;
   private @Nullable WindowResult result;
 
@@ -61,11 +63,12 @@ public final class Localizer {
               .formatted(previous.getEndMs(), context.startMs()));
     }
     coverageEstimator = CoverageEstimator.readFrom(previous);
+    sflowHistory = SflowHistory.readCheckpoint(previous, coverageEstimator);
     detector = new Detector(context, previous, parallelism);
 
     BinaryWriter writer =
         new BinaryWriter().writeBoolean(true).writeBytes(detector.getFirstQuery());
-    coverageEstimator.getCountedSequences().writeTo(writer);
+    sflowHistory.writeTo(writer);
     query = writer.toByteArray();
   }
 
@@ -112,6 +115,8 @@ public final class Localizer {
     InputSummary input = Summaries.readInput(readers);
     if (input != null) {
       input.messageDigest().writeTo(digestInput);
+      sflowHistory.addWindow(input.sflowDatagrams());
+      rejected = input.rejected();
       emptyWindowCount = input.tallies().isEmpty() ? emptyWindowCount + 1 : 0;
       coverage = coverageEstimator.advance(context, input.tallies());
     }
@@ -145,11 +150,13 @@ public final class Localizer {
         && !context.hasNewTopology()) {
       return new WindowResult(
           createVerdict(IdleWindows.createLine(context.startMs()), coverage, detection),
-          previousCheckpoint);
+          previousCheckpoint,
+          rejected);
     }
     Checkpoint next = new Checkpoint(context.getEndMs());
     next.writeSection(IdleWindows.SECTION, writer -> writer.writeVarLong(emptyWindowCount));
     coverageEstimator.writeTo(next);
+    sflowHistory.writeCheckpoint(next);
     detector.writeTo(next);
     byte[] checkpoint = next.encode();
 
@@ -170,7 +177,7 @@ public final class Localizer {
     digestInput.writeBytes(createVerdict(line, coverage, detection).encode());
     String digest = ContentHash.of(digestInput.toByteArray()).toString();
     return new WindowResult(
-        createVerdict(line.withDigest(digest), coverage, detection), checkpoint);
+        createVerdict(line.withDigest(digest), coverage, detection), checkpoint, rejected);
   }
 
   private static Verdict createVerdict(

@@ -7,4 +7,4 @@ import io.waveline.analysis.verdict.Verdict;
  *
  * @param checkpoint the uncompressed input of the next window's {@link Localizer}
  */
-public record WindowResult(Verdict verdict, byte[] checkpoint) {}
+public record WindowResult(Verdict verdict, byte[] checkpoint, RejectedMessages rejected) {}

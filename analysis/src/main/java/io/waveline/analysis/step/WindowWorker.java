@@ -2,7 +2,6 @@ package io.waveline.analysis.step;
 
 import io.waveline.analysis.MessageList;
 import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.coverage.CountedSequences;
 import io.waveline.analysis.detection.ShardAnalysis;
 import io.waveline.analysis.detection.shard.CounterPool;
 import io.waveline.common.BinaryReader;
@@ -82,8 +81,10 @@ public final class WindowWorker {
       return;
     }
     context = newContext;
+    List<FlowMessage> conflictingCopies = deduplicator.conflictingCopies;
     MessageList messages = deduplicator.messages;
     deduplicator = new Deduplicator(context);
+    conflictingCopies.forEach(deduplicator::addMessage);
     for (int index = 0; index < messages.size(); index++) {
       deduplicator.addMessage(messages.getMessage(index, new FlowMessage()));
     }
@@ -118,7 +119,9 @@ public final class WindowWorker {
       unreadBatches = List.of();
       isFrozen = true;
       MessageList sflowMessages = new MessageList();
-      deduplicator.createSummary(CountedSequences.readFrom(reader), sflowMessages).writeTo(writer);
+      deduplicator
+          .createSummary(SflowHistory.readFrom(reader, deduplicator::hasDomain), sflowMessages)
+          .writeTo(writer);
       analysis.setSflowMessages(sflowMessages);
     } else if (!isFrozen) {
       throw new IllegalStateException("a later query arrived before the first round's");

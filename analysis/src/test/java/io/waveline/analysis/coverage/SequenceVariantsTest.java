@@ -10,6 +10,7 @@ import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -76,12 +77,13 @@ class SequenceVariantsTest {
     for (int second = 0; second < 5; second++) {
       getTally(0, 0, SequenceUnit.UNTIMED_DATAGRAMS).addMessage(0, 1, second, 4, 0);
     }
-    StreamKey key = tallies.firstKey();
     assertThat(advanceWindow(FABRIC).report().inputProblems())
         .containsExactly(
             new InputProblem(
                 InputProblem.Kind.SEQUENCE_NUMBERS, 1, List.of(new InputProblem.Subject("s0", 0))));
-    assertThat(estimator.getCountedSequences().getPredicate(key)).rejects(0);
+    List<Long> sequences = new ArrayList<>();
+    estimator.getCountedSequences().forEachSequence((_, sequence) -> sequences.add(sequence));
+    assertThat(sequences).isEmpty();
   }
 
   @ParameterizedTest

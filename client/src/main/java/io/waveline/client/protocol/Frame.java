@@ -36,7 +36,6 @@ public sealed interface Frame {
    *
    * @param requestId unique per sender; a repeated id has the same messages
    * @param attempt the attempt of the placement that selected the owner
-   * @param isTimely whether the sender had the messages before its watermark passed their window
    * @param messages concatenated flow messages
    */
   record Batch(
@@ -45,7 +44,6 @@ public sealed interface Frame {
       long attempt,
       long windowStartMs,
       int shardIndex,
-      boolean isTimely,
       byte[] messages)
       implements Frame {}
 
@@ -169,7 +167,7 @@ public sealed interface Frame {
     LATE,
     /** Its window is committed but cannot be looked up now. */
     RETRY,
-    /** Its window's segments are past retention, so whether it was counted is unknown. */
+    /** It is too old to look up, so whether it was counted is unknown. */
     EXPIRED;
 
     private static final Outcome[] VALUES = values();

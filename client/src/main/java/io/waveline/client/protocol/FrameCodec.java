@@ -31,7 +31,10 @@ public final class FrameCodec {
   private static final int HEARTBEAT = 4;
   private static final int ROUTES = 5;
   private static final int REGIONAL_ROUTES = 6;
+
+  /** A synonym of {@link #BATCH}: no outcome depends on what a sender asserts. */
   private static final int TIMELY_BATCH = 7;
+
   private static final int STATUS = 65;
   private static final int PLACEMENT_REPLY = 66;
   private static final int RECEIPT = 67;
@@ -74,7 +77,6 @@ public final class FrameCodec {
               reader.readLong(),
               reader.readLong(),
               reader.readInt(),
-              type == TIMELY_BATCH,
               copyPayload(data, reader));
       case HEARTBEAT ->
           new Heartbeat(
@@ -111,7 +113,7 @@ public final class FrameCodec {
       case PlacementRequest _ -> header.writeByte(PLACEMENT_REQUEST);
       case Batch batch ->
           header
-              .writeByte(batch.isTimely() ? TIMELY_BATCH : BATCH)
+              .writeByte(BATCH)
               .writeLong(batch.requestId())
               .writeLong(batch.senderId())
               .writeLong(batch.attempt())

@@ -5,25 +5,19 @@ import java.util.TreeMap;
 
 /** Counts, by window, the batches without an outcome and those of them without a receipt. */
 final class Backlog {
-  /**
-   * When messages were submitted.
-   *
-   * @param isTimely whether the watermark had not yet passed their window
-   */
-  record Submission(long monotonicMs, boolean isTimely) {}
 
   /** A batch from its submission to its outcome. */
   static final class Request {
     final long id;
     final MessageBatch batch;
-    final Submission submission;
+    final long submittedMs;
     int overdueCheckCount;
     private boolean hasReceipt;
 
-    private Request(long id, MessageBatch batch, Submission submission) {
+    private Request(long id, MessageBatch batch, long submittedMs) {
       this.id = id;
       this.batch = batch;
-      this.submission = submission;
+      this.submittedMs = submittedMs;
     }
 
     long getWindowStartMs() {
@@ -40,11 +34,11 @@ final class Backlog {
     return nextRequestId++;
   }
 
-  Request add(MessageBatch batch, Submission submission) {
+  Request add(MessageBatch batch, long submittedMs) {
     byteCount += batch.messages().length;
     adjustCount(unresolvedCounts, batch.windowStartMs(), 1);
     adjustCount(undeliveredCounts, batch.windowStartMs(), 1);
-    return new Request(allocateRequestId(), batch, submission);
+    return new Request(allocateRequestId(), batch, submittedMs);
   }
 
   void setReceipt(Request request, boolean hasReceipt) {

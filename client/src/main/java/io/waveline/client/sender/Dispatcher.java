@@ -39,17 +39,17 @@ final class Dispatcher {
     this.listener = listener;
   }
 
-  void submit(MessageBatch batch, Backlog.Submission submission) {
+  void submit(MessageBatch batch, long submittedMs) {
     Placement current = placement;
     if (current == null) {
-      unplacedRequests.add(backlog.add(batch, submission));
+      unplacedRequests.add(backlog.add(batch, submittedMs));
     } else if (isShardUnchanged(batch, current)) {
       int ownerIndex = current.getShards().get(batch.shardIndex()).ownerIndex();
       NodeSession session = sessions.acquire(current.getNodes().get(ownerIndex));
-      session.getQueue().add(backlog.add(batch, submission));
+      session.getQueue().add(backlog.add(batch, submittedMs));
       sendBatches(session);
     } else {
-      BatchBuilder builder = new BatchBuilder(current, part -> submit(part, submission));
+      BatchBuilder builder = new BatchBuilder(current, part -> submit(part, submittedMs));
       FlowMessage.forEach(batch.messages(), builder::add);
       builder.flushAll();
     }
@@ -87,7 +87,7 @@ final class Dispatcher {
                   batch.messageCount(),
                   batch.recordCount())
               : batch,
-          request.submission);
+          request.submittedMs);
     }
     sessions.getSessions().forEach(this::sendBatches);
   }
@@ -109,7 +109,6 @@ final class Dispatcher {
               status.attempt(),
               batch.windowStartMs(),
               batch.shardIndex(),
-              request.submission.isTimely() && batch.windowStartMs() < status.committedMs(),
               batch.messages()));
     }
   }
@@ -138,9 +137,9 @@ final class Dispatcher {
     backlog.remove(request);
     MessageBatch unknownPart = parts.remove(Outcome.RETRY);
     if (unknownPart != null) {
-      session.getQueue().defer(backlog.add(unknownPart, request.submission));
+      session.getQueue().defer(backlog.add(unknownPart, request.submittedMs));
     }
-    long latencyMs = loop.getMonotonicMs() - request.submission.monotonicMs();
+    long latencyMs = loop.getMonotonicMs() - request.submittedMs;
     parts.forEach((outcome, part) -> listener.onOutcome(part, outcome, latencyMs));
   }
 

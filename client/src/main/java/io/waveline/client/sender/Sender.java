@@ -208,8 +208,7 @@ public final class Sender {
         && (firstWindowMs == NO_TIME || batch.windowStartMs() < firstWindowMs)) {
       firstWindowMs = batch.windowStartMs();
     }
-    dispatcher.submit(
-        batch, new Backlog.Submission(loop.getMonotonicMs(), batch.windowStartMs() >= watermarkMs));
+    dispatcher.submit(batch, loop.getMonotonicMs());
   }
 
   private void tick() {

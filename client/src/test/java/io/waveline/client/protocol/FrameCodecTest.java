@@ -35,10 +35,7 @@ class FrameCodecTest {
         arguments(new Frame.Ping(), "0101"),
         arguments(new Frame.PlacementRequest(), "0102"),
         arguments(
-            new Frame.Batch(1, 7, 1, 7, 2, true, new byte[] {9}),
-            "0107" + ONE + SEVEN + ONE + SEVEN + "0200000009"),
-        arguments(
-            new Frame.Batch(1, 7, 1, 7, 2, false, new byte[] {9}),
+            new Frame.Batch(1, 7, 1, 7, 2, new byte[] {9}),
             "0103" + ONE + SEVEN + ONE + SEVEN + "0200000009"),
         arguments(
             new Frame.Heartbeat(7, 1, Frame.NO_TIME, 7, Frame.SenderState.DRAINED, List.of(3)),
@@ -76,6 +73,13 @@ class FrameCodecTest {
   void refusesUnknownOrTruncatedFrames(String hex) {
     assertThatThrownBy(() -> FrameCodec.decode(HexFormat.of().parseHex(hex)))
         .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
+  void decodesTimelyBatchAsBatch() {
+    String fields = ONE + SEVEN + ONE + SEVEN + "0200000009";
+    assertThat(FrameCodec.encode(FrameCodec.decode(HexFormat.of().parseHex("0107" + fields))))
+        .isEqualTo(HexFormat.of().parseHex("0103" + fields));
   }
 
   @Test

@@ -174,6 +174,11 @@ public final class ClusterState {
         : getWindow(windowStartMs);
   }
 
+  /** Returns whether the window was published as part of a gap, without any message. */
+  public boolean isInGap(long windowStartMs) {
+    return gaps.findLine(windowStartMs) != null;
+  }
+
   /** Returns the oldest window of {@link #getRecentWindow}, or {@link #NO_WINDOW}. */
   public long getFirstRecentWindowStartMs() {
     return getWindowStartMs(windows.getTailIndex());

@@ -5,6 +5,7 @@ import io.waveline.client.sender.MessageBatch;
 import io.waveline.client.sender.Sender;
 import io.waveline.client.sender.SenderListener;
 import io.waveline.common.Windows;
+import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import java.util.ArrayList;
@@ -39,8 +40,12 @@ final class TestSender implements SenderListener {
 
   void addMessage(int rack, int window, int recordCount) {
     long exportTimeMs = PipelineCluster.getWindowStartMs(window) + Windows.LENGTH_MS - 1_000;
-    sender.add(
+    addMessage(
         TestFabric.createMessage(rack, (long) window * recordCount, exportTimeMs, recordCount));
+  }
+
+  void addMessage(FlowMessage message) {
+    sender.add(message);
     pendingCount++;
   }
 

@@ -46,6 +46,7 @@ public final class SessionTable {
 
   private final ObjectOpenHashSet<Object> internedValues = new ObjectOpenHashSet<>();
   private final @Nullable Template[] recentTemplates = new Template[256];
+  final TemplateValidity validity = new TemplateValidity();
   private long revision;
   private boolean hasSharedOptions;
 
@@ -165,6 +166,7 @@ public final class SessionTable {
       }
     }
     restored.forEach(this::put);
+    validity.markAllRestored();
   }
 
   private Template readTemplate(BinaryReader reader) {

@@ -158,7 +158,7 @@ final class TemplateDecoder {
       set += setLength;
       if (setId >= Template.MIN_ID) {
         Template template = transaction.findTemplate(setId);
-        if (template == null) {
+        if (template == null || !checkTemplate(template, start, set)) {
           undecodedBytes += set - start;
         } else {
           readDataSet(template, data, start, set);
@@ -170,6 +170,16 @@ final class TemplateDecoder {
       }
     }
     return undecodedBytes;
+  }
+
+  /** Returns whether {@code template} may decode the set, and flags the message if in doubt. */
+  private boolean checkTemplate(Template template, int offset, int limit) {
+    TemplateValidity.State state =
+        sessions.validity.checkDataSet(datagram, domain, template, offset, limit);
+    if (state != TemplateValidity.State.CONFIRMED) {
+      writer.markTemplateUnconfirmed();
+    }
+    return state != TemplateValidity.State.STALE;
   }
 
   private void readTemplateSet(int setId, byte[] data, int offset, int limit)
@@ -185,6 +195,7 @@ final class TemplateDecoder {
         template = sessions.compileTemplate(setId, data, position, limit);
       }
       transaction.stageTemplate(template);
+      sessions.validity.confirmTemplate(datagram, domain, template);
       position += template.definition.length;
     }
   }

@@ -3,6 +3,7 @@ package io.waveline.cluster.pipeline.ingest;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
+import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
 import io.waveline.cluster.segment.FetchResult;
@@ -11,7 +12,6 @@ import io.waveline.cluster.segment.SegmentId;
 import io.waveline.cluster.segment.SegmentKind;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
-import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,14 +21,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers batches of committed windows from the windows' indexes. A message is late only if every
- * index that lists its exporter was read and lacks it. A timely batch of a complete sender needs no
- * index, so any majority can answer it. Up to a few windows are loaded at a time.
+ * index that lists its exporter was read and lacks it. A batch whose hash the manifest lists needs
+ * no index, so any majority can answer it. Up to a few windows are loaded at a time.
  */
 public final class CommitLookup {
   private static final int MAX_LOADED_WINDOWS = 4;
@@ -94,19 +96,30 @@ public final class CommitLookup {
     CommittedWindow commit = state.getRecentWindow(startMs);
     if (commit == null) {
       answerAll(lookup, startMs < state.getFirstWindowStartMs() ? Outcome.LATE : Outcome.EXPIRED);
+    } else if (state.isInGap(startMs)) {
+      // The commit and its manifest are those of the window before the gap.
+      answerAll(lookup, Outcome.LATE);
     } else if (lookup.manifest != null) {
       loadIndexes(lookup, lookup.manifest);
     } else {
-      services
-          .blobs()
-          .fetch(
-              commit.manifestHash(),
-              encoded -> {
-                lookup.manifest = WindowManifest.decode(encoded);
-                loadIndexes(lookup, lookup.manifest);
-              },
-              _ -> answerAll(lookup, Outcome.RETRY));
+      fetchManifest(
+          commit,
+          manifest -> {
+            lookup.manifest = manifest;
+            loadIndexes(lookup, manifest);
+          },
+          () -> answerAll(lookup, Outcome.RETRY));
     }
+  }
+
+  void fetchManifest(
+      CommittedWindow commit, Consumer<WindowManifest> onLoaded, Runnable onFailure) {
+    services
+        .blobs()
+        .fetch(
+            commit.manifestHash(),
+            encoded -> onLoaded.accept(WindowManifest.decode(encoded)),
+            _ -> onFailure.run());
   }
 
   /** Answers batches in order, pausing whenever one needs an index that is not loaded. */
@@ -114,10 +127,9 @@ public final class CommitLookup {
     while (!lookup.batches.isEmpty()) {
       HeldBatch batch = lookup.batches.getFirst();
       List<Part> parts = findParts(manifest, batch);
-      boolean isCounted =
-          batch.isTimely && manifest.completeSenderIds().contains(batch.getSenderId());
+      boolean wasFrozen = manifest.batchHashes().contains(batch.getContentHash());
       for (Part part : parts) {
-        if (!isCounted && !lookup.indexes.containsKey(part.index().id())) {
+        if (!wasFrozen && !lookup.indexes.containsKey(part.index().id())) {
           services
               .segments()
               .fetch(part.index(), result -> addIndex(lookup, manifest, part, result));
@@ -126,9 +138,9 @@ public final class CommitLookup {
       }
       lookup.batches.removeFirst();
       byte[] outcomes =
-          isCounted
-              ? repeatOutcome(batch, Outcome.ACKED)
-              : computeOutcomes(batch, parts, lookup.indexes);
+          batch.computeOutcomes(
+              message -> wasFrozen ? Outcome.ACKED : findOutcome(message, parts, lookup.indexes),
+              manifest.rejected());
       if (parts.stream().allMatch(Part::wasStoredAtCommit)
           || IntStream.range(0, outcomes.length)
               .noneMatch(index -> outcomes[index] == Outcome.ACKED.getCode())) {
@@ -171,12 +183,7 @@ public final class CommitLookup {
 
   private void answerBatch(HeldBatch batch, byte[] outcomes) {
     queuedBytes -= batch.getHeapBytes();
-    for (byte outcome : outcomes) {
-      counters.ackedMessageCount += outcome == Outcome.ACKED.getCode() ? 1 : 0;
-      counters.lateMessageCount += outcome == Outcome.LATE.getCode() ? 1 : 0;
-      counters.expiredMessageCount += outcome == Outcome.EXPIRED.getCode() ? 1 : 0;
-    }
-    batch.sendOutcomes(outcomes);
+    batch.sendOutcomes(outcomes, counters);
   }
 
   private void finishLookup(WindowLookup lookup) {
@@ -208,26 +215,17 @@ public final class CommitLookup {
         .toList();
   }
 
-  private static byte[] computeOutcomes(
-      HeldBatch batch, List<Part> parts, Map<SegmentId, Index> indexes) {
-    List<Index> partIndexes = parts.stream().map(part -> indexes.get(part.index().id())).toList();
-    BinaryWriter outcomes = new BinaryWriter(batch.messageCount);
-    FlowMessage.forEach(
-        batch.messages,
-        message -> outcomes.writeByte(findOutcome(message, parts, partIndexes).getCode()));
-    return outcomes.toByteArray();
-  }
-
-  private static Outcome findOutcome(FlowMessage message, List<Part> parts, List<Index> indexes) {
+  private static Outcome findOutcome(
+      FlowMessage message, List<Part> parts, Map<SegmentId, Index> indexes) {
     Outcome outcome = Outcome.LATE;
-    for (int part = 0; part < parts.size(); part++) {
-      Index index = indexes.get(part);
-      if (index.messageIds().contains(message.hashId())) {
+    for (Part part : parts) {
+      Index index = Objects.requireNonNull(indexes.get(part.index().id()));
+      if (MessageIndex.containsRecords(index.messageIds(), message)) {
         return Outcome.ACKED;
       }
       if (outcome != Outcome.RETRY
           && index.outcomeIfAbsent() != Outcome.LATE
-          && parts.get(part).containsExporter(WindowManifest.computeExporterKey(message))) {
+          && part.containsExporter(WindowManifest.computeExporterKey(message))) {
         outcome = index.outcomeIfAbsent();
       }
     }
@@ -239,7 +237,7 @@ public final class CommitLookup {
       case FetchResult.Unavailable _ -> new Index(LongSet.of(), Outcome.RETRY);
       case FetchResult.Expired _ -> new Index(LongSet.of(), Outcome.EXPIRED);
       case FetchResult.Found(byte[] content) ->
-          new Index(WindowManifest.decodeIndex(content), Outcome.LATE);
+          new Index(MessageIndex.decodeKeys(content), Outcome.LATE);
     };
   }
 }

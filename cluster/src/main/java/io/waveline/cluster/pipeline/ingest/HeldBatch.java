@@ -1,10 +1,17 @@
 package io.waveline.cluster.pipeline.ingest;
 
+import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.client.protocol.Frame;
+import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.client.protocol.FrameCodec;
+import io.waveline.cluster.pipeline.node.PipelineCounters;
+import io.waveline.cluster.pipeline.protocol.MessageIndex;
+import io.waveline.common.BinaryWriter;
+import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A valid batch that has a receipt and awaits its answer. */
 public final class HeldBatch {
@@ -22,7 +29,11 @@ public final class HeldBatch {
   public final int shardIndex;
   public final byte[] messages;
   final int messageCount;
-  final boolean isTimely;
+
+  /** The sum of the sender's id and the messages' index keys. */
+  private long contentHash;
+
+  private boolean hasRejectableMessages;
 
   /** Answers go to all: a repeat on an abandoned connection can arrive after one on the newest. */
   private final List<Connection> connections = new ArrayList<>(1);
@@ -35,7 +46,39 @@ public final class HeldBatch {
     this.shardIndex = batch.shardIndex();
     this.messages = messages;
     this.messageCount = messageCount;
-    this.isTimely = batch.isTimely();
+    contentHash = batch.senderId();
+    FlowMessage.forEach(
+        messages,
+        message -> {
+          contentHash += MessageIndex.computeKey(message);
+          hasRejectableMessages |= RejectedMessages.isRejectable(message);
+        });
+  }
+
+  long getContentHash() {
+    return contentHash;
+  }
+
+  boolean hasRejectableMessages() {
+    return hasRejectableMessages;
+  }
+
+  /**
+   * Returns the outcome codes. {@code findFrozen} gives {@code ACKED} for a message that the step
+   * had.
+   */
+  byte[] computeOutcomes(Function<FlowMessage, Outcome> findFrozen, RejectedMessages rejected) {
+    BinaryWriter outcomes = new BinaryWriter(messageCount);
+    FlowMessage.forEach(
+        messages,
+        message -> {
+          Outcome outcome =
+              rejected.isPossibleCopy(message)
+                  ? Outcome.EXPIRED
+                  : rejected.isConflictingCopy(message) ? Outcome.LATE : findFrozen.apply(message);
+          outcomes.writeByte(outcome.getCode());
+        });
+    return outcomes.toByteArray();
   }
 
   void addConnection(Connection connection) {
@@ -62,9 +105,18 @@ public final class HeldBatch {
     sendFrame(new Frame.Retry(key.requestId()));
   }
 
-  /** {@code outcomes} has one code for each message, or none if all are acknowledged. */
-  void sendOutcomes(byte[] outcomes) {
-    sendFrame(new Frame.Acknowledgement(key.requestId(), outcomes));
+  /** Sends and counts {@code outcomes}, which has one code for each message. */
+  void sendOutcomes(byte[] outcomes, PipelineCounters counters) {
+    int ackedCount = 0;
+    for (byte outcome : outcomes) {
+      ackedCount += outcome == Outcome.ACKED.getCode() ? 1 : 0;
+      counters.lateMessageCount += outcome == Outcome.LATE.getCode() ? 1 : 0;
+      counters.expiredMessageCount += outcome == Outcome.EXPIRED.getCode() ? 1 : 0;
+    }
+    counters.ackedMessageCount += ackedCount;
+    sendFrame(
+        new Frame.Acknowledgement(
+            key.requestId(), ackedCount == messageCount ? new byte[0] : outcomes));
   }
 
   private void sendFrame(Frame frame) {

@@ -154,7 +154,7 @@ public final class IngestServer implements Connection.Handler {
       return;
     }
     if (messageCount == 0) {
-      held.sendOutcomes(new byte[0]);
+      held.sendOutcomes(new byte[0], counters);
     } else if (placement != null) {
       owner.acceptBatch(connection, batch, messageCount);
       pushStatusIfChanged();

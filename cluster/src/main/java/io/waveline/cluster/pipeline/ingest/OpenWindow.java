@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.ingest;
 
+import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
@@ -55,6 +56,9 @@ final class OpenWindow {
   private long heapBytes;
   private long frozenAttempt = NOT_FROZEN;
   private @Nullable Freeze freeze;
+
+  /** Null until the window is committed and its manifest, if needed, is loaded. */
+  @Nullable RejectedMessages rejected;
 
   /** A freeze request that has no answer yet. */
   private final class Freeze {
@@ -247,7 +251,7 @@ final class OpenWindow {
 
   private byte[] encodeAnswer(List<WindowManifest.Part> parts) {
     return new FrozenMessages(
-            parts, batches.values().stream().anyMatch(batch -> batch.messages.length == 0))
+            parts, listCountedBatches().stream().map(HeldBatch::getContentHash).toList())
         .encode();
   }
 

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.ingest;
 
+import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.segment.SegmentContent;
 import io.waveline.cluster.segment.SegmentKind;
@@ -49,7 +50,7 @@ final class SealedSegment {
     return batches;
   }
 
-  /** Returns the identities of the messages, 8 bytes each. */
+  /** Returns the {@link MessageIndex} of the messages. */
   byte[] getMessageIds() {
     return messageIds;
   }
@@ -79,7 +80,7 @@ final class SealedSegment {
       FlowMessage.forEach(
           batch.messages,
           message -> {
-            ids.writeLong(message.hashId());
+            ids.writeLong(MessageIndex.computeKey(message));
             exporterKeys.add(WindowManifest.computeExporterKey(message));
           });
     }

@@ -1,10 +1,12 @@
 package io.waveline.cluster.pipeline.ingest;
 
+import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Attempt;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Windows;
 import io.waveline.runtime.Connection;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -214,21 +217,43 @@ public final class ShardOwner {
       OpenWindow window = windows.pollFirstEntry().getValue();
       lastCommittedBytes = window.getHeapBytes();
       heapBytes -= lastCommittedBytes;
-      for (HeldBatch batch : window.removeUncountedBatches(state.getRecentWindow(startMs))) {
+      CommittedWindow commit = state.isInGap(startMs) ? null : state.getRecentWindow(startMs);
+      for (HeldBatch batch : window.removeUncountedBatches(commit)) {
         if (batch.messages.length == 0 || !lookup.submitBatch(batch)) {
           batch.sendRetry();
         }
       }
       committedWindows.put(startMs, window);
+      loadRejectedMessages(window, commit);
       advanceCopies();
     }
   }
 
+  private void loadRejectedMessages(OpenWindow window, @Nullable CommittedWindow commit) {
+    if (commit == null
+        || window.listCountedBatches().stream().noneMatch(HeldBatch::hasRejectableMessages)) {
+      window.rejected = new RejectedMessages();
+      return;
+    }
+    lookup.fetchManifest(
+        commit,
+        manifest -> {
+          window.rejected = manifest.rejected();
+          advanceCopies();
+        },
+        () -> {
+          window.removeUncountedBatches(null).forEach(HeldBatch::sendRetry);
+          advanceCopies();
+        });
+  }
+
   private void advanceCopies() {
     for (OpenWindow window : committedWindows.values()) {
-      for (HeldBatch batch : window.removeStoredBatches()) {
-        counters.ackedMessageCount += batch.messageCount;
-        batch.sendOutcomes(new byte[0]);
+      RejectedMessages rejected = window.rejected;
+      if (rejected != null) {
+        for (HeldBatch batch : window.removeStoredBatches()) {
+          batch.sendOutcomes(batch.computeOutcomes(_ -> Frame.Outcome.ACKED, rejected), counters);
+        }
       }
     }
     committedWindows.values().removeIf(OpenWindow::isEmpty);

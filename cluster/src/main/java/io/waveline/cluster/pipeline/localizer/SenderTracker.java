@@ -180,14 +180,6 @@ public final class SenderTracker {
     return findDeliveredMs() >= endMs;
   }
 
-  /** Returns the senders whose watermark has reached {@code endMs} in this attempt. */
-  List<Long> listDeliveredIds(long endMs) {
-    return senders.entrySet().stream()
-        .filter(entry -> entry.getValue().watermarkMs >= endMs)
-        .map(entry -> Long.parseUnsignedLong(entry.getKey(), 16))
-        .toList();
-  }
-
   /** Records that {@code elapsedMs} have passed. */
   void advanceTime(long elapsedMs) {
     senders.values().forEach(sender -> sender.silenceMs += elapsedMs);

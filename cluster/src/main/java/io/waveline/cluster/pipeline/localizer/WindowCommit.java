@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.localizer;
 
+import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.analysis.step.WindowResult;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.cluster.blob.BlobStore;
@@ -33,7 +34,11 @@ final class WindowCommit {
   private static final long MAX_OUTPUT_BYTES = BlobStore.MAX_BYTES / 10 * 9;
 
   /** The result of the step, encoded. The checkpoint is compressed, and in one part. */
-  record Output(Verdict verdict, EncodedBlob encodedVerdict, SegmentContent checkpoint) {
+  record Output(
+      Verdict verdict,
+      EncodedBlob encodedVerdict,
+      SegmentContent checkpoint,
+      RejectedMessages rejected) {
     /** {@code failure} is why the window's messages were skipped, if they were. */
     static Output encode(WindowResult result, @Nullable String failure) {
       Verdict verdict = result.verdict();
@@ -50,7 +55,8 @@ final class WindowCommit {
       return new Output(
           verdict,
           EncodedBlob.of(encodedVerdict),
-          SegmentContent.of(List.of(Compression.compress(result.checkpoint()))));
+          SegmentContent.of(List.of(Compression.compress(result.checkpoint()))),
+          result.rejected());
     }
   }
 
@@ -59,7 +65,7 @@ final class WindowCommit {
   private final long startMs;
   private final long frozenAtMs;
   private @Nullable List<Part> parts;
-  private List<Long> completeSenderIds = List.of();
+  private List<Long> batchHashes = List.of();
   private @Nullable InputCheckpoint inputCheckpoint;
   private @Nullable Output output;
   private @Nullable EncodedBlob manifest;
@@ -128,10 +134,9 @@ final class WindowCommit {
         "window {}: {} ({} bytes) {} ms after freezing", startMs, stage, byteCount, getAgeMs());
   }
 
-  /** The watermarks of {@code deliveredSenderIds} had passed the window when it was frozen. */
-  void setMessages(FrozenMessages messages, List<Long> deliveredSenderIds) {
+  void setMessages(FrozenMessages messages) {
     parts = messages.parts();
-    completeSenderIds = messages.hasShedBatches() ? List.of() : deliveredSenderIds;
+    batchHashes = messages.batchHashes();
     logProgress("segments", parts.stream().mapToLong(Part::computeMessageBytes).sum());
     advance();
   }
@@ -172,7 +177,9 @@ final class WindowCommit {
     }
     StoredSegment storedInput = getStoredInput();
     if (manifest == null && parts != null && storedInput != null) {
-      manifest = EncodedBlob.of(new WindowManifest(storedInput, parts, completeSenderIds).encode());
+      manifest =
+          EncodedBlob.of(
+              new WindowManifest(storedInput, parts, batchHashes, stepOutput.rejected()).encode());
     }
     checkpointUpload.startIfNeeded(
         (onSuccess, onFailure) ->

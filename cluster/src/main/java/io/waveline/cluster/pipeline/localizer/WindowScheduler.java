@@ -203,15 +203,12 @@ public final class WindowScheduler {
       WindowCommit window = new WindowCommit(services, assignment.attempt(), startMs);
       frozenWindows.add(window);
       if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE) {
-        List<Long> deliveredIds = senders.listDeliveredIds(openWindowMs);
         root.executeRequest(
             TreeRequest.withoutQuery(TreeRequest.Type.FREEZE, assignment.attempt(), startMs),
             answer ->
-                answer.ifPresent(
-                    encoded ->
-                        window.setMessages(FrozenMessages.decodeAll(encoded), deliveredIds)));
+                answer.ifPresent(encoded -> window.setMessages(FrozenMessages.decodeAll(encoded))));
       } else {
-        window.setMessages(new FrozenMessages(List.of(), false), List.of());
+        window.setMessages(new FrozenMessages(List.of(), List.of()));
       }
       steps.addWindow(window);
     }

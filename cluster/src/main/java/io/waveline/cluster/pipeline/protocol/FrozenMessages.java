@@ -8,14 +8,14 @@ import java.util.List;
 /**
  * The answer of one or more owners to a freeze.
  *
- * @param hasShedBatches whether a batch of the window got a receipt and was dropped
+ * @param batchHashes see {@link WindowManifest#batchHashes}
  */
-public record FrozenMessages(List<WindowManifest.Part> parts, boolean hasShedBatches) {
+public record FrozenMessages(List<WindowManifest.Part> parts, List<Long> batchHashes) {
   public byte[] encode() {
     BinaryWriter encodedParts = new BinaryWriter();
     parts.forEach(part -> part.writeTo(encodedParts));
     return new BinaryWriter()
-        .writeBoolean(hasShedBatches)
+        .writeList(batchHashes, (hash, writer) -> writer.writeLong(hash))
         .writeBytes(encodedParts.toByteArray())
         .toByteArray();
   }
@@ -23,11 +23,12 @@ public record FrozenMessages(List<WindowManifest.Part> parts, boolean hasShedBat
   /** Decodes and joins concatenated answers. */
   public static FrozenMessages decodeAll(byte[] answers) {
     List<WindowManifest.Part> parts = new ArrayList<>();
-    boolean hasShedBatches = false;
+    List<Long> batchHashes = new ArrayList<>();
     for (BinaryReader reader = new BinaryReader(answers); reader.getRemaining() > 0; ) {
-      hasShedBatches |= reader.readBoolean();
+      batchHashes.addAll(reader.readList(BinaryReader::readLong));
       parts.addAll(WindowManifest.Part.readAll(new BinaryReader(reader.readBytes())));
     }
-    return new FrozenMessages(parts, hasShedBatches);
+    return new FrozenMessages(
+        parts, batchHashes.stream().limit(WindowManifest.MAX_BATCH_HASH_COUNT).toList());
   }
 }

@@ -1,12 +1,10 @@
 package io.waveline.cluster.pipeline.protocol;
 
+import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.LittleEndian;
 import io.waveline.flow.FlowMessage;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,14 +16,20 @@ import java.util.TreeMap;
  *
  * @param checkpoint the compressed checkpoint that the window's step started from
  * @param parts one for each owner that had messages
- * @param completeSenderIds the senders of which every {@link Frame.Batch#isTimely timely} batch was
- *     counted
+ * @param batchHashes of frozen batches, whose repeats need no index; at most {@link
+ *     #MAX_BATCH_HASH_COUNT}
+ * @param rejected the frozen messages that the step did not count
  */
 public record WindowManifest(
-    StoredSegment checkpoint, List<Part> parts, List<Long> completeSenderIds) {
-  private static final int VERSION = 2;
+    StoredSegment checkpoint, List<Part> parts, List<Long> batchHashes, RejectedMessages rejected) {
+  public static final int MAX_BATCH_HASH_COUNT = 1 << 15;
 
-  /** Has no complete senders. */
+  private static final int VERSION = 3;
+
+  /** Has sender ids instead of batch hashes, and no rejected messages. */
+  private static final int SENDER_IDS_VERSION = 2;
+
+  /** Has neither sender ids nor batch hashes. */
   private static final int OLDEST_VERSION = 1;
 
   /**
@@ -33,7 +37,7 @@ public record WindowManifest(
    *
    * @param exporterKeys the sorted {@link #computeExporterKey keys} of their exporters, which lead
    *     a lookup to the right index without the attempt's placement
-   * @param index their {@link FlowMessage#hashId identities}, 8 bytes each
+   * @param index their {@link MessageIndex}
    * @param segments their content, and possibly other messages; one without holders was still being
    *     copied at the commit
    * @param bytesByShard their size for each shard index
@@ -108,7 +112,8 @@ public record WindowManifest(
 
   public byte[] encode() {
     BinaryWriter writer = new BinaryWriter().writeByte(VERSION);
-    writer.writeList(completeSenderIds, (id, _) -> writer.writeLong(id));
+    writer.writeList(batchHashes, (hash, _) -> writer.writeLong(hash));
+    rejected.writeTo(writer);
     checkpoint.writeTo(writer);
     parts.forEach(part -> part.writeTo(writer));
     return writer.toByteArray();
@@ -116,19 +121,15 @@ public record WindowManifest(
 
   public static WindowManifest decode(byte[] encoded) {
     BinaryReader reader = new BinaryReader(encoded);
-    List<Long> completeSenderIds =
-        reader.readVersion("manifest", OLDEST_VERSION, VERSION) == OLDEST_VERSION
-            ? List.of()
-            : reader.readList(BinaryReader::readLong);
-    return new WindowManifest(
-        StoredSegment.readFrom(reader), Part.readAll(reader), completeSenderIds);
-  }
-
-  public static LongSet decodeIndex(byte[] content) {
-    LongSet messageIds = new LongOpenHashSet(content.length / Long.BYTES);
-    for (int offset = 0; offset < content.length; offset += Long.BYTES) {
-      messageIds.add(LittleEndian.getLong(content, offset));
+    int version = reader.readVersion("manifest", OLDEST_VERSION, VERSION);
+    if (version == SENDER_IDS_VERSION) {
+      reader.skipBytes(Long.BYTES * reader.readVarInt());
     }
-    return messageIds;
+    List<Long> batchHashes =
+        version == VERSION ? reader.readList(BinaryReader::readLong) : List.of();
+    RejectedMessages rejected =
+        version == VERSION ? RejectedMessages.readFrom(reader) : new RejectedMessages();
+    return new WindowManifest(
+        StoredSegment.readFrom(reader), Part.readAll(reader), batchHashes, rejected);
   }
 }

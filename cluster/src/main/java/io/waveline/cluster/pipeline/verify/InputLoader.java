@@ -1,6 +1,7 @@
 package io.waveline.cluster.pipeline.verify;
 
 import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.segment.FetchResult;
 import io.waveline.cluster.segment.StoredSegment;
@@ -54,7 +55,7 @@ final class InputLoader {
           part.index(),
           true,
           content -> {
-            partIds = WindowManifest.decodeIndex(content);
+            partIds = MessageIndex.decodeKeys(content);
             missingIds.addAll(partIds);
           });
       part.segments()
@@ -137,8 +138,9 @@ final class InputLoader {
     FlowMessage.forEach(
         content,
         message -> {
-          if (selectedIds.contains(message.hashId())) {
-            missingIds.remove(message.hashId());
+          long key = MessageIndex.computeKey(message);
+          if (selectedIds.contains(key)) {
+            missingIds.remove(key);
             message.writeTo(selected);
           }
         });

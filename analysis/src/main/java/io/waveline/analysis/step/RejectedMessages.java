@@ -1,0 +1,75 @@
+package io.waveline.analysis.step;
+
+import io.waveline.analysis.coverage.StreamKey;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The messages of a frozen window that must not be acknowledged, because the step neither counted
+ * their records nor knows that an earlier step did.
+ */
+public final class RejectedMessages {
+  private final SortedMap<StreamKey, SequenceRanges> unknownSequences = new TreeMap<>();
+  private final SortedSet<Long> conflictingRecordHashes = new TreeSet<>();
+
+  /**
+   * Returns whether {@code message} is an sFlow datagram that an earlier window may have counted.
+   */
+  public boolean isPossibleCopy(FlowMessage message) {
+    SequenceRanges sequences =
+        unknownSequences.isEmpty() ? null : unknownSequences.get(DomainMessages.createKey(message));
+    return sequences != null && sequences.contains(message.getSequence());
+  }
+
+  /**
+   * Returns whether a provisional copy with other records was counted instead of {@code message}.
+   */
+  public boolean isConflictingCopy(FlowMessage message) {
+    return !conflictingRecordHashes.isEmpty()
+        && conflictingRecordHashes.contains(message.hashRecords());
+  }
+
+  /** Returns false if no step can reject {@code message}. */
+  public static boolean isRejectable(FlowMessage message) {
+    return message.getProtocol() == ExportProtocol.SFLOW5 || message.isProvisional();
+  }
+
+  void addPossibleCopy(StreamKey key, long sequence) {
+    unknownSequences.computeIfAbsent(key, _ -> new SequenceRanges()).addSequence(sequence);
+  }
+
+  void addConflictingCopy(FlowMessage message) {
+    conflictingRecordHashes.add(message.hashRecords());
+  }
+
+  /** Adds the messages of other exporters. */
+  void addAll(RejectedMessages other) {
+    unknownSequences.putAll(other.unknownSequences);
+    conflictingRecordHashes.addAll(other.conflictingRecordHashes);
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        unknownSequences.entrySet(),
+        (entry, _) -> {
+          entry.getKey().writeTo(writer);
+          entry.getValue().writeTo(writer);
+        });
+    writer.writeList(conflictingRecordHashes, (hash, _) -> writer.writeLong(hash));
+  }
+
+  public static RejectedMessages readFrom(BinaryReader reader) {
+    RejectedMessages rejected = new RejectedMessages();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      rejected.unknownSequences.put(StreamKey.readFrom(reader), SequenceRanges.readFrom(reader));
+    }
+    rejected.conflictingRecordHashes.addAll(reader.readList(BinaryReader::readLong));
+    return rejected;
+  }
+}

@@ -1,0 +1,92 @@
+package io.waveline.analysis.step;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The counted datagrams of an sFlow stream between two restarts of its numbering: all their
+ * sequence numbers, and the fingerprints of the newest and of a logarithmic number of the others.
+ */
+final class SequenceEpoch {
+  private static final int MAX_RANGE_COUNT = 16;
+
+  /** Retained at the start of a range, where the numbers of a restarted agent enter it. */
+  private static final int RANGE_START_FINGERPRINT_COUNT = 2;
+
+  /** Fingerprints for each doubling of the distance from number 0, and from the head. */
+  private static final int FINGERPRINTS_PER_OCTAVE = 4;
+
+  final SequenceRanges sequences;
+
+  /** The number that was counted last. */
+  long headSequence;
+
+  /** The windows since a datagram was added. */
+  int idleWindowCount;
+
+  /** Sorted, except between {@link #addDatagram} and {@link #limitSize}. */
+  private List<Fingerprint> fingerprints = new ArrayList<>();
+
+  SequenceEpoch(SequenceRanges sequences) {
+    this.sequences = sequences;
+  }
+
+  boolean hasFingerprint(Fingerprint datagram) {
+    return Collections.binarySearch(fingerprints, datagram) >= 0;
+  }
+
+  /** Returns whether the fingerprint of a datagram with the same number is retained. */
+  boolean canCompare(Fingerprint datagram) {
+    return Collections.binarySearch(
+            fingerprints, datagram, Comparator.comparingLong(Fingerprint::sequence))
+        >= 0;
+  }
+
+  long measureDistance(long sequence) {
+    return Math.abs(sequence - headSequence);
+  }
+
+  void addSequence(long sequence) {
+    sequences.addSequence(sequence);
+    headSequence = sequence;
+    idleWindowCount = 0;
+  }
+
+  void addDatagram(Fingerprint datagram) {
+    addSequence(datagram.sequence());
+    fingerprints.add(datagram);
+  }
+
+  /** Retains all fingerprints only within {@code recentCount} numbers of the head. */
+  void limitSize(int recentCount) {
+    sequences.limitRangeCount(MAX_RANGE_COUNT, headSequence);
+    fingerprints.removeIf(fingerprint -> !isRetained(fingerprint.sequence(), recentCount));
+    Collections.sort(fingerprints);
+  }
+
+  private boolean isRetained(long sequence, int recentCount) {
+    long distance = measureDistance(sequence);
+    long stride = Long.highestOneBit(Math.min(sequence, distance) / FINGERPRINTS_PER_OCTAVE);
+    return distance < recentCount
+        || sequence % Math.max(1, stride) == 0
+        || sequence - sequences.getRangeStart(sequence) < RANGE_START_FINGERPRINT_COUNT;
+  }
+
+  void writeTo(BinaryWriter writer) {
+    sequences.writeTo(writer);
+    Fingerprint.writeAll(
+        fingerprints, writer.writeVarLong(headSequence).writeVarLong(idleWindowCount));
+  }
+
+  static SequenceEpoch readFrom(BinaryReader reader) {
+    SequenceEpoch epoch = new SequenceEpoch(SequenceRanges.readFrom(reader));
+    epoch.headSequence = reader.readVarLong();
+    epoch.idleWindowCount = reader.readVarInt();
+    epoch.fingerprints = Fingerprint.readAll(reader);
+    return epoch;
+  }
+}

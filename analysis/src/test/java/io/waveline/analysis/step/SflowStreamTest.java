@@ -1,0 +1,111 @@
+package io.waveline.analysis.step;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.step.SflowStream.Novelty;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Uses the smallest number of recent fingerprints, as in the largest fabrics. */
+class SflowStreamTest {
+  private SflowStream stream = new SflowStream();
+
+  @Property(seed = "1", tries = 100)
+  void countsEachDatagramOnceDespiteLossAndADelayedPartner(@ForAll long seed) {
+    stream = new SflowStream();
+    Random random = new Random(seed);
+    int rate = random.nextInt(1, 300);
+    int delayWindows = random.nextInt(1, 40);
+    long firstSequence = random.nextLong(1L << 32);
+    List<List<Fingerprint>> windows = new ArrayList<>();
+    for (int window = 0; window < 60; window++) {
+      windows.add(
+          createDatagrams(0, firstSequence + (long) window * rate, rate).stream()
+              .filter(_ -> random.nextInt(20) > 0)
+              .toList());
+      List<Fingerprint> copies =
+          window < delayWindows ? List.of() : windows.get(window - delayWindows);
+
+      assertThat(countWindow(copies, windows.getLast())).isEqualTo(windows.getLast());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 300", "5000, 1", "4294957296, 0"})
+  void countsARestartedAgentThroughAllItsEarlierNumbers(long firstSequence, long restartSequence) {
+    countWindow(createDatagrams(0, firstSequence, 10_000), List.of());
+
+    for (int window = 0; window < 200; window++) {
+      List<Fingerprint> datagrams = createDatagrams(1, restartSequence + 100L * window, 100);
+      assertThat(countWindow(datagrams, List.of())).isEqualTo(datagrams);
+    }
+  }
+
+  @Test
+  void separatesCopiesFromBeforeARestartFromNewDatagrams() {
+    countWindow(createDatagrams(0, 1, 100_000), List.of());
+
+    for (int window = 0; window < 10; window++) {
+      List<Fingerprint> datagrams = createDatagrams(1, 1 + 100L * window, 100);
+      assertThat(countWindow(datagrams, createDatagrams(0, 99_000 + 100L * window, 100)))
+          .isEqualTo(datagrams);
+    }
+  }
+
+  @Test
+  void countsTwoNumberingsOfOneSubAgent() {
+    countWindow(createDatagrams(0, 1, 120), List.of());
+
+    for (int window = 0; window < 50; window++) {
+      assertThat(
+              countWindow(
+                  createDatagrams(1, 1 + 100L * window, 100),
+                  createDatagrams(0, 121 + 100L * window, 100)))
+          .hasSize(200);
+    }
+  }
+
+  @Test
+  void countsDatagramsWithAConstantNumberOnce() {
+    List<Fingerprint> previous = List.of();
+    for (int window = 0; window < 50; window++) {
+      List<Fingerprint> datagrams =
+          List.of(new Fingerprint(0, 2 * window), new Fingerprint(0, 2 * window + 1));
+      assertThat(countWindow(previous, datagrams)).isEqualTo(datagrams);
+      previous = datagrams;
+    }
+  }
+
+  private List<Fingerprint> countWindow(List<Fingerprint> first, List<Fingerprint> second) {
+    List<Fingerprint> datagrams = Stream.concat(first.stream(), second.stream()).sorted().toList();
+    List<Novelty> novelties = stream.classifyDatagrams(datagrams);
+    List<Fingerprint> counted =
+        IntStream.range(0, datagrams.size())
+            .filter(index -> novelties.get(index) == Novelty.NEW)
+            .mapToObj(datagrams::get)
+            .toList();
+    stream.addDatagrams(counted);
+    stream.finishWindow(16);
+    BinaryWriter writer = new BinaryWriter();
+    stream.writeTo(writer);
+    assertThat(writer.size()).isLessThan(2_000);
+    stream = SflowStream.readFrom(new BinaryReader(writer.toByteArray()));
+    return counted;
+  }
+
+  private static List<Fingerprint> createDatagrams(int hash, long firstSequence, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new Fingerprint(firstSequence + index, hash))
+        .toList();
+  }
+}

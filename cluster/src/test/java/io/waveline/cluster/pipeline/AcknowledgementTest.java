@@ -1,0 +1,149 @@
+package io.waveline.cluster.pipeline;
+
+import static io.waveline.client.protocol.Frame.Outcome.ACKED;
+import static io.waveline.client.protocol.Frame.Outcome.EXPIRED;
+import static io.waveline.client.protocol.Frame.Outcome.LATE;
+import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.client.protocol.Frame;
+import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.common.IpAddress;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.FlowRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A message is acknowledged exactly if a window counted its records. */
+class AcknowledgementTest {
+  private final PipelineCluster cluster = new PipelineCluster(3);
+
+  @Test
+  void refusesMessagesOfAGapToASenderThatDeliveredTheWindowBeforeIt() {
+    TestSender live = cluster.startSender("live", 0, 32);
+    TestSender cut = cluster.startSender("cut", 32, 64);
+    cut.advanceWatermark(15);
+    live.sendWindows(0, 1);
+    live.advanceWatermark(15);
+    cluster.waitUntil(() -> cut.sender.getCommittedMs() == getWindowStartMs(15));
+
+    cluster.simulation.getNetwork().isolate(List.of("cut"));
+    cut.sendWindows(20, 22);
+    live.advanceWatermark(40);
+    cluster.waitUntil(() -> live.sender.getCommittedMs() == getWindowStartMs(40));
+    cluster.simulation.runFor(15_000);
+    cluster.simulation.getNetwork().heal();
+    cluster.waitUntil(cut::isResolved);
+
+    assertThat(cut.getOutcomeCounts()).isEqualTo(Map.of(LATE, 2 * 32));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 300, 3, 0, LATE",
+    "1, 200, 3, 0, LATE",
+    "3, 0, 0, 300, ACKED",
+    "1, 200, 1, 200, ACKED"
+  })
+  void acknowledgesARepeatOnlyIfItsRecordsWereCounted(
+      int countedRecords,
+      int countedUndecodedBytes,
+      int repeatedRecords,
+      int repeatedUndecodedBytes,
+      Frame.Outcome expected) {
+    deliverWindow(-1, createSflowMessages(-1, 1, 1));
+    deliverWindow(
+        0,
+        List.of(
+            createMessage(ExportProtocol.IPFIX, 0, 1, 7, countedRecords, countedUndecodedBytes)));
+
+    assertThat(
+            deliverWindow(
+                0,
+                List.of(
+                    createMessage(
+                        ExportProtocol.IPFIX, 0, 1, 7, repeatedRecords, repeatedUndecodedBytes))))
+        .isEqualTo(Map.of(expected, 1));
+    assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void acknowledgesOnlyTheCountedOneOfTwoPartlyDecodedCopies() {
+    FlowMessage discarded = createMessage(ExportProtocol.IPFIX, 0, 1, 7, 1, 200);
+
+    assertThat(
+            deliverWindow(
+                0, List.of(discarded, createMessage(ExportProtocol.IPFIX, 0, 1, 7, 2, 100))))
+        .isEqualTo(Map.of(ACKED, 1, LATE, 1));
+    assertThat(deliverWindow(0, List.of(discarded))).isEqualTo(Map.of(LATE, 1));
+    assertThat(cluster.getWindowLine(0).recordCount()).isEqualTo(2);
+  }
+
+  @Test
+  void countsSflowDatagramsOfARestartedAgent() {
+    deliverWindow(0, createSflowMessages(0, 80, 1));
+
+    assertThat(deliverWindow(1, createSflowMessages(1, 50, 2))).isEqualTo(Map.of(ACKED, 50));
+    assertThat(cluster.getWindowLine(1).recordCount()).isEqualTo(50);
+  }
+
+  @Test
+  void countsNoDelayedSflowCopyAndAcknowledgesOnlyTheRecognizedOnes() {
+    deliverWindow(0, createSflowMessages(0, 3_000, 1));
+
+    Map<Frame.Outcome, Integer> outcomes = deliverWindow(9, createSflowMessages(9, 3_000, 1));
+
+    assertThat(cluster.getWindowLine(9).recordCount()).isZero();
+    assertThat(outcomes).containsOnlyKeys(ACKED, EXPIRED);
+    assertThat(deliverWindow(9, createSflowMessages(9, 3_000, 1))).isEqualTo(outcomes);
+    assertThat(cluster.verifyWindow(0, 9).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  private Map<Frame.Outcome, Integer> deliverWindow(int window, List<FlowMessage> messages) {
+    TestSender sender = cluster.startSender();
+    messages.forEach(sender::addMessage);
+    sender.advanceWatermark(window + 1);
+    AtomicBoolean isFinished = new AtomicBoolean();
+    sender.sender.finish(() -> isFinished.set(true));
+    cluster.waitUntil(isFinished::get);
+    return sender.getOutcomeCounts();
+  }
+
+  private static List<FlowMessage> createSflowMessages(int window, int count, long payloadHash) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(
+            sequence -> createMessage(ExportProtocol.SFLOW5, window, sequence, payloadHash, 1, 0))
+        .toList();
+  }
+
+  private static FlowMessage createMessage(
+      ExportProtocol protocol,
+      int window,
+      int sequence,
+      long payloadHash,
+      int recordCount,
+      int undecodedBytes) {
+    IpAddress exporter = IpAddress.parse("10.1.0.0");
+    FlowMessageWriter writer =
+        new FlowMessageWriter()
+            .start(
+                protocol,
+                exporter.high(),
+                exporter.low(),
+                0,
+                0,
+                sequence,
+                getWindowStartMs(window));
+    for (int index = 0; index < recordCount; index++) {
+      writer.addRecord(new FlowRecord());
+    }
+    return writer.finish(payloadHash, 1, undecodedBytes);
+  }
+}

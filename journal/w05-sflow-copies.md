@@ -1,0 +1,21 @@
+# W5: sFlow counted twice in a relay pair
+
+Found by an independent model testing the relay.
+
+**Symptom.** With one relay paused for 16 s, 5,912 records were sent and 6,880 counted. With a clock 20 s ahead, all counted twice.
+
+**Cause.** A relay dates sFlow by its own clock, and counted sequence numbers were kept for two windows.
+
+**Fix.** A hash for every datagram is too large: 150,000 datagrams a second would add 45 MB of checkpoint for each minute. But an
+agent's counted numbers form a few ranges however long it runs, so `SflowHistory` keeps them all. What remains is to tell a restart
+from a copy. For that it keeps the hashes of the newest datagrams, and four for each doubling of the distance from the newest and from
+number 0. A datagram without a hash to compare follows its nearest neighbour that has one. If that is no restart, it is not counted,
+and is answered `expired` through the manifest, since nothing proves that it is a copy.
+
+**Cost.** A new checkpoint section, also sent with the first query: under 2 KB for each agent, and up to 330 KB of recent hashes in
+all. Earlier checkpoints supply their two windows of numbers. A restarted agent that is first heard at number n can have about n / 4
+datagrams refused, if no window before then reaches a retained hash.
+
+**Limits.** Numbers are forgotten a day after their agent restarted or fell silent. An agent with a constant number is remembered for 16 windows.
+
+**Tests.** `AcknowledgementTest.countsNoDelayedSflowCopyAndAcknowledgesOnlyTheRecognizedOnes`, `SflowStreamTest`.
