@@ -59,6 +59,12 @@ final class RouteFeedTest {
   }
 
   @Test
+  void requestMustEndWithAWatermark() {
+    assertThatThrownBy(() -> openFeed(FEED).readRequest())
+        .hasMessageContaining("must end with a watermark line");
+  }
+
+  @Test
   void readThroughStopsAtTheRequestedTime() throws IOException {
     RouteFeedReader reader = openFeed(FEED);
     assertThat(reader.readThrough(999).getUpdateCount()).isZero();

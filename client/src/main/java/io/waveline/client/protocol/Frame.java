@@ -1,12 +1,10 @@
 package io.waveline.client.protocol;
 
-import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -90,19 +88,12 @@ public sealed interface Frame {
       if (encoding != RouteEncoding.JSON_LINES) {
         return RouteBatch.decode(content);
       }
-      List<RouteBatch> batches = new ArrayList<>();
       try (RouteFeedReader reader =
           new RouteFeedReader("routes", new ByteArrayInputStream(content), null)) {
-        for (RouteBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-          batches.add(batch);
-        }
+        return reader.readRequest();
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
-      if (batches.isEmpty()) {
-        throw new InvalidInputException("routes: expected at least a watermark line");
-      }
-      return RouteBatch.concatenate(batches);
     }
   }
 

@@ -442,6 +442,9 @@ public final class ClusterState {
       return false;
     }
     restoreSnapshot(restore.snapshot());
+    if (restore.expectsFullTables()) {
+      routes.markRestored();
+    }
     setRestoreMs(Math.max(restoreMs, restore.timeMs()));
     assignment = null;
     attemptFenced = true;

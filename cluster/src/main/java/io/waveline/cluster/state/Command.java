@@ -38,8 +38,15 @@ public sealed interface Command {
    * Initializes the cluster from a {@link Backup}. Refused if there is a topology. Attempts,
    * offsets, sequence numbers and advisory ids continue above {@code timeMs}, the Unix time of the
    * restore: none advances as fast as that clock, so those issued after the backup are lower.
+   *
+   * @param expectsFullTables whether full tables replace the backup's routes; false in entries of
+   *     earlier releases
    */
-  record Restore(byte[] snapshot, long timeMs) implements Command {}
+  record Restore(byte[] snapshot, long timeMs, boolean expectsFullTables) implements Command {
+    public Restore(byte[] snapshot, long timeMs) {
+      this(snapshot, timeMs, /* expectsFullTables= */ true);
+    }
+  }
 
   /**
    * Adds route updates and advances the watermark of {@code regions}, or of the whole fabric if

@@ -107,7 +107,11 @@ final class CommandCodec {
       case Command.ActivateAnalysis activate ->
           writer.writeByte(ACTIVATE_ANALYSIS).writeVarLong(activate.version());
       case Command.Restore restore ->
-          writer.writeByte(RESTORE).writeBytes(restore.snapshot()).writeLong(restore.timeMs());
+          writer
+              .writeByte(RESTORE)
+              .writeBytes(restore.snapshot())
+              .writeLong(restore.timeMs())
+              .writeBoolean(restore.expectsFullTables());
       case Command.SupersedeAlarm supersede ->
           writer
               .writeByte(SUPERSEDE_ALARM)
@@ -177,7 +181,11 @@ final class CommandCodec {
               reader.readBoolean(),
               reader.readBytes());
       case ACTIVATE_ANALYSIS -> new Command.ActivateAnalysis(reader.readVarInt());
-      case RESTORE -> new Command.Restore(reader.readBytes(), reader.readLong());
+      case RESTORE ->
+          new Command.Restore(
+              reader.readBytes(),
+              reader.readLong(),
+              reader.getRemaining() > 0 && reader.readBoolean());
       case SUPERSEDE_ALARM ->
           new Command.SupersedeAlarm(
               reader.readString(),

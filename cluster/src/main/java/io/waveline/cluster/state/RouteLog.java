@@ -131,6 +131,10 @@ public final class RouteLog {
     regionWatermarksMs.clear();
   }
 
+  void markRestored() {
+    entries.add(new Entry(watermarkMs, new RoutePayload.Restore()));
+  }
+
   boolean compact(Snapshot snapshot) {
     if (snapshot.fromWindowMs() != getLiveFromMs()
         || snapshot.entryCount() <= getFirstEntryIndex()

@@ -19,11 +19,15 @@ public sealed interface RoutePayload {
   /** No batch: the history takes its watermark back to {@code timeMs}. */
   record Rewind(long timeMs) implements RoutePayload {}
 
+  /** No batch: the routes so far are those of a backup, which full tables replace. */
+  record Restore() implements RoutePayload {}
+
   default void writeTo(BinaryWriter writer) {
     switch (this) {
       case Empty _ -> writer.writeByte(0);
       case Inline inline -> writer.writeByte(1).writeBytes(inline.encodedBatch());
       case Stored stored -> stored.hash().writeTo(writer.writeByte(2));
+      case Restore _ -> writer.writeByte(4);
       case Rewind rewind -> writer.writeByte(3).writeLong(rewind.timeMs());
     }
   }
@@ -35,6 +39,7 @@ public sealed interface RoutePayload {
       case 1 -> new Inline(reader.readBytes());
       case 2 -> new Stored(ContentHash.readFrom(reader));
       case 3 -> new Rewind(reader.readLong());
+      case 4 -> new Restore();
       default -> throw new InvalidInputException("unknown route payload kind " + kind);
     };
   }

@@ -198,6 +198,14 @@ public final class RoutingReplica {
             return history.getWatermarkMs();
           },
           watermarkMs -> recordApplied(1, watermarkMs));
+    } else if (first.payload() instanceof RoutePayload.Restore) {
+      runJob(
+          () -> {
+            history.advanceWatermark(first.previousWatermarkMs());
+            history.markRestored();
+            return history.getWatermarkMs();
+          },
+          watermarkMs -> recordApplied(1, watermarkMs));
     } else {
       applyBatches(
           pending.stream()

@@ -10,6 +10,8 @@ import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -22,8 +24,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns link events into a route feed. The date of the full tables is fixed, 0 by default, so a
- * restart that reads the events again repeats only lines that a cluster ignores.
+ * Turns link events into a route feed. The stated time of each line depends on the events alone,
+ * not on when they arrive, so a restart that reads the events again repeats only lines that a
+ * cluster ignores.
  */
 public final class DerivedRouteFeed {
   private static final long WATERMARK_INTERVAL_MS = 1000;
@@ -33,8 +36,10 @@ public final class DerivedRouteFeed {
   private final RouteFeedWriter writer;
   private final Consumer<String> warnings;
 
-  /** The time of the events whose routes are not written yet. */
-  private long pendingTimeMs;
+  /** The events that no watermark has followed yet, in time order. */
+  private final Deque<LinkEvent> pendingEvents = new ArrayDeque<>();
+
+  private long startMs;
 
   private long watermarkMs = -1;
 
@@ -50,7 +55,7 @@ public final class DerivedRouteFeed {
    * before any other method.
    */
   public void setStartMs(long timeMs) {
-    pendingTimeMs = timeMs;
+    startMs = timeMs;
   }
 
   /**
@@ -66,7 +71,7 @@ public final class DerivedRouteFeed {
             && prefixesByDevice
                 .computeIfAbsent(device, _ -> new HashSet<>())
                 .add(update.prefix())) {
-          writer.writeUpdate(new RouteUpdate(pendingTimeMs, device, update.prefix(), new int[0]));
+          writer.writeUpdate(new RouteUpdate(startMs, device, update.prefix(), new int[0]));
         }
       }
     }
@@ -77,12 +82,12 @@ public final class DerivedRouteFeed {
     for (LinkEvent event = events.readEvent(); event != null; event = events.readEvent()) {
       acceptEvent(event);
     }
-    writeWatermark(pendingTimeMs);
+    finishFeed();
   }
 
   /**
-   * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock whenever the
-   * input has been idle for a second. A backlog of old events is therefore never overtaken.
+   * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock every second.
+   * While events arrive, it stays before the latest, so it does not overtake a backlog.
    */
   public void followEvents(LinkEventReader events, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
@@ -91,15 +96,18 @@ public final class DerivedRouteFeed {
       Thread.ofVirtual().start(nextEvent);
       LinkEvent event = waitForEvent(nextEvent, clock, maxDelayMs);
       if (event == null) {
-        writeWatermark(pendingTimeMs);
+        finishFeed();
         return;
       }
-      // Events are in time order, so one event also completes the time before it.
-      long completeTimeMs = Math.min(event.timeMs() - 1, clock.millis() - maxDelayMs);
-      if (completeTimeMs >= watermarkMs + WATERMARK_INTERVAL_MS) {
+      acceptEvent(event);
+      // An event completes the time before it. A late one must not delay the watermark.
+      long completeTimeMs =
+          Math.min(
+              event.timeMs() < watermarkMs ? Long.MAX_VALUE : event.timeMs() - 1,
+              clock.millis() - maxDelayMs);
+      if (completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
         writeWatermark(completeTimeMs);
       }
-      acceptEvent(event);
     }
   }
 
@@ -130,27 +138,44 @@ public final class DerivedRouteFeed {
           "the event of link '%s' at time_ms %d arrived after watermark %d and takes effect then"
               .formatted(topology.getLinkId(event.link()), event.timeMs(), watermarkMs));
     }
-    long timeMs = Math.max(event.timeMs(), watermarkMs + 1);
-    if (timeMs > pendingTimeMs) {
-      writePendingUpdates();
-      pendingTimeMs = timeMs;
-    }
-    routes.setLinkState(event.link(), event.isUp());
+    pendingEvents.add(event);
   }
 
-  /** Does nothing while an event that is later than {@code timeMs} is pending. */
+  private void finishFeed() throws IOException {
+    writeWatermark(
+        pendingEvents.isEmpty()
+            ? startMs
+            : Math.max(Math.max(startMs, watermarkMs + 1), pendingEvents.getLast().timeMs()));
+  }
+
+  /** Writes the routes up to {@code timeMs}, and then the watermark. */
   private void writeWatermark(long timeMs) throws IOException {
-    if (timeMs > watermarkMs && timeMs >= pendingTimeMs) {
-      writePendingUpdates();
-      watermarkMs = timeMs;
-      writer.writeWatermark(timeMs);
-      writer.flush();
+    if (timeMs <= watermarkMs || timeMs < startMs) {
+      return;
+    }
+    if (watermarkMs < startMs) {
+      writeUpdates(startMs);
+    }
+    while (hasEventThrough(timeMs)) {
+      writeUpdates(Math.max(startMs, pendingEvents.getFirst().timeMs()));
+    }
+    watermarkMs = timeMs;
+    writer.writeWatermark(timeMs);
+    writer.flush();
+  }
+
+  /** Applies the events up to {@code statedTimeMs}, and writes the routes that they change. */
+  private void writeUpdates(long statedTimeMs) throws IOException {
+    while (hasEventThrough(statedTimeMs)) {
+      LinkEvent event = pendingEvents.remove();
+      routes.setLinkState(event.link(), event.isUp());
+    }
+    for (RouteUpdate update : routes.deriveUpdates(statedTimeMs)) {
+      writer.writeUpdate(update.withTimeMs(Math.max(statedTimeMs, watermarkMs + 1)));
     }
   }
 
-  private void writePendingUpdates() throws IOException {
-    for (RouteUpdate update : routes.deriveUpdates(pendingTimeMs)) {
-      writer.writeUpdate(update);
-    }
+  private boolean hasEventThrough(long timeMs) {
+    return !pendingEvents.isEmpty() && pendingEvents.getFirst().timeMs() <= timeMs;
   }
 }

@@ -6,6 +6,8 @@ import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One device's routes over time, immutable: rows sorted by prefix and then by time. Each row
@@ -33,6 +35,30 @@ final class DeviceRoutes {
 
   int size() {
     return prefixes.length;
+  }
+
+  /** Returns the next hops of {@code prefix} after all changes. */
+  NextHops findLatestNextHops(Prefix prefix) {
+    int row = Arrays.binarySearch(prefixes, prefix);
+    if (row < 0) {
+      return NextHops.WITHDRAWN;
+    }
+    while (!isLatestRow(row)) {
+      row++;
+    }
+    return nextHops[row];
+  }
+
+  /** Returns the prefixes that have next hops after all changes, ascending. */
+  List<Prefix> listLatestPrefixes() {
+    return IntStream.range(0, size())
+        .filter(row -> isLatestRow(row) && !nextHops[row].equals(NextHops.WITHDRAWN))
+        .mapToObj(row -> prefixes[row])
+        .toList();
+  }
+
+  private boolean isLatestRow(int row) {
+    return row + 1 == size() || !prefixes[row + 1].equals(prefixes[row]);
   }
 
   /** Counts the times of change up to timeMs; the routes are equal wherever the count is. */

@@ -3,17 +3,21 @@ package io.waveline.fabric.forwarding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.IndexGroups;
+import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
+import io.waveline.fabric.routes.RouteUpdate;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +25,32 @@ import org.jspecify.annotations.Nullable;
  * belong to one thread at a time; the views that it returns may be shared.
  */
 public final class RoutingHistory {
-  /** Version 1 lacks the update times. */
-  private static final int VERSION = 2;
+  /** Version 1 lacks the update times, and version 2 everything after them. */
+  private static final int VERSION = 3;
+
+  /** With more withdrawn entries than this, those beyond the retention time are discarded. */
+  private static final int MAX_WITHDRAWAL_COUNT = 100_000;
+
+  private static final long WITHDRAWAL_RETENTION_MS = 3_600_000;
+  private static final long WITHDRAWAL_CHECK_PERIOD_MS = 600_000;
 
   private final Map<String, RouteSlot> slotByDeviceName = new HashMap<>();
   private final List<RouteSlot> slots = new ArrayList<>();
+  private final PendingUpdates pendingUpdates = new PendingUpdates();
+  private RestorePhase restorePhase = RestorePhase.NONE;
+  private long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
   private long watermarkMs = Long.MIN_VALUE;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
+
+  /** Snapshots store the name. */
+  private enum RestorePhase {
+    NONE,
+    /** Every update since the restore changed a route, as in a feed without full tables. */
+    AWAITING_TABLES,
+    /** The next batch that names a device has its full table. */
+    RECEIVING_TABLES
+  }
 
   /** The routes of one device. The compiler reads them without a lookup by name. */
   static final class RouteSlot {
@@ -47,8 +69,8 @@ public final class RoutingHistory {
   }
 
   public static RoutingHistory decode(byte[] encoded) {
-    int version = new BinaryReader(encoded).readByte() == 1 ? 1 : VERSION;
-    BinaryReader reader = new BinaryReader(encoded).requireVersion("routing history", version);
+    BinaryReader reader = new BinaryReader(encoded);
+    int version = reader.readVersion("routing history", 1, VERSION);
     RoutingHistory history = new RoutingHistory();
     history.watermarkMs = reader.readLong();
     history.retainedFromMs = reader.readLong();
@@ -57,15 +79,23 @@ public final class RoutingHistory {
         changes,
         (slot, rows, start, end) ->
             slot.routes = slot.routes.merge(changes, rows, start, end, Long.MIN_VALUE));
-    if (version == VERSION) {
+    if (version >= 2) {
       RouteColumns times = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
       history.groupRows(
           times, (slot, rows, start, end) -> slot.updateTimes.recordRows(times, rows, start, end));
     }
+    if (version >= 3) {
+      history.pendingUpdates.restoreFrom(reader);
+      history.restorePhase = RestorePhase.valueOf(reader.readString());
+      history.nextWithdrawalCheckMs = reader.readLong();
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        history.getSlot(reader.readString()).updateTimes.retainedFromMs = reader.readLong();
+      }
+    }
     return history;
   }
 
-  /** Returns an uncompressed snapshot that does not depend on how the updates were batched. */
+  /** Returns an uncompressed snapshot. */
   public byte[] encode() {
     RouteColumns columns = new RouteColumns();
     RouteColumns times = new RouteColumns();
@@ -82,6 +112,12 @@ public final class RoutingHistory {
         new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeLong(retainedFromMs);
     columns.writeTo(writer);
     times.writeTo(writer);
+    pendingUpdates.writeTo(writer);
+    writer.writeString(restorePhase.name()).writeLong(nextWithdrawalCheckMs);
+    writer.writeList(
+        slots.stream().filter(slot -> slot.updateTimes.retainedFromMs > Long.MIN_VALUE).toList(),
+        (slot, _) ->
+            writer.writeString(slot.deviceName).writeLong(slot.updateTimes.retainedFromMs));
     return writer.toByteArray();
   }
 
@@ -91,22 +127,52 @@ public final class RoutingHistory {
   }
 
   /**
-   * Adds the updates and leaves the watermark. Of a device's updates for one prefix, the one with
-   * the latest time stays in force, so a repeated batch has no effect. The routes up to the
-   * watermark never change: an update at or before it takes effect 1 ms after it.
+   * Adds the updates and leaves the watermark. An update takes effect at its time, or 1 ms after
+   * the watermark if that is later, so the routes up to the watermark never change. Of the updates
+   * of one device and prefix that have taken effect, the one with the latest stated time is in
+   * force.
    */
   public void addUpdates(RouteBatch batch) {
-    RouteColumns columns = batch.getColumns();
-    groupRows(
-        columns,
-        (slot, rows, start, end) -> {
-          int newEnd = slot.updateTimes.recordRows(columns, rows, start, end);
-          slot.routes = slot.routes.merge(columns, rows, start, newEnd, watermarkMs + 1);
-        });
+    if (batch.isVersion1()) {
+      // Logged batches of that version keep the effect that published windows depend on.
+      mergeUpdates(batch, watermarkMs + 1);
+      return;
+    }
+    discardWithdrawals();
+    if (restorePhase != RestorePhase.NONE) {
+      pendingUpdates.addBatch(createRestoreWithdrawals(batch));
+    }
+    pendingUpdates.addBatch(batch);
+    mergePendingUpdates(watermarkMs + 1);
   }
 
   public void advanceWatermark(long timeMs) {
-    watermarkMs = Math.max(watermarkMs, timeMs);
+    if (timeMs > watermarkMs) {
+      // No later arrival can take effect before timeMs + 1.
+      mergePendingUpdates(Math.max(timeMs, timeMs + 1));
+      watermarkMs = timeMs;
+    }
+  }
+
+  /**
+   * Marks all routes as restored from a backup. Any update replaces such a route, and full tables
+   * withdraw those that they omit.
+   */
+  public void markRestored() {
+    rewindWatermark(watermarkMs);
+    slots.forEach(slot -> slot.updateTimes.markRestored(slot.routes));
+    restorePhase = RestorePhase.AWAITING_TABLES;
+  }
+
+  /**
+   * Makes the views of this history equal those of {@code source}, and keeps the compiled tables
+   * that remain valid. Updates must not be added to this history.
+   */
+  public void copyRoutesFrom(RoutingHistory source) {
+    slots.forEach(slot -> slot.routes = DeviceRoutes.EMPTY);
+    source.slots.forEach(slot -> getSlot(slot.deviceName).routes = slot.routes);
+    watermarkMs = source.watermarkMs;
+    retainedFromMs = source.retainedFromMs;
   }
 
   /**
@@ -114,6 +180,8 @@ public final class RoutingHistory {
    * further update replaces them.
    */
   public void rewindWatermark(long timeMs) {
+    mergePendingUpdates(Long.MAX_VALUE);
+    nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
     watermarkMs = timeMs;
     for (RouteSlot slot : slots) {
       slot.routes = slot.routes.limitTimes(timeMs + 1);
@@ -159,6 +227,74 @@ public final class RoutingHistory {
       compiler = new ViewCompiler(topology, this::getSlot);
     }
     return compiler.compileView(fromMs, toMs);
+  }
+
+  private void mergePendingUpdates(long throughMs) {
+    mergeUpdates(pendingUpdates.removeThrough(throughMs), watermarkMs + 1);
+  }
+
+  private void mergeUpdates(RouteBatch batch, long minTimeMs) {
+    RouteColumns columns = batch.getColumns();
+    groupRows(
+        columns,
+        (slot, rows, start, end) -> {
+          int newEnd = slot.updateTimes.recordRows(columns, rows, start, end);
+          slot.routes = slot.routes.merge(columns, rows, start, newEnd, minTimeMs);
+        });
+  }
+
+  /** Runs only when a batch is added, where every replica of the history has the same state. */
+  private void discardWithdrawals() {
+    if (watermarkMs <= nextWithdrawalCheckMs) {
+      return;
+    }
+    nextWithdrawalCheckMs = watermarkMs + WITHDRAWAL_CHECK_PERIOD_MS;
+    long withdrawalCount =
+        slots.stream()
+            .mapToLong(slot -> slot.updateTimes.size() - slot.routes.listLatestPrefixes().size())
+            .map(count -> Math.max(0, count))
+            .sum();
+    if (withdrawalCount > MAX_WITHDRAWAL_COUNT) {
+      for (RouteSlot slot : slots) {
+        slot.updateTimes.discardWithdrawals(slot.routes, watermarkMs - WITHDRAWAL_RETENTION_MS);
+      }
+    }
+  }
+
+  /**
+   * Returns withdrawals of the restored routes that the full tables in {@code batch} omit. Full
+   * tables are recognized by a line that repeats a restored route.
+   */
+  private RouteBatch createRestoreWithdrawals(RouteBatch batch) {
+    RouteColumns columns = batch.getColumns();
+    List<RouteUpdate> withdrawals = new ArrayList<>();
+    groupRows(
+        columns,
+        (slot, rows, start, end) -> {
+          Set<Prefix> omitted = new LinkedHashSet<>(slot.updateTimes.listRestoredPrefixes());
+          long tableTimeMs = Long.MAX_VALUE;
+          for (int row : Arrays.copyOfRange(rows, start, end)) {
+            Prefix prefix = columns.prefixes.get(row);
+            tableTimeMs = Math.min(tableTimeMs, columns.timesMs.get(row));
+            if (omitted.remove(prefix)
+                && columns.nextHops.get(row).equals(slot.routes.findLatestNextHops(prefix))) {
+              restorePhase = RestorePhase.RECEIVING_TABLES;
+            }
+          }
+          for (Prefix prefix : omitted) {
+            // Every line of a feed has a later stated time.
+            withdrawals.add(
+                new RouteUpdate(
+                    tableTimeMs,
+                    slot.deviceName,
+                    prefix,
+                    new int[0],
+                    UpdateTimes.RESTORED_TIME_MS + 1));
+          }
+        });
+    return RouteBatch.of(
+        restorePhase == RestorePhase.RECEIVING_TABLES ? withdrawals : List.of(),
+        batch.getWatermarkMs());
   }
 
   private RouteSlot getSlot(String deviceName) {

@@ -4,6 +4,8 @@ import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -12,6 +14,15 @@ import java.util.stream.IntStream;
  * replaced, however much of the history has been discarded.
  */
 final class UpdateTimes {
+  /** The time of an entry that was restored from a backup and has had no update since. */
+  static final long RESTORED_TIME_MS = Long.MIN_VALUE;
+
+  /**
+   * An update of a prefix without an entry is a repeat if it is stated before this time, which
+   * follows every discarded withdrawal.
+   */
+  long retainedFromMs = Long.MIN_VALUE;
+
   private Prefix[] prefixes = {};
   private long[] timesMs = {};
 
@@ -35,12 +46,13 @@ final class UpdateTimes {
       }
       int row = rows[index++];
       Prefix prefix = updates.prefixes.get(row);
-      if (size == 0 || !mergedPrefixes[size - 1].equals(prefix)) {
-        mergedPrefixes[size] = prefix;
-        mergedTimesMs[size++] = Long.MIN_VALUE;
-      }
-      if (updates.timesMs.get(row) >= mergedTimesMs[size - 1]) {
-        mergedTimesMs[size - 1] = updates.timesMs.get(row);
+      boolean hasEntry = size > 0 && mergedPrefixes[size - 1].equals(prefix);
+      long statedTimeMs = updates.getStatedTimeMs(row);
+      if (statedTimeMs >= (hasEntry ? mergedTimesMs[size - 1] : retainedFromMs)) {
+        if (!hasEntry) {
+          mergedPrefixes[size++] = prefix;
+        }
+        mergedTimesMs[size - 1] = statedTimeMs;
         rows[newEnd++] = row;
       }
     }
@@ -49,13 +61,48 @@ final class UpdateTimes {
     return newEnd;
   }
 
+  int size() {
+    return prefixes.length;
+  }
+
   void removeAfter(long timeMs) {
-    prefixes =
-        IntStream.range(0, prefixes.length)
-            .filter(index -> timesMs[index] <= timeMs)
-            .mapToObj(index -> prefixes[index])
-            .toArray(Prefix[]::new);
-    timesMs = Arrays.stream(timesMs).filter(updateMs -> updateMs <= timeMs).toArray();
+    retainEntries(index -> timesMs[index] <= timeMs);
+    retainedFromMs = Math.min(retainedFromMs, timeMs + 1);
+  }
+
+  /** Removes the entries before {@code timeMs} whose prefix has no next hops in {@code routes}. */
+  void discardWithdrawals(DeviceRoutes routes, long timeMs) {
+    IntPredicate isDiscarded =
+        index ->
+            timesMs[index] < timeMs
+                && routes.findLatestNextHops(prefixes[index]).equals(NextHops.WITHDRAWN);
+    retainedFromMs =
+        IntStream.range(0, size())
+            .filter(isDiscarded)
+            .mapToLong(index -> timesMs[index] + 1)
+            .reduce(retainedFromMs, Math::max);
+    retainEntries(isDiscarded.negate());
+  }
+
+  /** Forgets all times, and marks the prefixes in force in {@code routes} as restored. */
+  void markRestored(DeviceRoutes routes) {
+    prefixes = routes.listLatestPrefixes().toArray(Prefix[]::new);
+    timesMs = new long[prefixes.length];
+    Arrays.fill(timesMs, RESTORED_TIME_MS);
+    retainedFromMs = Long.MIN_VALUE;
+  }
+
+  List<Prefix> listRestoredPrefixes() {
+    return IntStream.range(0, size())
+        .filter(index -> timesMs[index] == RESTORED_TIME_MS)
+        .mapToObj(index -> prefixes[index])
+        .toList();
+  }
+
+  private void retainEntries(IntPredicate isRetained) {
+    int[] indexes = IntStream.range(0, size()).filter(isRetained).toArray();
+    prefixes = Arrays.stream(indexes).mapToObj(index -> prefixes[index]).toArray(Prefix[]::new);
+    timesMs = Arrays.stream(indexes).mapToLong(index -> timesMs[index]).toArray();
   }
 
   void addRowsTo(RouteColumns columns, String deviceName) {

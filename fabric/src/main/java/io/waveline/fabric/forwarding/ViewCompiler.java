@@ -17,7 +17,7 @@ import java.util.function.Function;
  * keeps affects only speed: traces and digests depend on the routes in the span alone.
  */
 final class ViewCompiler {
-  private static final int MAX_CACHED_RANGE_COUNT = 1 << 20;
+  private static final int MAX_CACHED_RANGE_COUNT = 1 << 18;
   private static final long MIN_GARBAGE_BYTES = 1 << 20;
 
   private final Topology topology;

@@ -14,12 +14,19 @@ import java.util.function.LongPredicate;
  * (empty when there are no updates).
  */
 public final class RouteBatch {
-  private static final int VERSION = 1;
+  /** Version 1 lacks the stated times. */
+  private static final int VERSION = 2;
 
   private final RouteColumns columns;
   private final long watermarkMs;
+  private final boolean isVersion1;
 
   RouteBatch(RouteColumns columns, long watermarkMs) {
+    this(columns, watermarkMs, /* isVersion1= */ false);
+  }
+
+  private RouteBatch(RouteColumns columns, long watermarkMs, boolean isVersion1) {
+    this.isVersion1 = isVersion1;
 
     this.columns = columns;
     this.watermarkMs = watermarkMs;
@@ -43,15 +50,24 @@ public final class RouteBatch {
   }
 
   public static RouteBatch decode(byte[] encoded) {
-    BinaryReader reader = new BinaryReader(encoded).requireVersion("route batch", VERSION);
+    BinaryReader reader = new BinaryReader(encoded);
+    boolean isVersion1 = reader.readVersion("route batch", 1, VERSION) == 1;
     long watermarkMs = reader.readLong();
     byte[] frame = reader.readBytes();
-    return new RouteBatch(
-        frame.length == 0
-            ? new RouteColumns()
-            : RouteColumns.readFrom(
-                new BinaryReader(Compression.decompress(frame)), RouteColumns.MAX_ROW_COUNT),
-        watermarkMs);
+    if (frame.length == 0) {
+      return new RouteBatch(new RouteColumns(), watermarkMs, isVersion1);
+    }
+    BinaryReader body = new BinaryReader(Compression.decompress(frame));
+    RouteColumns columns = RouteColumns.readFrom(body, RouteColumns.MAX_ROW_COUNT);
+    if (!isVersion1) {
+      columns.readStatedTimes(body);
+    }
+    return new RouteBatch(columns, watermarkMs, isVersion1);
+  }
+
+  /** Returns whether the batch was decoded from version 1, which {@link #encode} never writes. */
+  public boolean isVersion1() {
+    return isVersion1;
   }
 
   public byte[] encode() {
@@ -59,6 +75,7 @@ public final class RouteBatch {
     if (columns.size() > 0) {
       BinaryWriter body = new BinaryWriter();
       columns.writeTo(body);
+      columns.writeStatedTimes(body);
       frame = Compression.compress(body.toByteArray());
     }
     return new BinaryWriter()
@@ -77,11 +94,20 @@ public final class RouteBatch {
     return columns.timesMs.getDictionary().stream().reduce(watermarkMs, Math::max);
   }
 
+  /** Returns the time of the earliest update, or {@link Long#MAX_VALUE} if there is none. */
+  public long findEarliestTimeMs() {
+    return columns.timesMs.getDictionary().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** Returns the updates whose time passes {@code isSelected}, with another watermark. */
   public RouteBatch selectUpdates(LongPredicate isSelected, long newWatermarkMs) {
+    List<Long> timesMs = columns.timesMs.getDictionary();
+    if (timesMs.stream().allMatch(isSelected::test)) {
+      return new RouteBatch(columns, newWatermarkMs, isVersion1);
+    }
     RouteColumns selected = new RouteColumns();
     getUpdates().stream().filter(update -> isSelected.test(update.timeMs())).forEach(selected::add);
-    return new RouteBatch(selected, newWatermarkMs);
+    return new RouteBatch(selected, newWatermarkMs, isVersion1);
   }
 
   public List<String> getDeviceNames() {

@@ -5,6 +5,8 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
 
 /** Route updates in 16 bytes each. Batches and snapshots share this form and its encoding. */
@@ -15,6 +17,9 @@ public final class RouteColumns {
   public final DictionaryColumn<String> deviceNames = new DictionaryColumn<>();
   public final DictionaryColumn<Prefix> prefixes = new DictionaryColumn<>();
   public final DictionaryColumn<NextHops> nextHops = new DictionaryColumn<>();
+
+  /** Has only the rows whose stated time is before their time. */
+  private final Int2LongMap statedTimeMsByRow = new Int2LongLinkedOpenHashMap(0);
 
   private NextHops lastNextHops = NextHops.WITHDRAWN;
 
@@ -33,6 +38,9 @@ public final class RouteColumns {
     if (!Arrays.equals(lastNextHops.ifindexes, update.nextHops())) {
       lastNextHops = new NextHops(update.nextHops());
     }
+    if (update.statedTimeMs() < update.timeMs()) {
+      statedTimeMsByRow.put(size(), update.statedTimeMs());
+    }
     add(update.timeMs(), update.deviceName(), update.prefix(), lastNextHops);
   }
 
@@ -40,9 +48,18 @@ public final class RouteColumns {
     return timesMs.size();
   }
 
+  /** See {@link RouteUpdate#statedTimeMs}. */
+  public long getStatedTimeMs(int row) {
+    return statedTimeMsByRow.getOrDefault(row, timesMs.get(row).longValue());
+  }
+
   RouteUpdate getUpdate(int row) {
     return new RouteUpdate(
-        timesMs.get(row), deviceNames.get(row), prefixes.get(row), nextHops.get(row).ifindexes);
+        timesMs.get(row),
+        deviceNames.get(row),
+        prefixes.get(row),
+        nextHops.get(row).ifindexes,
+        getStatedTimeMs(row));
   }
 
   public void writeTo(BinaryWriter writer) {
@@ -76,6 +93,26 @@ public final class RouteColumns {
       throw new InvalidInputException("invalid encoded routes: " + failure.getMessage());
     }
     return columns;
+  }
+
+  /** Writes the stated times, which {@link #writeTo} omits. */
+  void writeStatedTimes(BinaryWriter writer) {
+    writer.writeList(
+        statedTimeMsByRow.int2LongEntrySet(),
+        (entry, _) -> writer.writeVarLong(entry.getIntKey()).writeLong(entry.getLongValue()));
+  }
+
+  void readStatedTimes(BinaryReader reader) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      int row = reader.readVarInt();
+      long statedTimeMs = reader.readLong();
+      if (row >= size() || statedTimeMs > timesMs.get(row)) {
+        throw new InvalidInputException(
+            "invalid encoded routes: stated time %d at row %d of %d"
+                .formatted(statedTimeMs, row, size()));
+      }
+      statedTimeMsByRow.put(row, statedTimeMs);
+    }
   }
 
   private static void writeNextHops(NextHops members, BinaryWriter writer) {

@@ -1,5 +1,6 @@
 package io.waveline.fabric.routes;
 
+import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -24,7 +25,8 @@ import tools.jackson.core.JsonToken;
  * ifindexes are refused.
  */
 public final class RouteFeedReader implements Closeable {
-  private static final int MAX_CACHED_PREFIX_COUNT = 1 << 20;
+  private static final int MAX_CACHED_PREFIX_COUNT = 1 << 18;
+  private static final int MAX_REQUEST_WATERMARK_COUNT = 100_000;
 
   /** A collector merges the changes of many switches, which reach it with different delays. */
   private static final long MAX_DISORDER_MS = 10_000;
@@ -42,6 +44,7 @@ public final class RouteFeedReader implements Closeable {
   private @Nullable Prefix prefix;
   private boolean hasNextHops;
   private boolean isOtherVrf;
+  private long statedTimeMs;
 
   private @Nullable RouteUpdate previousUpdate;
 
@@ -104,6 +107,23 @@ public final class RouteFeedReader implements Closeable {
         : new RouteBatch(columns, Collections.max(columns.timesMs.getDictionary()));
   }
 
+  /** Reads the whole input of one request, which must end with a watermark line. */
+  public RouteBatch readRequest() throws IOException {
+    List<RouteBatch> batches = new ArrayList<>();
+    for (RouteBatch batch = readBatch(); batch != null; batch = readBatch()) {
+      batches.add(batch);
+      if (batches.size() > MAX_REQUEST_WATERMARK_COUNT) {
+        throw new InvalidInputException(
+            "the request body has more than " + MAX_REQUEST_WATERMARK_COUNT + " watermarks");
+      }
+    }
+    if (!isLastBatchTerminated) {
+      throw new InvalidInputException(
+          "the request body must end with a watermark line, such as {\"time_ms\":1799000004000,\"watermark\":true}");
+    }
+    return RouteBatch.concatenate(batches);
+  }
+
   /** Returns the number of lines so far that were skipped because they belong to another VRF. */
   public long getOtherVrfUpdateCount() {
     return otherVrfUpdateCount;
@@ -138,6 +158,7 @@ public final class RouteFeedReader implements Closeable {
       prefix = null;
       hasNextHops = false;
       isOtherVrf = false;
+      statedTimeMs = Long.MAX_VALUE;
       if (!lines.readLine(fieldReader)) {
         return false;
       }
@@ -181,6 +202,8 @@ public final class RouteFeedReader implements Closeable {
                 TimedJsonLines.readString(name, parser), text -> Prefix.parse(text.strip()));
       }
       case "next_hops" -> readNextHops(parser);
+      case "stated_time_ms" ->
+          statedTimeMs = TimedJsonLines.readInteger(name, parser, Long.MAX_VALUE);
       case "vrf" -> {
         String vrf = parser.getString().strip();
         isOtherVrf = !vrf.isEmpty() && !vrf.equalsIgnoreCase(FABRIC_VRF);
@@ -217,6 +240,7 @@ public final class RouteFeedReader implements Closeable {
           (deviceName == null ? "device" : prefix == null ? "prefix" : "next_hops")
               + " is missing");
     }
+    statedTimeMs = Math.min(statedTimeMs, lines.getStatedTimeMs());
     // Full tables repeat one device and one group for many lines, which are then checked once.
     RouteUpdate previous = previousUpdate;
     if (previous != null
@@ -228,10 +252,12 @@ public final class RouteFeedReader implements Closeable {
             ifindexes.elements(),
             0,
             ifindexes.size())) {
-      return new RouteUpdate(lines.getTimeMs(), previous.deviceName(), prefix, previous.nextHops());
+      return new RouteUpdate(
+          lines.getTimeMs(), previous.deviceName(), prefix, previous.nextHops(), statedTimeMs);
     }
     RouteUpdate update =
-        new RouteUpdate(lines.getTimeMs(), deviceName, prefix, ifindexes.toIntArray());
+        new RouteUpdate(
+            lines.getTimeMs(), deviceName, prefix, ifindexes.toIntArray(), statedTimeMs);
     if (topology != null) {
       requireKnownPorts(topology, update);
     }

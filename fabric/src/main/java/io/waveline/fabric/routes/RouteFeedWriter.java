@@ -27,6 +27,9 @@ public final class RouteFeedWriter implements Closeable, Flushable {
             generator.writeNumber(Integer.toUnsignedLong(ifindex));
           }
           generator.writeEndArray();
+          if (update.statedTimeMs() < update.timeMs()) {
+            generator.writeNumberProperty("stated_time_ms", update.statedTimeMs());
+          }
         });
   }
 

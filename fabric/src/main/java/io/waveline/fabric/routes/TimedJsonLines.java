@@ -107,6 +107,11 @@ final class TimedJsonLines implements Closeable {
     return Math.max(statedTimeMs, isWatermark ? watermarkMs : watermarkMs + 1);
   }
 
+  /** Returns the time_ms of the last line as it was written. */
+  long getStatedTimeMs() {
+    return statedTimeMs;
+  }
+
   InvalidInputException createError(String cause) {
     return new InvalidInputException(sourceName, lineNumber, cause);
   }

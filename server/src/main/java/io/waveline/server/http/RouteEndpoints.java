@@ -8,14 +8,12 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.server.NodeAccess;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Takes the route feed over HTTP. A request is committed as one batch, or not at all. */
 final class RouteEndpoints {
 
   private static final long MAX_JSON_LINES_BYTES = 1 << 30;
-  private static final int MAX_WATERMARK_COUNT = 100_000;
 
   private final NodeAccess node;
   private final UploadBudget uploads = new UploadBudget(MAX_JSON_LINES_BYTES);
@@ -23,7 +21,8 @@ final class RouteEndpoints {
   /**
    * The response.
    *
-   * @param lateUpdateCount updates at or before the watermark that was already committed
+   * @param lateUpdateCount updates at or before the watermark that was already committed, or an
+   *     earlier one of the request
    * @param otherVrfUpdateCount lines that were skipped for their {@code vrf}
    * @param unknownDevices some devices that are not in the topology; their updates are kept
    */
@@ -54,28 +53,10 @@ final class RouteEndpoints {
         });
   }
 
-  private static RouteBatch readBatch(RouteFeedReader reader) throws IOException {
-    List<RouteBatch> batches = new ArrayList<>();
-    boolean terminated = false;
-    for (RouteBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
-      batches.add(batch);
-      terminated = reader.isLastBatchTerminated();
-      if (batches.size() > MAX_WATERMARK_COUNT) {
-        throw new InvalidInputException(
-            "the request body has more than " + MAX_WATERMARK_COUNT + " watermarks");
-      }
-    }
-    if (!terminated) {
-      throw new InvalidInputException(
-          "the request body must end with a watermark line, such as {\"time_ms\":1799000004000,\"watermark\":true}");
-    }
-    return RouteBatch.concatenate(batches);
-  }
-
   private Result appendRoutes(
       RouteFeedReader reader, List<String> regions, UploadBudget.Reservation reservation)
       throws IOException {
-    RouteBatch batch = readBatch(reader);
+    RouteBatch batch = reader.readRequest();
     long previousWatermarkMs = getWatermarkMs();
     RouteAdmission.Outcome outcome =
         node.await(
@@ -94,7 +75,9 @@ final class RouteEndpoints {
     }
     long lateCount =
         batch.getUpdates().stream()
-            .filter(update -> update.timeMs() <= previousWatermarkMs)
+            .filter(
+                update ->
+                    update.statedTimeMs() < Math.max(update.timeMs(), previousWatermarkMs + 1))
             .count();
     return new Result(
         getWatermarkMs(),

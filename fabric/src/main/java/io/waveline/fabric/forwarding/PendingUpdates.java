@@ -1,0 +1,49 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.routes.RouteBatch;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The updates that an update with an earlier time can still precede, in order of arrival. */
+final class PendingUpdates {
+  private List<Entry> entries = new ArrayList<>();
+
+  private record Entry(RouteBatch batch, long earliestTimeMs) {}
+
+  void addBatch(RouteBatch batch) {
+    if (batch.getUpdateCount() > 0) {
+      entries.add(new Entry(batch, batch.findEarliestTimeMs()));
+    }
+  }
+
+  /** Removes and returns the updates up to {@code throughMs}. */
+  RouteBatch removeThrough(long throughMs) {
+    List<Entry> previous = entries;
+    entries = new ArrayList<>();
+    List<RouteBatch> removed = new ArrayList<>();
+    for (Entry entry : previous) {
+      if (entry.earliestTimeMs() > throughMs) {
+        entries.add(entry);
+      } else {
+        removed.add(entry.batch().selectUpdates(timeMs -> timeMs <= throughMs, throughMs));
+        addBatch(
+            entry
+                .batch()
+                .selectUpdates(timeMs -> timeMs > throughMs, entry.batch().getWatermarkMs()));
+      }
+    }
+    return removed.isEmpty()
+        ? RouteBatch.of(List.of(), throughMs)
+        : RouteBatch.concatenate(removed);
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeList(entries, (entry, _) -> writer.writeBytes(entry.batch().encode()));
+  }
+
+  void restoreFrom(BinaryReader reader) {
+    reader.readList(_ -> RouteBatch.decode(reader.readBytes())).forEach(this::addBatch);
+  }
+}

@@ -1,0 +1,110 @@
+package io.waveline.fabric;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What the routing history keeps of withdrawn routes, restored routes and earlier releases. */
+final class RouteRetentionTest {
+  private static final String DEFAULT_PREFIX = "0.0.0.0/0";
+  private static final String RACK_PREFIX = "10.0.2.0/24";
+
+  private final Topology topology = new LeafSpine(EcmpHash.MURMUR3).topology;
+  private RoutingHistory history = new RoutingHistory();
+
+  @Test
+  void churnDoesNotGrowTheSnapshotAndRepeatsStayWithoutEffect() {
+    commitBatch(
+        100,
+        createUpdate(0, DEFAULT_PREFIX, 11),
+        createUpdate(1, RACK_PREFIX, 12),
+        createUpdate(2, RACK_PREFIX));
+    List<Integer> sizes = new ArrayList<>();
+    for (int hour = 1; hour <= 12; hour++) {
+      RouteUpdate[] withdrawals = new RouteUpdate[40_000];
+      for (int index = 0; index < withdrawals.length; index++) {
+        withdrawals[index] =
+            createUpdate(hour * 3_600_000L, "fd00::%x:%x/128".formatted(hour, index));
+      }
+      commitBatch(hour * 3_600_000L, withdrawals);
+      sizes.add(history.encode().length);
+    }
+    assertThat(sizes.getLast()).isLessThan(4 * sizes.getFirst());
+
+    commitBatch(50_000_000, createUpdate(1, RACK_PREFIX, 12), createUpdate(3, DEFAULT_PREFIX, 12));
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
+  }
+
+  @Test
+  void fullTablesWithdrawTheRestoredRoutesThatTheyOmit() {
+    restoreBackup();
+    var published = history.getView(topology, 0, 1_000).getDigest();
+
+    commitBatch(2_000, createUpdate(0, DEFAULT_PREFIX, 11, 12));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
+    assertThat(history.getView(topology, 0, 1_000).getDigest()).isEqualTo(published);
+  }
+
+  @Test
+  void tableInTwoBatchesReplacesRestoredRoutesWhateverItsDate() {
+    restoreBackup();
+
+    commitBatch(0, createUpdate(0, DEFAULT_PREFIX, 11, 12));
+    commitBatch(2_000, createUpdate(0, RACK_PREFIX, 12));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 12));
+  }
+
+  @Test
+  void feedOfChangesKeepsTheOtherRestoredRoutes() {
+    restoreBackup();
+
+    commitBatch(2_000, createUpdate(1_500, RACK_PREFIX), createUpdate(1_600, RACK_PREFIX, 11));
+    commitBatch(3_000, createUpdate(2_500, RACK_PREFIX));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
+  }
+
+  @Test
+  void loggedBatchesOfVersion1KeepTheirEffect() {
+    for (RouteUpdate update :
+        List.of(createUpdate(900, DEFAULT_PREFIX, 11), createUpdate(500, DEFAULT_PREFIX, 12))) {
+      byte[] encoded = RouteBatch.of(List.of(update), 100).encode();
+      encoded[0] = 1;
+      history.apply(RouteBatch.decode(encoded));
+    }
+    history.advanceWatermark(800);
+
+    assertLatestRoutes();
+  }
+
+  private void restoreBackup() {
+    commitBatch(
+        1_000, createUpdate(100, DEFAULT_PREFIX, 11, 12), createUpdate(500, RACK_PREFIX, 11));
+    history.markRestored();
+    commitBatch(1_000);
+  }
+
+  private void commitBatch(long watermarkMs, RouteUpdate... updates) {
+    history.apply(RouteBatch.of(List.of(updates), watermarkMs));
+    history = RoutingHistory.decode(history.encode());
+  }
+
+  private void assertLatestRoutes(RouteUpdate... expectedRoutes) {
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(RouteBatch.of(List.of(expectedRoutes), 0));
+    long timeMs = history.getWatermarkMs();
+    assertThat(history.getView(topology, timeMs, timeMs).getDigest())
+        .isEqualTo(expected.getView(topology, 0, 0).getDigest());
+  }
+
+  private static RouteUpdate createUpdate(long timeMs, String prefix, int... nextHops) {
+    return new RouteUpdate(timeMs, "t1", Prefix.parse(prefix), nextHops);
+  }
+}
