@@ -11,6 +11,7 @@ import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.cluster.pipeline.Pipeline;
 import io.waveline.cluster.pipeline.PipelineConfig;
 import io.waveline.cluster.state.AnalysisVersions;
+import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.ClusterStateMachine;
 import io.waveline.cluster.state.Command;
@@ -73,7 +74,11 @@ public final class Analyzer {
             config.peerListenAddress());
     controlLog =
         RaftControlLog.start(
-            environment, config.control(), messenger, new ClusterStateMachine(loop, state));
+            environment,
+            config.control().withBackupHash(Backup.hashPendingRestore(environment.disk())),
+            messenger,
+            new ClusterStateMachine(loop, state));
+    var _ = controlLog.getRefusal().thenAccept(refusal::complete);
     blobs = ReplicatedBlobStore.start(environment, messenger, controlLog);
     stateLog = new StateLog(loop, controlLog, blobs, state);
     routing = new RoutingReplica(loop, blobs, state);

@@ -27,6 +27,7 @@ final class Bootstrap {
   private final List<Integer> memberIds;
   private final int localId;
   private final int membersHash;
+  private final long backupHash;
   private final long reportLifetimeMs;
   private final Map<Integer, UnusedDisk> unusedDisks = new HashMap<>();
   private long nearlyCompleteSinceMs = NEVER;
@@ -37,6 +38,7 @@ final class Bootstrap {
     this.memberIds = config.members().stream().map(Member::id).toList();
     this.localId = config.localMember().id();
     this.membersHash = memberIds.hashCode();
+    this.backupHash = config.backupHash();
     this.reportLifetimeMs = messenger.scaleTimeout(REPORT_LIFETIME_MS);
   }
 
@@ -64,6 +66,8 @@ final class Bootstrap {
   void recordReport(int memberId, DiskReport report, long nowMs) {
     if (!report.unused()) {
       recordExistingCluster();
+    } else if (report.backupHash() != backupHash) {
+      unusedDisks.remove(memberId);
     } else if (report.membersHash() == getMembersHash()) {
       unusedDisks.put(memberId, new UnusedDisk(report.diskId(), nowMs));
     } else if (!mismatchLogged) {

@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 
 /**
@@ -37,4 +38,7 @@ public interface ControlLog<R> extends Membership {
 
   /** Returns whether this node lost acknowledged state, and may not vote until it has caught up. */
   boolean isRecovering();
+
+  /** Completes, with the reason, if this process must exit. */
+  CompletionStage<String> getRefusal();
 }

@@ -1,5 +1,7 @@
 package io.waveline.cluster.control;
 
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
@@ -9,8 +11,13 @@ import io.waveline.cluster.peer.PeerMessage;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +31,10 @@ import org.slf4j.LoggerFactory;
  * all that the disk promised. The node then follows leaders of that term or later, and votes once
  * it has applied that index. An old disk is recognized by the {@link Witnesses} of its peers, which
  * it asks at each start and which every Raft message carries.
+ *
+ * <p>A log in which the node is the only voter is a quorum by itself. Raft therefore starts on it
+ * only after the witnesses have answered. If it is old, it is discarded, since it may have entries
+ * that only this node committed.
  */
 final class DiskFence {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskFence.class);
@@ -32,6 +43,9 @@ final class DiskFence {
   private static final long REQUEST_TIMEOUT_MS = 1_500;
   private static final long ADMISSION_TIMEOUT_MS = 4_000;
   private static final long WAIT_LOG_PERIOD_MS = 15_000;
+
+  /** How long a node without a log waits for a configured member to state its history. */
+  private static final long CONFIGURED_HISTORY_TIMEOUT_MS = 10_000;
 
   /** With two voters the other one has every committed entry, and needs this node's vote. */
   private record Admission(long requiredIndex, boolean mayVote) {}
@@ -42,7 +56,10 @@ final class DiskFence {
   private final RaftHost raft;
   private final Witnesses witnesses;
   private final Bootstrap bootstrap;
+  private final ControlConfig config;
   private final Runnable onFounded;
+  private final Consumer<String> onRefusal;
+  private boolean raftStarted;
   private @Nullable Admission admission;
   private int unansweredWitnessCount;
   private boolean admissionRequested;
@@ -57,7 +74,10 @@ final class DiskFence {
       DurableStore store,
       RaftHost raft,
       Witnesses witnesses,
-      Runnable onFounded) {
+      Runnable onFounded,
+      Consumer<String> onRefusal) {
+    this.config = config;
+    this.onRefusal = onRefusal;
     this.loop = loop;
     this.messenger = messenger;
     this.store = store;
@@ -66,6 +86,14 @@ final class DiskFence {
     this.bootstrap = new Bootstrap(config, messenger);
     this.onFounded = onFounded;
     this.lastWaitLogMs = loop.getMonotonicMs();
+    long deadlineMs = loop.getMonotonicMs() + CONFIGURED_HISTORY_TIMEOUT_MS;
+    Map<Integer, Endpoint> addresses =
+        config.members().stream().collect(Collectors.toMap(Member::id, Member::peerAddress));
+    messenger
+        .getHistoryFilter()
+        .restrictJoining(
+            (id, address) -> address.equals(addresses.get(id)),
+            () -> config.backupHash() == 0 && loop.getMonotonicMs() >= deadlineMs);
   }
 
   boolean isIntact() {
@@ -78,10 +106,19 @@ final class DiskFence {
     return store.getDiskState() == DiskState.RECOVERING;
   }
 
-  /** Asks the members that follow this one in order of id what they know of its disk. */
+  /**
+   * Asks the logged and configured members that follow this one in order of id what they know of
+   * its disk, and starts Raft.
+   */
   void start() {
     int localId = messenger.getLocalId();
-    List<Integer> ids = raft.getState().members().stream().map(NodeId::getMemberId).toList();
+    List<Integer> ids =
+        Stream.concat(
+                store.findLatestGroup().getMembers().stream().map(NodeId::getMemberId),
+                bootstrap.getMemberIds().stream())
+            .distinct()
+            .sorted()
+            .toList();
     if (store.getDiskState() == DiskState.INTACT) {
       List<Integer> witnessIds =
           Stream.concat(
@@ -90,9 +127,35 @@ final class DiskFence {
               .toList();
       unansweredWitnessCount = witnessIds.size();
       witnessIds.forEach(
-          id -> exchangeReports(id, () -> raft.runTask(() -> unansweredWitnessCount--)));
+          id ->
+              exchangeReports(
+                  id,
+                  () ->
+                      raft.runTask(
+                          () -> {
+                            unansweredWitnessCount--;
+                            startRaftIfSafe();
+                          })));
     }
     checkProgress();
+    startRaftIfSafe();
+  }
+
+  private void startRaftIfSafe() {
+    if (!raftStarted && (isIntact() || !isOnlyVoter())) {
+      raftStarted = true;
+      raft.start();
+    }
+  }
+
+  /** A node that replays the log is not the only voter just because it once was. */
+  private boolean isOnlyVoter() {
+    if (raftStarted && store.getDiskState() != DiskState.INTACT) {
+      return false;
+    }
+    Collection<RaftEndpoint> voters =
+        raftStarted ? raft.getState().votingMembers() : store.findLatestGroup().getVotingMembers();
+    return voters.size() == 1 && voters.contains(raft.getState().localEndpoint());
   }
 
   /**
@@ -140,6 +203,16 @@ final class DiskFence {
   /** Returns whether Raft may handle a received message. */
   boolean filterMessage(RaftMessage message, Envelope envelope) {
     bootstrap.recordExistingCluster();
+    if (isOnlyVoter() && RaftTransport.isRequest(message)) {
+      // Only voters send requests, so the sender was removed or this log is old.
+      exchangeReports(NodeId.getMemberId(message.getSender()), () -> {});
+      if (raft.isGroupStable()) {
+        return false;
+      }
+    }
+    if (!raft.isActive()) {
+      return false;
+    }
     compareWithWitness(envelope.witnessedIndex());
     if (store.getDiskState() == DiskState.INTACT) {
       return unansweredWitnessCount == 0;
@@ -185,6 +258,7 @@ final class DiskFence {
             .writeVarLong(raft.getState().term())
             .writeVarLong(requiredIndex)
             .writeBoolean(mayVote)
+            .writeLong(store.getHistoryId())
             .toByteArray());
   }
 
@@ -209,6 +283,7 @@ final class DiskFence {
       BinaryReader reader = response.createReader();
       int term = reader.readVarInt();
       admission = new Admission(reader.readVarLong(), reader.readBoolean());
+      store.setHistoryId(reader.readLong());
       store.setDiskState(DiskState.RECOVERING);
       raft.stepDown(term);
     }
@@ -242,15 +317,52 @@ final class DiskFence {
   }
 
   private DiskReport createReport(int peerId) {
+    RaftGroupMembersState group = raft.getState().committedGroupMembers();
     return new DiskReport(
         store.getDiskId(),
         raft.getState().term() == 0 && !isRecovering(),
         bootstrap.getMembersHash(),
         store.getFounderDiskId(peerId),
-        witnesses.getIndex(peerId));
+        witnesses.getIndex(peerId),
+        config.backupHash(),
+        group.isVotingMember(raft.getState().localEndpoint()) ? group.getLogIndex() : 0);
+  }
+
+  /**
+   * No group change commits without the only voter, so a later group proves that its log is old.
+   */
+  private void discardLogIfSuperseded(int peerId, long peerGroupIndex) {
+    if (!isOnlyVoter() || peerGroupIndex <= store.findLatestGroup().getLogIndex()) {
+      return;
+    }
+    String cause =
+        "node %d has an old disk: it is the only voter in its log, but node %d votes in a later group"
+            .formatted(messenger.getLocalId(), peerId);
+    LOGGER.warn("{}", cause);
+    if (raftStarted) {
+      raft.terminate();
+      store.discardLog(peerId);
+      store.runWhenSynced(
+          () ->
+              onRefusal.accept(cause + "; start it again, and it recovers from the other members"));
+    } else {
+      store.discardLog(peerId);
+      raft.reloadStore();
+      startRaftIfSafe();
+    }
   }
 
   private void acceptReport(int peerId, DiskReport report) {
+    if (store.getDiskState() == DiskState.BLANK
+        && config.backupHash() != 0
+        && report.unused()
+        && report.membersHash() == bootstrap.getMembersHash()
+        && report.backupHash() != config.backupHash()) {
+      onRefusal.accept(
+          "the data directory holds a backup that node %d lacks; stop all analyzers and run 'waveline restore' for each with the same file"
+              .formatted(peerId));
+    }
+    discardLogIfSuperseded(peerId, report.groupIndex());
     if (store.getDiskState() == DiskState.BLANK
         && report.founderDiskId() == store.getDiskId()
         && report.witnessedIndex() == 0) {

@@ -10,14 +10,24 @@ import io.waveline.common.BinaryWriter;
  * @param membersHash a hash of the sender's configured member ids
  * @param founderDiskId the disk id with which the receiver founded the cluster, or 0 if unknown
  * @param witnessedIndex the index that the sender knows the receiver to have synced
+ * @param backupHash the sender's {@link ControlConfig#backupHash}
+ * @param groupIndex the log index of the sender's committed Raft group if it votes there, or 0
  */
 record DiskReport(
-    long diskId, boolean unused, int membersHash, long founderDiskId, long witnessedIndex) {
+    long diskId,
+    boolean unused,
+    int membersHash,
+    long founderDiskId,
+    long witnessedIndex,
+    long backupHash,
+    long groupIndex) {
   static DiskReport readFrom(BinaryReader reader) {
     return new DiskReport(
         reader.readLong(),
         reader.readBoolean(),
         reader.readInt(),
+        reader.readLong(),
+        reader.readVarLong(),
         reader.readLong(),
         reader.readVarLong());
   }
@@ -29,6 +39,8 @@ record DiskReport(
         .writeInt(membersHash)
         .writeLong(founderDiskId)
         .writeVarLong(witnessedIndex)
+        .writeLong(backupHash)
+        .writeVarLong(groupIndex)
         .toByteArray();
   }
 }

@@ -7,6 +7,8 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
+import io.waveline.cluster.peer.HistoryFilter;
+import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.Environment;
@@ -35,6 +37,7 @@ final class DurableStore implements RaftStore {
   private final EventLoop loop;
   private final Disk disk;
   private final PersistentState state;
+  private final HistoryFilter historyFilter;
   private final Consumer<LogEntry> entryObserver;
   private final List<Runnable> waitingForCurrentWrite = new ArrayList<>();
   private final List<Runnable> waitingForNextWrite = new ArrayList<>();
@@ -47,15 +50,21 @@ final class DurableStore implements RaftStore {
   private boolean failing;
 
   /** Reads the file; {@code entryObserver} sees each entry that is read or appended later. */
-  DurableStore(Environment environment, ControlConfig config, Consumer<LogEntry> entryObserver)
+  DurableStore(
+      Environment environment,
+      ControlConfig config,
+      HistoryFilter historyFilter,
+      Consumer<LogEntry> entryObserver)
       throws IOException {
     this.loop = environment.loop();
     this.disk = environment.disk();
     this.entryObserver = entryObserver;
+    this.historyFilter = historyFilter;
     this.state = new PersistentState(config, loop.getRandom().nextLong());
     if (disk.exists(LogFile.PATH)) {
       load(config);
     }
+    historyFilter.setLocalId(state.historyId);
     // Rewriting drops a torn tail and syncs what a killed process left in the page cache.
     requestRewrite();
   }
@@ -66,6 +75,32 @@ final class DurableStore implements RaftStore {
 
   long getDiskId() {
     return state.diskId;
+  }
+
+  long getHistoryId() {
+    return state.historyId;
+  }
+
+  /** Makes this node refuse the peers of other histories. */
+  void setHistoryId(long historyId) {
+    if (historyId != HistoryIds.NONE
+        && historyId != state.historyId
+        && (state.historyId == HistoryIds.NONE || historyId != HistoryIds.UNASSIGNED)) {
+      state.historyId = historyId;
+      historyFilter.setLocalId(historyId);
+      requestWrite();
+    }
+  }
+
+  RaftGroupMembersView findLatestGroup() {
+    return state.findLatestGroup();
+  }
+
+  /** Empties the log, which must then be recovered from the group of {@code peerId}. */
+  void discardLog(int peerId) {
+    state.discardLog(new NodeId(peerId));
+    setDiskState(DiskState.RECOVERING);
+    requestRewrite();
   }
 
   DiskState getDiskState() {
@@ -172,7 +207,7 @@ final class DurableStore implements RaftStore {
   private void load(ControlConfig config) throws IOException {
     LogFile.Contents contents = LogFile.read(disk);
     if (!contents.corrupt()) {
-      state.load(contents.payloads());
+      state.load(contents.version(), contents.payloads());
       state.entries.forEach(entryObserver);
     } else if (config.members().size() == 1) {
       throw new InvalidInputException(

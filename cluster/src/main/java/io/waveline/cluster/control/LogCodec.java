@@ -68,7 +68,7 @@ final class LogCodec {
   }
 
   static RaftGroupMembersView createView(
-      long logIndex, List<RaftEndpoint> members, List<RaftEndpoint> voters) {
+      long logIndex, Collection<RaftEndpoint> members, Collection<RaftEndpoint> voters) {
     return MODELS
         .createRaftGroupMembersViewBuilder()
         .setLogIndex(logIndex)

@@ -26,33 +26,34 @@ import java.util.zip.CRC32C;
 final class LogFile {
   static final String PATH = "control/log";
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
-  /** Has the same frames, with fewer kinds of commands in them. */
+  /** Has the same frames, with fewer fields and kinds of commands in them. */
   private static final int OLDEST_VERSION = 2;
 
   private static final int FRAME_HEADER_BYTES = 8;
 
   /** The payloads of the valid frames, from the base frame on. */
-  record Contents(List<byte[]> payloads, boolean corrupt) {}
+  record Contents(int version, List<byte[]> payloads, boolean corrupt) {}
 
   private LogFile() {}
 
   static Contents read(Disk disk) throws IOException {
     byte[] file = disk.readAll(PATH);
     List<byte[]> payloads = new ArrayList<>();
+    int version = VERSION;
     int offset = 0;
     while (isValidFrame(file, offset)) {
       int start = offset + FRAME_HEADER_BYTES;
       int length = LittleEndian.getInt(file, offset);
       if (offset == 0) {
-        new BinaryReader(file, start, length).readVersion(PATH, OLDEST_VERSION, VERSION);
+        version = new BinaryReader(file, start, length).readVersion(PATH, OLDEST_VERSION, VERSION);
       } else if (length > 0) {
         payloads.add(Arrays.copyOfRange(file, start, start + length));
       }
       offset = start + length;
     }
-    return new Contents(payloads, payloads.isEmpty() || containsSeal(file, offset));
+    return new Contents(version, payloads, payloads.isEmpty() || containsSeal(file, offset));
   }
 
   /** Atomically replaces the file with one base frame, and returns the new size. */

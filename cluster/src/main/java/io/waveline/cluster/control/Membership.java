@@ -13,6 +13,12 @@ public interface Membership {
 
   int getLocalAnalysisVersion();
 
+  /**
+   * Returns the id of this node's history, or {@link io.waveline.cluster.peer.HistoryIds#NONE} if
+   * it has none yet. A ready node has one. Each founding and each restore draws a new id.
+   */
+  long getHistoryId();
+
   /** Returns all members in order of id, including one that does not vote yet. */
   List<Member> getMembers();
 

@@ -3,11 +3,13 @@ package io.waveline.cluster.control;
 import static io.waveline.cluster.control.LogCodec.MODELS;
 
 import io.microraft.RaftEndpoint;
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.log.SnapshotEntry;
 import io.microraft.persistence.RestoredRaftState;
+import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * the small mutable fields and replaces the entries from some index on.
  */
 final class PersistentState {
+  private static final int FIRST_VERSION_WITH_HISTORY_ID = 4;
+
   private final String clusterId;
   private final NodeId localId;
+  private final List<RaftEndpoint> configuredMembers;
   final List<LogEntry> entries = new ArrayList<>();
 
   /** On the node that founded the cluster, the disk id of each founder by member id. */
@@ -31,6 +37,15 @@ final class PersistentState {
 
   /** A random number drawn when the file is first written. */
   long diskId;
+
+  /** See {@link HistoryIds}. */
+  long historyId = HistoryIds.NONE;
+
+  /** The log index of the latest Raft group that is known to be committed. */
+  long committedGroupIndex;
+
+  /** Whether the node has yet to fetch the blobs and segments of a new or lost disk. */
+  boolean copiesMissing;
 
   RaftGroupMembersView initialMembers;
   DiskState diskState = DiskState.BLANK;
@@ -43,10 +58,36 @@ final class PersistentState {
     this.clusterId = config.clusterId();
     this.localId = new NodeId(config.localMember().id());
     this.diskId = diskId;
-    List<RaftEndpoint> members =
+    this.configuredMembers =
         config.members().stream().<RaftEndpoint>map(member -> new NodeId(member.id())).toList();
-    this.initialMembers = LogCodec.createView(0, members, members);
-    this.voting = members.contains(localId);
+    this.initialMembers = LogCodec.createView(0, configuredMembers, configuredMembers);
+    this.voting = configuredMembers.contains(localId);
+  }
+
+  /** Returns the last Raft group in the log, committed or not. */
+  RaftGroupMembersView findLatestGroup() {
+    for (LogEntry entry : entries.reversed()) {
+      if (entry.getOperation() instanceof UpdateRaftGroupMembersOp update) {
+        return LogCodec.createView(
+            entry.getIndex(), update.getMembers(), update.getVotingMembers());
+      }
+    }
+    return snapshot == null ? initialMembers : snapshot.getGroupMembersView();
+  }
+
+  /**
+   * Drops the snapshot and all entries. The group becomes the configured one, with {@code peer}.
+   */
+  void discardLog(NodeId peer) {
+    List<RaftEndpoint> members =
+        Stream.concat(configuredMembers.stream(), Stream.of(peer)).distinct().toList();
+    initialMembers = LogCodec.createView(0, members, members);
+    voting = members.contains(localId);
+    entries.clear();
+    snapshot = null;
+    committedGroupIndex = 0;
+    term = 0;
+    votedFor = null;
   }
 
   void truncateEntriesFrom(long index) {
@@ -73,7 +114,7 @@ final class PersistentState {
     return writeUpdate(firstChangedIndex, new BinaryWriter());
   }
 
-  void load(List<byte[]> payloads) {
+  void load(int version, List<byte[]> payloads) {
     BinaryReader base = new BinaryReader(payloads.getFirst());
     String storedClusterId = base.readString();
     int storedId = base.readVarInt();
@@ -88,18 +129,26 @@ final class PersistentState {
     }
     initialMembers = LogCodec.readView(base);
     snapshot = base.readBoolean() ? LogCodec.readSnapshot(base) : null;
-    readUpdate(base);
-    payloads.stream().skip(1).map(BinaryReader::new).forEach(this::readUpdate);
+    readUpdate(version, base);
+    payloads.stream().skip(1).forEach(payload -> readUpdate(version, new BinaryReader(payload)));
+    if (version < FIRST_VERSION_WITH_HISTORY_ID && (snapshot != null || !entries.isEmpty())) {
+      historyId = HistoryIds.UNASSIGNED;
+    }
   }
 
+  /**
+   * MicroRaft throws if the local node's role differs between the initial group and the snapshot's,
+   * so the snapshot's group is passed as both. Later entries promote the node again.
+   */
   RestoredRaftState toRestoredState() {
+    RaftGroupMembersView group = snapshot == null ? initialMembers : snapshot.getGroupMembersView();
     return new RestoredRaftState(
         MODELS
             .createRaftEndpointPersistentStateBuilder()
             .setLocalEndpoint(localId)
-            .setVoting(voting)
+            .setVoting(snapshot == null ? voting : group.getVotingMembers().contains(localId))
             .build(),
-        initialMembers,
+        LogCodec.createView(0, group.getMembers(), group.getVotingMembers()),
         MODELS.createRaftTermPersistentStateBuilder().setTerm(term).setVotedFor(votedFor).build(),
         snapshot == null ? null : createSnapshotEntry(snapshot),
         List.copyOf(entries));
@@ -107,6 +156,9 @@ final class PersistentState {
 
   private byte[] writeUpdate(long firstChangedIndex, BinaryWriter writer) {
     return writer
+        .writeLong(historyId)
+        .writeVarLong(committedGroupIndex)
+        .writeBoolean(copiesMissing)
         .writeString(diskState.name())
         .writeBoolean(voting)
         .writeVarLong(term)
@@ -118,7 +170,12 @@ final class PersistentState {
         .toByteArray();
   }
 
-  private void readUpdate(BinaryReader reader) {
+  private void readUpdate(int version, BinaryReader reader) {
+    if (version >= FIRST_VERSION_WITH_HISTORY_ID) {
+      historyId = reader.readLong();
+      committedGroupIndex = reader.readVarLong();
+      copiesMissing = reader.readBoolean();
+    }
     diskState = DiskState.valueOf(reader.readString());
     voting = reader.readBoolean();
     term = reader.readVarInt();

@@ -21,6 +21,9 @@ record Proposal(int kind, long incarnation, long sequence, Lease lease, byte[] p
   /** Replaces a proposal that the leader refused; the payload is the reason. */
   static final int REFUSAL = 4;
 
+  /** The payload is 8 random bytes. The first one that is applied sets the history id. */
+  static final int HISTORY_ID = 5;
+
   Proposal toRefusal(String reason) {
     return new Proposal(
         REFUSAL, incarnation, sequence, lease, reason.getBytes(StandardCharsets.UTF_8));

@@ -1,7 +1,6 @@
 package io.waveline.cluster.control;
 
 import io.microraft.RaftEndpoint;
-import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
@@ -10,6 +9,7 @@ import io.microraft.model.message.InstallSnapshotResponse;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.waveline.cluster.peer.Channel;
+import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.cluster.peer.PeerMessage;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryReader;
@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,13 +52,13 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final Freshness freshness;
   private final ComputeMonitor computeMonitor;
   private final List<Runnable> listeners = new ArrayList<>();
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
   private final Directory directory;
   private final DurableStore store;
   private final PendingProposals<R> pendingProposals;
   private final ReplicatedState<R> replicatedState;
   private final RaftTransport transport;
   private final RaftHost raft;
-  private final RaftState state;
   private final ElectionScheduler elections;
   private final DiskFence fence;
   private @Nullable Leadership leadership;
@@ -75,11 +77,12 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     analysisVersion = config.analysisVersion();
     incarnation = loop.getRandom().nextLong();
     directory = new Directory(config, messenger);
-    store = new DurableStore(environment, config, this::observeEntry);
+    store = new DurableStore(environment, config, messenger.getHistoryFilter(), this::observeEntry);
     pendingProposals =
         new PendingProposals<>(
             loop, incarnation, messenger.scaleTimeout(PendingProposals.TIMEOUT_MS));
-    replicatedState = new ReplicatedState<>(stateMachine, directory, witnesses, pendingProposals);
+    replicatedState =
+        new ReplicatedState<>(stateMachine, directory, witnesses, pendingProposals, incarnation);
     transport = new RaftTransport(messenger, store);
     raft =
         new RaftHost(
@@ -90,9 +93,17 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             messenger.scaleTimeout(RaftHost.HEARTBEAT_TIMEOUT_MS));
     freshness = new Freshness(raft.getHeartbeatTimeoutMs());
     computeMonitor = new ComputeMonitor(loop, messenger);
-    state = raft.getState();
     elections = new ElectionScheduler(loop, messenger, raft, this::isDiskIntact);
-    fence = new DiskFence(loop, config, messenger, store, raft, witnesses, elections::campaignNow);
+    fence =
+        new DiskFence(
+            loop,
+            config,
+            messenger,
+            store,
+            raft,
+            witnesses,
+            elections::campaignNow,
+            refusal::complete);
     view = createView();
   }
 
@@ -110,7 +121,6 @@ public final class RaftControlLog<R> implements ControlLog<R> {
           messenger.setHandler(Channel.CONTROL, log::handleMessage);
           messenger.setFailureListener(Channel.CONTROL, log::handleDisconnection);
           log.fence.start();
-          log.raft.start();
         });
     return log;
   }
@@ -145,12 +155,22 @@ public final class RaftControlLog<R> implements ControlLog<R> {
 
   @Override
   public long getAppliedIndex() {
-    return state.lastApplied();
+    return raft.getState().lastApplied();
   }
 
   @Override
   public boolean isRecovering() {
     return fence.isRecovering();
+  }
+
+  @Override
+  public CompletionStage<String> getRefusal() {
+    return refusal;
+  }
+
+  @Override
+  public long getHistoryId() {
+    return store.getHistoryId() == HistoryIds.UNASSIGNED ? HistoryIds.NONE : store.getHistoryId();
   }
 
   @Override
@@ -180,23 +200,23 @@ public final class RaftControlLog<R> implements ControlLog<R> {
 
   @Override
   public boolean isVoter(int memberId) {
-    return state.committedGroupMembers().isVotingMember(new NodeId(memberId));
+    return raft.getState().committedGroupMembers().isVotingMember(new NodeId(memberId));
   }
 
   @Override
   public int getMajoritySize() {
-    return state.committedGroupMembers().getMajorityQuorumSize();
+    return raft.getState().committedGroupMembers().getMajorityQuorumSize();
   }
 
   @Override
   public OptionalInt getLeaderId() {
-    RaftEndpoint leader = state.leader();
+    RaftEndpoint leader = raft.getState().leader();
     return leader == null ? OptionalInt.empty() : OptionalInt.of(NodeId.getMemberId(leader));
   }
 
   @Override
   public int getTerm() {
-    return state.term();
+    return raft.getState().term();
   }
 
   @Override
@@ -277,7 +297,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   private void handleRaftMessage(Envelope envelope, RaftMessage message) {
-    if (!raft.isActive() || !fence.filterMessage(message, envelope)) {
+    if (!fence.filterMessage(message, envelope)) {
       return;
     }
     int senderId = NodeId.getMemberId(message.getSender());
@@ -294,7 +314,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
         if (leadership != null && message.getTerm() == getTerm()) {
           leadership.getFollowers().recordResponse(senderId, envelope);
           if (message instanceof AppendEntriesSuccessResponse success) {
-            witnesses.record(senderId, Math.min(success.getLastLogIndex(), state.commitIndex()));
+            witnesses.record(
+                senderId, Math.min(success.getLastLogIndex(), raft.getState().commitIndex()));
           }
         }
       }
@@ -362,7 +383,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
         getLeaderId(),
         isLeader(),
         isReady(),
-        state.committedGroupMembers().getLogIndex(),
+        raft.getState().committedGroupMembers().getLogIndex(),
         getMembers(),
         getLiveMembers());
   }
@@ -421,8 +442,9 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     @Override
     public void onTasksFinished() {
       replicatedState.requireNoFailure();
+      store.setHistoryId(replicatedState.getHistoryId());
       fence.checkCaughtUp();
-      freshness.recordApplied(state.lastApplied());
+      freshness.recordApplied(raft.getState().lastApplied());
       updateLeadership();
       elections.update();
       forwardProposals();

@@ -55,9 +55,10 @@ final class RaftHost {
   private final DurableStore store;
   private final Driver driver;
   private final long heartbeatTimeoutMs;
-  private final RaftNodeImpl node;
+  private final ReplicatedState<?> stateMachine;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<OutgoingMessage> outbox = new ArrayDeque<>();
+  private RaftNodeImpl node;
   private boolean running;
   private boolean campaigning;
 
@@ -71,19 +72,28 @@ final class RaftHost {
     this.store = store;
     this.driver = driver;
     this.heartbeatTimeoutMs = heartbeatTimeoutMs;
-    this.node =
-        (RaftNodeImpl)
-            RaftNode.newBuilder()
-                .setGroupId(MessageCodec.GROUP_ID)
-                .setRestoredState(store.getRestoredState())
-                .setConfig(createConfig(heartbeatTimeoutMs))
-                .setStore(store)
-                .setStateMachine(stateMachine)
-                .setExecutor(new LoopExecutor())
-                .setTransport(new OutboxTransport())
-                .setRandom(new Random(loop.getRandom().nextLong()))
-                .setClock(createClock(loop, heartbeatTimeoutMs))
-                .build();
+    this.stateMachine = stateMachine;
+    this.node = createNode();
+  }
+
+  /** Reads the store again. Requires that {@link #start} has not been called. */
+  void reloadStore() {
+    node = createNode();
+  }
+
+  private RaftNodeImpl createNode() {
+    return (RaftNodeImpl)
+        RaftNode.newBuilder()
+            .setGroupId(MessageCodec.GROUP_ID)
+            .setRestoredState(store.getRestoredState())
+            .setConfig(createConfig(heartbeatTimeoutMs))
+            .setStore(store)
+            .setStateMachine(stateMachine)
+            .setExecutor(new LoopExecutor())
+            .setTransport(new OutboxTransport())
+            .setRandom(new Random(loop.getRandom().nextLong()))
+            .setClock(createClock(loop, heartbeatTimeoutMs))
+            .build();
   }
 
   RaftState getState() {
@@ -125,6 +135,10 @@ final class RaftHost {
 
   void start() {
     var _ = node.start();
+  }
+
+  void terminate() {
+    var _ = node.terminate();
   }
 
   /** Appends an entry on the leader. Its outcome shows in the state machine only. */

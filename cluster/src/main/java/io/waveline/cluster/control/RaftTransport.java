@@ -37,6 +37,14 @@ final class RaftTransport {
     }
   }
 
+  static boolean isRequest(RaftMessage message) {
+    return switch (message) {
+      case AppendEntriesRequest _, InstallSnapshotRequest _, PreVoteRequest _, VoteRequest _ ->
+          true;
+      default -> false;
+    };
+  }
+
   void sendProposal(int leaderId, Proposal proposal) {
     BinaryWriter writer = new BinaryWriter().writeByte(MessageType.PROPOSAL);
     proposal.writeTo(writer);
@@ -47,10 +55,10 @@ final class RaftTransport {
     BinaryWriter writer = new BinaryWriter().writeByte(MessageType.RAFT);
     envelope.writeTo(writer);
     MessageCodec.writeMessage(message, writer);
-    switch (message) {
-      case AppendEntriesRequest _, InstallSnapshotRequest _, PreVoteRequest _, VoteRequest _ ->
-          messenger.send(receiverId, Channel.CONTROL, writer.toByteArray());
-      default -> messenger.sendReply(receiverId, Channel.CONTROL, writer.toByteArray());
+    if (isRequest(message)) {
+      messenger.send(receiverId, Channel.CONTROL, writer.toByteArray());
+    } else {
+      messenger.sendReply(receiverId, Channel.CONTROL, writer.toByteArray());
     }
   }
 }

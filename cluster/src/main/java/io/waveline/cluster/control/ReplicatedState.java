@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.nio.charset.StandardCharsets;
@@ -12,13 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** MicroRaft's state machine: the directory and log time, around the application's state. */
 final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine {
-  private static final int SNAPSHOT_VERSION = 1;
+  private static final int SNAPSHOT_VERSION = 2;
 
   private final StateMachine<R> application;
   private final Directory directory;
   private final Witnesses witnesses;
   private final PendingProposals<R> pendingProposals;
   private final List<Member> founders;
+  private final long incarnation;
+  private long historyId = HistoryIds.NONE;
   private long logTimeMs;
   private BitSet silentIds = new BitSet();
   private @Nullable Throwable failure;
@@ -27,7 +30,9 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
       StateMachine<R> application,
       Directory directory,
       Witnesses witnesses,
-      PendingProposals<R> pendingProposals) {
+      PendingProposals<R> pendingProposals,
+      long incarnation) {
+    this.incarnation = incarnation;
     this.application = application;
     this.directory = directory;
     this.witnesses = witnesses;
@@ -37,6 +42,10 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
 
   long getLogTimeMs() {
     return logTimeMs;
+  }
+
+  long getHistoryId() {
+    return historyId;
   }
 
   boolean isSilent(int memberId) {
@@ -58,7 +67,7 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
           logTimeMs += batch.elapsedMs();
           silentIds = batch.silentIds();
           directory.addFounders(batch.founders());
-          batch.proposals().forEach(this::applyProposal);
+          batch.proposals().forEach(proposal -> applyProposal(index, proposal));
           return true;
         });
   }
@@ -66,7 +75,7 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
     BinaryWriter writer = new BinaryWriter().writeByte(SNAPSHOT_VERSION).writeVarLong(logTimeMs);
-    directory.writeTo(writer);
+    directory.writeTo(writer.writeLong(historyId));
     witnesses.writeTo(writer);
     chunkConsumer.accept(writer.writeBytes(recordFailure(application::takeSnapshot)).toByteArray());
   }
@@ -76,7 +85,11 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
     recordFailure(
         () -> {
           BinaryReader reader = new BinaryReader((byte[]) chunks.getFirst());
-          logTimeMs = reader.requireVersion("control snapshot", SNAPSHOT_VERSION).readVarLong();
+          int version = reader.readVersion("control snapshot", 1, SNAPSHOT_VERSION);
+          logTimeMs = reader.readVarLong();
+          if (version > 1) {
+            historyId = reader.readLong();
+          }
           directory.restoreFrom(reader);
           witnesses.mergeFrom(reader);
           application.restoreSnapshot(reader.readBytes());
@@ -86,15 +99,29 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
 
   @Override
   public Object getNewTermOperation() {
+    List<Proposal> proposals =
+        historyId == HistoryIds.NONE
+            ? List.of(
+                new Proposal(
+                    Proposal.HISTORY_ID,
+                    0,
+                    0,
+                    Lease.UNLIMITED,
+                    new BinaryWriter().writeLong(incarnation).toByteArray()))
+            : List.of();
     return new Batch(
-        0, 0, new BitSet(), new BitSet(), directory.isFounded() ? List.of() : founders, List.of());
+        0, 0, new BitSet(), new BitSet(), directory.isFounded() ? List.of() : founders, proposals);
   }
 
-  private void applyProposal(Proposal proposal) {
+  private void applyProposal(long index, Proposal proposal) {
     if (logTimeMs > proposal.lease().expiryLogTimeMs()) {
       pendingProposals.finishWithoutResult(proposal, Optional.of("the command's lease expired"));
     } else if (proposal.kind() == Proposal.COMMAND) {
       pendingProposals.finishCommand(proposal, application.apply(proposal.payload()));
+    } else if (proposal.kind() == Proposal.HISTORY_ID) {
+      if (historyId == HistoryIds.NONE) {
+        historyId = HistoryIds.createId(proposal.createPayloadReader().readLong(), index > 1);
+      }
     } else {
       pendingProposals.finishWithoutResult(proposal, applyInternalProposal(proposal));
     }

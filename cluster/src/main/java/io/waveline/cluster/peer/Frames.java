@@ -6,7 +6,7 @@ import io.waveline.common.BinaryWriter;
  * The frames that follow the {@link Handshake}.
  *
  * <pre>
- * type (1 byte) | request id (varint; 0 for none) | content
+ * type (1 byte) | request id (varint; 0 for none) | sender's history id (8 bytes) | content
  * </pre>
  */
 final class Frames {
@@ -15,14 +15,19 @@ final class Frames {
   static final int PING = 2;
   static final int PONG = 3;
 
-  /** Has no request id; see {@link FrameSplitter}. */
+  /** Has only the type and content; see {@link FrameSplitter}. */
   static final int FRAGMENT = 4;
 
   private Frames() {}
 
-  static byte[][] encode(int type, long requestId, byte[]... content) {
+  static byte[][] encode(int type, long requestId, long historyId, byte[]... content) {
     byte[][] parts = new byte[content.length + 1][];
-    parts[0] = new BinaryWriter(11).writeByte(type).writeVarLong(requestId).toByteArray();
+    parts[0] =
+        new BinaryWriter(19)
+            .writeByte(type)
+            .writeVarLong(requestId)
+            .writeLong(historyId)
+            .toByteArray();
     System.arraycopy(content, 0, parts, 1, content.length);
     return parts;
   }

@@ -7,13 +7,19 @@ import io.waveline.runtime.Endpoint;
 
 /** The first frame of a connection, sent by the node that opened it. */
 record Handshake(
-    String clusterId, int senderId, Endpoint senderAddress, int receiverId, Channel channel) {
+    String clusterId,
+    long historyId,
+    int senderId,
+    Endpoint senderAddress,
+    int receiverId,
+    Channel channel) {
   private static final int VERSION = 4;
 
   byte[] encode() {
     return new BinaryWriter()
         .writeByte(VERSION)
         .writeString(clusterId)
+        .writeLong(historyId)
         .writeVarLong(senderId)
         .writeString(senderAddress.toString())
         .writeVarLong(receiverId)
@@ -26,6 +32,7 @@ record Handshake(
     try {
       return new Handshake(
           reader.readString(),
+          reader.readLong(),
           reader.readVarInt(),
           Endpoint.parse(reader.readString()),
           reader.readVarInt(),

@@ -48,6 +48,7 @@ final class OutboundLink implements Connection.Handler {
   private final Endpoint address;
   private final Handshake handshake;
   private final Observer observer;
+  private final HistoryFilter historyFilter;
   private final int timeoutFactor;
   private final Connection connection;
   private final FrameSplitter splitter;
@@ -62,6 +63,7 @@ final class OutboundLink implements Connection.Handler {
       Environment environment,
       Endpoint address,
       Handshake handshake,
+      HistoryFilter historyFilter,
       int timeoutFactor,
       Observer observer) {
     this.timeoutFactor = timeoutFactor;
@@ -69,6 +71,7 @@ final class OutboundLink implements Connection.Handler {
     this.address = address;
     this.handshake = handshake;
     this.observer = observer;
+    this.historyFilter = historyFilter;
     this.nextPingMs = loop.getMonotonicMs();
     this.answerDeadlineMs = nextPingMs + timeoutFactor * HANDSHAKE_TIMEOUT_MS;
     this.connection =
@@ -85,7 +88,8 @@ final class OutboundLink implements Connection.Handler {
     if (connection.getQueuedBytes() >= handshake.channel().getMaxQueuedBytes()) {
       return false;
     }
-    splitter.sendFrame(Frames.encode(Frames.MESSAGE, requestId, content));
+    splitter.sendFrame(
+        Frames.encode(Frames.MESSAGE, requestId, historyFilter.getLocalId(), content));
     bytesSincePing += Frames.getLength(content);
     lastSendMs = loop.getMonotonicMs();
     sendPingIfDue(lastSendMs);
@@ -136,7 +140,9 @@ final class OutboundLink implements Connection.Handler {
     }
     BinaryReader reader = new BinaryReader(frame);
     int type = reader.readByte();
-    OpenRequest request = openRequests.remove(reader.readVarLong());
+    long requestId = reader.readVarLong();
+    historyFilter.requireCompatible(handshake.receiverId(), address, reader.readLong());
+    OpenRequest request = openRequests.remove(requestId);
     observer.onAnswer();
     if (type == Frames.PONG) {
       answerDeadlineMs = NO_DEADLINE;
@@ -158,7 +164,7 @@ final class OutboundLink implements Connection.Handler {
 
   private void sendPingIfDue(long nowMs) {
     if (bytesSincePing > 0 && answerDeadlineMs == NO_DEADLINE && nowMs >= nextPingMs) {
-      connection.send(Frames.encode(Frames.PING, 0));
+      connection.send(Frames.encode(Frames.PING, 0, historyFilter.getLocalId()));
       nextPingMs = nowMs + timeoutFactor * PING_PERIOD_MS;
       long backlogBytes = Math.min(bytesSincePing, connection.getQueuedBytes() + (4 << 20));
       answerDeadlineMs = nowMs + timeoutFactor * PING_TIMEOUT_MS + backlogBytes / MIN_BYTES_PER_MS;

@@ -40,6 +40,7 @@ public final class PeerMessenger {
   private final String clusterId;
   private final int localId;
   private final Endpoint localAddress;
+  private final HistoryFilter historyFilter = new HistoryFilter();
   private final Map<Channel, Consumer<PeerMessage>> handlers = new EnumMap<>(Channel.class);
   private final Map<Channel, IntConsumer> failureListeners = new EnumMap<>(Channel.class);
   private final Map<Integer, Endpoint> addresses = new HashMap<>();
@@ -70,6 +71,10 @@ public final class PeerMessenger {
 
   public int getLocalId() {
     return localId;
+  }
+
+  public HistoryFilter getHistoryFilter() {
+    return historyFilter;
   }
 
   /**
@@ -179,7 +184,9 @@ public final class PeerMessenger {
             new OutboundLink(
                 environment,
                 address,
-                new Handshake(clusterId, localId, localAddress, peerId, channel),
+                new Handshake(
+                    clusterId, historyFilter.getLocalId(), localId, localAddress, peerId, channel),
+                historyFilter,
                 getTimeoutFactor(),
                 createObserver(key)));
   }
@@ -288,13 +295,15 @@ public final class PeerMessenger {
       if (frame == null) {
         return;
       }
-      latestInboundLinks.put(handshake.senderId(), this);
       Channel channel = handshake.channel();
       BinaryReader reader = new BinaryReader(frame);
       int type = reader.readByte();
       long requestId = reader.readVarLong();
+      historyFilter.requireCompatible(
+          handshake.senderId(), handshake.senderAddress(), reader.readLong());
+      latestInboundLinks.put(handshake.senderId(), this);
       if (type == Frames.PING) {
-        connection.send(Frames.encode(Frames.PONG, 0));
+        connection.send(Frames.encode(Frames.PONG, 0, historyFilter.getLocalId()));
         return;
       }
       receivedBytes.merge(channel, (long) reader.getRemaining(), Long::sum);
@@ -327,6 +336,8 @@ public final class PeerMessenger {
 
     private void acceptHandshake(Handshake received) {
       received.requireReceiver(clusterId, localId);
+      historyFilter.requireCompatible(
+          received.senderId(), received.senderAddress(), received.historyId());
       // What is still in transit on an abandoned connection must not overtake newer messages.
       InboundLink replaced =
           currentInboundLinks.put(new LinkKey(received.senderId(), received.channel()), this);
@@ -342,7 +353,7 @@ public final class PeerMessenger {
     void sendFrame(Channel channel, int type, long requestId, byte[][] parts) {
       if (connection.getQueuedBytes() < channel.getMaxQueuedBytes()) {
         sentBytes.merge(channel, Frames.getLength(parts), Long::sum);
-        splitter.sendFrame(Frames.encode(type, requestId, parts));
+        splitter.sendFrame(Frames.encode(type, requestId, historyFilter.getLocalId(), parts));
       }
     }
   }

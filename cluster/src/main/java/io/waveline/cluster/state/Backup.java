@@ -84,6 +84,13 @@ public final class Backup {
         : Optional.empty();
   }
 
+  /** Returns a hash of the state that {@link #extractArchive} has left on {@code disk}, or 0. */
+  public static long hashPendingRestore(Disk disk) throws IOException {
+    return readRestoreCommand(disk)
+        .map(command -> ContentHash.of(((Command.Restore) command).snapshot()).low())
+        .orElse(0L);
+  }
+
   private static ClusterState decodeState(byte[] snapshot) {
     ClusterState state = new ClusterState();
     state.restoreSnapshot(snapshot);

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Simulated nodes that replicate a list of numbers. It fails as soon as two of them, or two
@@ -77,6 +78,24 @@ public final class ControlCluster {
 
   public void startNode(int id) {
     startNode(new ControlConfig("test", createMember(id), founders));
+  }
+
+  public void startNode(int id, List<Integer> configuredIds) {
+    startNode(
+        new ControlConfig(
+            "test",
+            createMember(id),
+            configuredIds.stream().map(ControlCluster::createMember).toList()));
+  }
+
+  /** Starts a node whose configuration lists the members and itself, and waits until it votes. */
+  public void addVoter(int id) {
+    ControlLog<Integer> leader = getNode(getLeaderId()).log();
+    startNode(
+        id, Stream.concat(leader.getMembers().stream().map(Member::id), Stream.of(id)).toList());
+    leader.addMember(createMember(id), () -> {}, _ -> {});
+    waitUntil(() -> leader.isVoter(id));
+    waitUntilReady();
   }
 
   public void startNode(ControlConfig config) {

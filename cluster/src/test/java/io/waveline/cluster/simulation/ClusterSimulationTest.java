@@ -38,8 +38,11 @@ class ClusterSimulationTest {
             FaultKind.PARTITION,
             FaultKind.POWER_LOSS);
     StringBuilder trace = new StringBuilder();
-    Result result = ClusterRun.runSeed(1, new Options(3, kinds, false, 0), trace::append);
-    assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
+    // Whether a seed upgrades a majority depends on every message of the run.
+    for (long seed = 1; seed <= 4; seed++) {
+      Result result = ClusterRun.runSeed(seed, new Options(3, kinds, false, 0), trace::append);
+      assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
+    }
     assertThat(trace)
         .contains("activating analysis version " + (AnalysisSettings.ANALYSIS_VERSION + 1));
   }

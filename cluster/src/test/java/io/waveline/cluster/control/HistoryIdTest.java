@@ -1,0 +1,114 @@
+package io.waveline.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.cluster.peer.HistoryIds;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryIdTest {
+  private static final List<Integer> RESTORED_IDS = List.of(0, 3, 4);
+  private static final long BACKUP_HASH = 7;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesMembersOfTheHistoryBeforeARestore(boolean formerMembersKeepRunning) {
+    ControlCluster cluster = ControlCluster.startReady(1, 3);
+    cluster.commitValues(0, 250);
+    long formerId = cluster.getNode(0).log().getHistoryId();
+    wipeNode(cluster, 0);
+    if (!formerMembersKeepRunning) {
+      List.of(1, 2).forEach(id -> cluster.getMachine(id).kill());
+    }
+    for (int id : RESTORED_IDS) {
+      startRestoredNode(cluster, id, BACKUP_HASH);
+      cluster.simulation.runFor(15_000);
+    }
+    if (!formerMembersKeepRunning) {
+      List.of(1, 2).forEach(cluster::startNode);
+    }
+    cluster.simulation.runFor(20_000);
+
+    long historyId = cluster.getNode(3).log().getHistoryId();
+    assertThat(historyId).isNotIn(HistoryIds.NONE, formerId);
+    for (int id : RESTORED_IDS) {
+      assertThat(cluster.getNode(id).values()).isEmpty();
+      assertThat(cluster.getNode(id).log().isReady()).isTrue();
+      assertThat(cluster.getNode(id).log().getHistoryId()).isEqualTo(historyId);
+    }
+
+    wipeNode(cluster, 0);
+    cluster.startNode(0, RESTORED_IDS);
+    cluster.waitUntil(cluster.getNode(0).log()::isReady);
+    assertThat(cluster.getNode(0).log().getHistoryId()).isEqualTo(historyId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void foundsNoClusterIfOneNodeLacksTheBackup(int omittedId) {
+    ControlCluster cluster = new ControlCluster(2, 3);
+    RESTORED_IDS.forEach(id -> startRestoredNode(cluster, id, id == omittedId ? 0 : BACKUP_HASH));
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
+    assertThat(getRefusal(cluster, omittedId == 0 ? 3 : 0).resultNow())
+        .contains("a backup that node " + omittedId + " lacks");
+  }
+
+  @Test
+  void recoversDiskFromTheTimeOfASingleMemberWithoutLeading() {
+    ControlCluster cluster = growAndRollBackFounder();
+    cluster.startNode(0, List.of(0, 1, 2));
+    cluster.commitValue(0);
+    cluster.waitUntilReady();
+    cluster.commitValues(0, 1);
+  }
+
+  @Test
+  void discardsLogOfASingleMemberThatLedWithoutWitnesses() {
+    ControlCluster cluster = growAndRollBackFounder();
+    cluster.isolate(List.of(0));
+    cluster.startNode(0, List.of(0, 1, 2));
+    cluster.waitUntil(cluster.getNode(0).log()::isLeader);
+    cluster.simulation.getNetwork().heal();
+    cluster.waitUntil(getRefusal(cluster, 0)::isDone);
+    assertThat(cluster.getNode(0).log().isReady()).isFalse();
+
+    cluster.getMachine(0).kill();
+    cluster.startNode(0, List.of(0, 1, 2));
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(0).values()).hasSize(10);
+  }
+
+  private static ControlCluster growAndRollBackFounder() {
+    ControlCluster cluster = ControlCluster.startReady(3, 1);
+    cluster.commitValues(0, 5);
+    Map<String, byte[]> oldFiles = cluster.getMachine(0).getDisk().copyFiles();
+    cluster.addVoter(1);
+    cluster.addVoter(2);
+    cluster.getMachine(0).kill();
+    cluster.commitValues(cluster.getLeaderId(), 5);
+    cluster.getMachine(0).getDisk().restore(oldFiles);
+    return cluster;
+  }
+
+  private static Future<String> getRefusal(ControlCluster cluster, int id) {
+    return cluster.getNode(id).log().getRefusal().toCompletableFuture();
+  }
+
+  private static void wipeNode(ControlCluster cluster, int id) {
+    cluster.getMachine(id).kill();
+    cluster.getMachine(id).getDisk().wipe();
+  }
+
+  private static void startRestoredNode(ControlCluster cluster, int id, long backupHash) {
+    List<Member> members = RESTORED_IDS.stream().map(ControlCluster::createMember).toList();
+    cluster.startNode(
+        new ControlConfig("test", ControlCluster.createMember(id), members)
+            .withBackupHash(backupHash));
+  }
+}
