@@ -148,31 +148,28 @@ public final class RouteAdmission {
   /** The feed of a new region may start before the topology that adds it takes effect. */
   private void loadRegions(Request request) {
     if (request.regions().isEmpty()) {
-      proposeRoutes(request, List.of(), List.of());
+      proposeRoutes(request, List.of());
       return;
     }
+    Runnable onUnavailable =
+        () -> request.callback().accept(new Outcome(CommandResult.UNKNOWN, "", List.of()));
     if (!state.hasTopology()) {
-      request.callback().accept(new Outcome(CommandResult.UNKNOWN, "", List.of()));
+      onUnavailable.run();
       return;
     }
-    routing.loadTopology(
-        Long.MAX_VALUE,
-        scheduled ->
-            routing.loadTopology(
-                state.getNextWindowStartMs(),
-                current ->
-                    proposeRoutes(
-                        request, current.getSwitchRegions(), scheduled.getSwitchRegions())));
+    FeedRegions regions = routing.getFeedRegions();
+    regions.loadRegions(
+        () -> proposeRoutes(request, regions.listAwaitedRegions(request.batch().getWatermarkMs())),
+        onUnavailable);
   }
 
-  private void proposeRoutes(
-      Request request, List<String> fabricRegions, List<String> scheduledRegions) {
+  private void proposeRoutes(Request request, List<String> fabricRegions) {
     Command.AppendRoutes command =
         new Command.AppendRoutes(
             request.batch().getWatermarkMs(), request.payload(), request.regions(), fabricRegions);
     Optional<String> refusal =
         findTimeError(request.batch(), request.isFutureDataset())
-            .or(() -> findRegionError(command, scheduledRegions));
+            .or(() -> findRegionError(command));
     Consumer<CommandResult> onResult =
         result ->
             request.callback().accept(new Outcome(result, "", findUnknownDevices(request.batch())));
@@ -215,17 +212,14 @@ public final class RouteAdmission {
                 .formatted(timeMs, timeMs - nowMs, MAX_LEAD_MS));
   }
 
-  private static Optional<String> findRegionError(
-      Command.AppendRoutes command, List<String> scheduledRegions) {
+  private Optional<String> findRegionError(Command.AppendRoutes command) {
     if (command.encode().length > ControlLog.MAX_COMMAND_BYTES) {
       return Optional.of(
           "the names of %d regions exceed %d bytes; send one feed for the whole fabric"
               .formatted(command.fabricRegions().size(), ControlLog.MAX_COMMAND_BYTES));
     }
     return command.regions().stream()
-        .filter(
-            region ->
-                !command.fabricRegions().contains(region) && !scheduledRegions.contains(region))
+        .filter(region -> !routing.getFeedRegions().isKnown(region))
         .findFirst()
         .map(
             region ->

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +25,23 @@ public final class RouteLog {
    */
   private static final long VERSION_2_MARKER = Long.MIN_VALUE + 2;
 
+  /** Version 3 adds {@link #feedRegions}. */
+  private static final long VERSION_3_MARKER = Long.MIN_VALUE + 3;
+
   private List<Snapshot> snapshots = new ArrayList<>();
   private List<Entry> entries = new ArrayList<>();
   private final SortedMap<String, Long> regionWatermarksMs = new TreeMap<>();
+
+  /** Every region that a batch has named or waited for. */
+  private final SortedSet<String> feedRegions = new TreeSet<>();
+
   private long watermarkMs = NO_WATERMARK;
 
   /** The watermark after the last {@link Command.AppendRoutesV1}. */
   private long version1WatermarkMs = NO_WATERMARK;
 
   private long version1EntryCount;
+  private long generation;
 
   RouteLog() {}
 
@@ -56,6 +66,18 @@ public final class RouteLog {
 
   long getWatermarkMs() {
     return watermarkMs;
+  }
+
+  /**
+   * Returns a number, local to this process, that changes whenever routes up to an earlier
+   * watermark may have.
+   */
+  long getGeneration() {
+    return generation;
+  }
+
+  boolean hasHadFeed(String region) {
+    return feedRegions.contains(region);
   }
 
   SortedMap<String, Long> getRegionWatermarksMs() {
@@ -104,6 +126,8 @@ public final class RouteLog {
     if (!(command.payload() instanceof RoutePayload.Empty)) {
       entries.add(new Entry(watermarkMs, command.payload()));
     }
+    feedRegions.addAll(command.regions());
+    feedRegions.addAll(command.fabricRegions());
     command
         .regions()
         .forEach(region -> regionWatermarksMs.merge(region, command.watermarkMs(), Math::max));
@@ -126,6 +150,7 @@ public final class RouteLog {
   }
 
   void rewindWatermark(long timeMs) {
+    generation++;
     entries.add(new Entry(watermarkMs, new RoutePayload.Rewind(timeMs)));
     watermarkMs = timeMs;
     regionWatermarksMs.clear();
@@ -156,7 +181,8 @@ public final class RouteLog {
 
   void writeTo(BinaryWriter writer) {
     writer
-        .writeLong(VERSION_2_MARKER)
+        .writeLong(VERSION_3_MARKER)
+        .writeList(feedRegions, (region, output) -> output.writeString(region))
         .writeLong(version1WatermarkMs)
         .writeVarLong(version1EntryCount)
         .writeList(
@@ -171,16 +197,22 @@ public final class RouteLog {
   }
 
   void restoreFrom(BinaryReader reader) {
+    generation++;
     watermarkMs = reader.readLong();
     version1WatermarkMs = watermarkMs;
     regionWatermarksMs.clear();
-    boolean isVersion1 = watermarkMs != VERSION_2_MARKER;
+    feedRegions.clear();
+    if (watermarkMs == VERSION_3_MARKER) {
+      feedRegions.addAll(reader.readList(BinaryReader::readString));
+    }
+    boolean isVersion1 = watermarkMs != VERSION_2_MARKER && watermarkMs != VERSION_3_MARKER;
     if (!isVersion1) {
       version1WatermarkMs = reader.readLong();
       version1EntryCount = reader.readVarLong();
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         regionWatermarksMs.put(reader.readString(), reader.readLong());
       }
+      feedRegions.addAll(regionWatermarksMs.keySet());
       watermarkMs = reader.readLong();
     }
     snapshots = reader.readList(Snapshot::readFrom);

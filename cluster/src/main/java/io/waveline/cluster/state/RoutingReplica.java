@@ -5,13 +5,13 @@ import io.waveline.analysis.WindowContext;
 import io.waveline.cluster.blob.BlobStore;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
-import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +38,9 @@ public final class RoutingReplica {
   private final BlobCache<RouteBatch> batches;
   private final BlobCache<RoutingHistory> snapshots;
   private final List<ContextRequest> requests = new ArrayList<>();
+  private final RoutingQueries queries;
+  private final FeedRegions feedRegions;
+  private @Nullable Runnable pendingCopy;
   private RoutingHistory history = new RoutingHistory();
   private long appliedEntryCount;
   private long appliedWatermarkMs = RouteLog.NO_WATERMARK;
@@ -45,14 +48,10 @@ public final class RoutingReplica {
   private @Nullable Consumer<EncodedSnapshot> snapshotCallback;
 
   private record ContextRequest(
-      long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {}
+      long attempt, long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {}
 
   /** A routing history to store as a blob, and the command to propose afterwards. */
   record EncodedSnapshot(byte[] bytes, Command.CompactRoutes command) {}
-
-  /** What a window's context depends on besides the routes, which never change. */
-  private record Inputs(
-      ContentHash topologyHash, ContentHash previousTopologyHash, AnalysisSettings settings) {}
 
   public RoutingReplica(EventLoop loop, BlobStore blobs, ClusterState state) {
     this.loop = loop;
@@ -67,6 +66,8 @@ public final class RoutingReplica {
     snapshots =
         new BlobCache<>(
             loop, blobs, 0, blob -> RoutingHistory.decode(Compression.decompress(blob)));
+    queries = new RoutingQueries(loop, state, topologies, snapshots, this::copyHistory);
+    feedRegions = new FeedRegions(state, topologies);
     state.addListener(this::startNextJob);
   }
 
@@ -103,20 +104,29 @@ public final class RoutingReplica {
   }
 
   /**
-   * Passes the window's context to {@code callback} once its routes are committed. The context
-   * agrees with the state at the time of the call to {@code callback}. There is no call for a
-   * window before {@link ClusterState#getFirstRecentWindowStartMs}.
+   * Passes the context of a recent or open window to {@code callback}, without delaying the step.
+   * The result is empty if the window's routes are not committed, retained or reachable, or too
+   * many queries wait. Requires {@link ClusterState#hasTopology}.
    */
-  public void loadContext(long windowStartMs, Consumer<WindowContext> callback) {
-    loadPartialContext(windowStartMs, Long.MAX_VALUE, callback);
+  public void queryContext(long windowStartMs, Consumer<Optional<WindowContext>> callback) {
+    queries.addQuery(windowStartMs, callback);
   }
 
-  /** Like {@link #loadContext}, but waits for the routes only up to {@code minWatermarkMs}. */
+  /**
+   * Passes the window's context to {@code callback} once all its routes, or those up to {@code
+   * minWatermarkMs}, are committed. The request is dropped when {@code attempt} is fenced or
+   * replaced, or the window is committed.
+   */
   public void loadPartialContext(
-      long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {
+      long attempt, long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {
     requests.add(
-        new ContextRequest(windowStartMs, Math.max(windowStartMs, minWatermarkMs), callback));
+        new ContextRequest(
+            attempt, windowStartMs, Math.max(windowStartMs, minWatermarkMs), callback));
     startNextJob();
+  }
+
+  FeedRegions getFeedRegions() {
+    return feedRegions;
   }
 
   /** Encodes the history once it has every entry. A later request replaces an unanswered one. */
@@ -125,7 +135,35 @@ public final class RoutingReplica {
     startNextJob();
   }
 
+  private void copyHistory(RoutingHistory target, Runnable onCopied) {
+    pendingCopy =
+        () -> {
+          long watermarkMs = appliedWatermarkMs;
+          long generation = state.getRoutes().getGeneration();
+          runJob(
+              () -> {
+                history.advanceWatermark(watermarkMs);
+                target.copyRoutesFrom(history);
+                return target;
+              },
+              _ -> {
+                if (generation == state.getRoutes().getGeneration()) {
+                  pendingCopy = null;
+                  onCopied.run();
+                }
+              });
+        };
+    startNextJob();
+  }
+
+  private boolean isObsolete(ContextRequest request) {
+    return request.attempt() < state.getAttempt()
+        || (request.attempt() == state.getAttempt() && state.isAttemptFenced())
+        || request.windowStartMs() < state.getNextWindowStartMs();
+  }
+
   private void startNextJob() {
+    requests.removeIf(this::isObsolete);
     if (jobRunning || !state.hasTopology()) {
       return;
     }
@@ -133,7 +171,6 @@ public final class RoutingReplica {
     if (appliedEntryCount == routes.getEntryCount()) {
       appliedWatermarkMs = routes.getWatermarkMs();
     }
-    requests.removeIf(request -> request.windowStartMs() < state.getFirstRecentWindowStartMs());
     OptionalLong readyWindowMs =
         requests.stream()
             .filter(request -> isSatisfied(request, appliedWatermarkMs))
@@ -149,6 +186,8 @@ public final class RoutingReplica {
       createSnapshot(snapshotCallback);
     } else if (getCurrentTopology() == null) {
       loadBlob(topologies, state.getTopologyHash(state.getNextWindowStartMs()), _ -> finishJob());
+    } else if (pendingCopy != null) {
+      pendingCopy.run();
     }
   }
 
@@ -164,8 +203,11 @@ public final class RoutingReplica {
 
   private boolean isSatisfied(ContextRequest request, long watermarkMs) {
     long startMs = request.windowStartMs();
-    return watermarkMs
-        >= Math.min(request.minWatermarkMs(), state.getSettings(startMs).getRoutingToMs(startMs));
+    return request.attempt() == state.getAttempt()
+        && !isObsolete(request)
+        && watermarkMs
+            >= Math.min(
+                request.minWatermarkMs(), state.getSettings(startMs).getRoutingToMs(startMs));
   }
 
   private void restoreSnapshot(RouteLog.Snapshot snapshot) {
@@ -246,7 +288,7 @@ public final class RoutingReplica {
   }
 
   private void createContext(long windowStartMs) {
-    Inputs inputs = getInputs(windowStartMs);
+    WindowInputVersions inputs = WindowInputVersions.of(state, windowStartMs);
     loadBlob(
         topologies,
         inputs.previousTopologyHash(),
@@ -258,34 +300,25 @@ public final class RoutingReplica {
   }
 
   private void createContext(
-      long windowStartMs, Inputs inputs, Topology topology, Topology previous) {
+      long windowStartMs, WindowInputVersions inputs, Topology topology, Topology previous) {
     long watermarkMs = appliedWatermarkMs;
-    Consumer<RoutingHistory> createFrom =
-        source ->
-            runJob(
-                () -> {
-                  history.advanceWatermark(watermarkMs);
-                  return WindowContext.createPartial(
-                      windowStartMs, topology, previous, source, inputs.settings());
-                },
-                context -> {
-                  if (inputs.equals(getInputs(windowStartMs)) && !hasPendingRewind()) {
-                    List<ContextRequest> answered = new ArrayList<>();
-                    requests.removeIf(
-                        request ->
-                            request.windowStartMs() == windowStartMs
-                                && isSatisfied(request, watermarkMs)
-                                && answered.add(request));
-                    answered.forEach(request -> request.callback().accept(context));
-                  }
-                });
-    RouteLog.Snapshot archived = state.getRoutes().findSnapshot(windowStartMs);
-    if (archived == null
-        || inputs.settings().getRoutingFromMs(windowStartMs) >= history.getRetainedFromMs()) {
-      createFrom.accept(history);
-    } else {
-      loadBlob(snapshots, archived.hash(), createFrom);
-    }
+    runJob(
+        () -> {
+          history.advanceWatermark(watermarkMs);
+          return WindowContext.createPartial(
+              windowStartMs, topology, previous, history, inputs.settings());
+        },
+        context -> {
+          if (inputs.equals(WindowInputVersions.of(state, windowStartMs))) {
+            List<ContextRequest> answered = new ArrayList<>();
+            requests.removeIf(
+                request ->
+                    request.windowStartMs() == windowStartMs
+                        && isSatisfied(request, watermarkMs)
+                        && answered.add(request));
+            answered.forEach(request -> request.callback().accept(context));
+          }
+        });
   }
 
   private void createSnapshot(Consumer<EncodedSnapshot> callback) {
@@ -305,13 +338,6 @@ public final class RoutingReplica {
                       ContentHash.of(bytes), entryCount, fromWindowMs, untilWindowMs)));
         },
         callback);
-  }
-
-  private Inputs getInputs(long windowStartMs) {
-    return new Inputs(
-        state.getTopologyHash(windowStartMs),
-        state.getTopologyHash(windowStartMs - Windows.LENGTH_MS),
-        state.getSettings(windowStartMs));
   }
 
   /** Starts or continues a job; if the blob is unavailable, the job ends after a delay. */

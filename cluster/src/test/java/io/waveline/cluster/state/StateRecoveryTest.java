@@ -192,7 +192,7 @@ class StateRecoveryTest {
   @Test
   void contextWaitsForRoutesAndUsesTheTopologyInEffectByThen() {
     List<WindowContext> contexts = new ArrayList<>();
-    nodes[1].routing().loadContext(getWindowMs(0), contexts::add);
+    nodes[1].routing().loadPartialContext(2, getWindowMs(0), Long.MAX_VALUE, contexts::add);
     appendRoutes(List.of(createUpdate(0)), getWindowMs(1));
     EncodedTopology larger = EncodedTopology.of(Fixtures.createTopology(5));
     this.<CommandResult>await(
@@ -203,6 +203,7 @@ class StateRecoveryTest {
                     new Command.SetTopology(larger.blobHash(), Command.NEXT_WINDOW),
                     larger.blob(),
                     callback));
+    commit(new Command.StartAttempt(2, new byte[0]));
     simulation.runFor(5_000);
     assertThat(contexts).isEmpty();
 
@@ -272,7 +273,14 @@ class StateRecoveryTest {
   }
 
   private void assertExpectedRoutes(Node node, long startMs) {
-    WindowContext actual = await(callback -> node.routing().loadContext(startMs, callback));
+    assertThat(
+            simulation.runUntil(
+                () ->
+                    node.getState().getRoutingWatermarkMs()
+                        == nodes[0].getState().getRoutingWatermarkMs(),
+                TIMEOUT_MS))
+        .isTrue();
+    WindowContext actual = load(callback -> node.routing().queryContext(startMs, callback));
     WindowContext expected =
         WindowContext.create(
             startMs,

@@ -70,6 +70,7 @@ public final class HttpServer implements Closeable {
               routes.before(new AccessControl(credentials, settings.localMember()));
               registerErrorHandlers(routes);
               registerProbes(routes, node);
+              routes.before("/api/*", new RequestLimits(Runtime.getRuntime().maxMemory()));
               routes.get(
                   "/metrics",
                   context ->
@@ -178,7 +179,7 @@ public final class HttpServer implements Closeable {
     }
   }
 
-  private static void registerErrorHandlers(RoutesConfig routes) {
+  static void registerErrorHandlers(RoutesConfig routes) {
     routes.exception(
         InvalidInputException.class,
         (failure, context) -> sendError(context, HttpStatus.BAD_REQUEST.getCode(), failure));

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes JSON and JSON lines. */
 final class Responses {
   private static final String JSON_LINES = "application/x-ndjson";
-  private static final int CHUNK_SIZE = 2_400;
+  private static final int CHUNK_SIZE = 240;
 
   private Responses() {}
 

@@ -50,11 +50,11 @@ public final class TraceEndpoints {
   private void traceFlow(Context context) {
     long requestedMs = Requests.getLong(context, "time_ms", LATEST, 0, Requests.MAX_TIME_MS);
     WindowContext window =
-        node.await(
+        node.load(
             (analyzer, callback) ->
                 analyzer
                     .getRouting()
-                    .loadContext(selectWindow(analyzer.getState(), requestedMs), callback));
+                    .queryContext(selectWindow(analyzer.getState(), requestedMs), callback));
     Topology topology = window.topology();
     FlowKey key =
         new FlowKey(

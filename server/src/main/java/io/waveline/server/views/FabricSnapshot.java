@@ -1,5 +1,6 @@
 package io.waveline.server.views;
 
+import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.verdict.AdvisoryEvent;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.Verdict;
@@ -36,12 +37,13 @@ public record FabricSnapshot(
       verdict =
           node.load((analyzer, callback) -> analyzer.getHistory().loadVerdict(latest, callback));
       routing =
-          node.await(
+          node.load(
               (analyzer, callback) ->
                   analyzer
                       .getRouting()
-                      .loadContext(
-                          latest.line().startMs(), context -> callback.accept(context.routing())));
+                      .queryContext(
+                          latest.line().startMs(),
+                          context -> callback.accept(context.map(WindowContext::routing))));
     }
     return new FabricSnapshot(
         node.query(analyzer -> analyzer.getState().getOpenAlarms()),

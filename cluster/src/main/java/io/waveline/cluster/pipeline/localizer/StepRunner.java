@@ -13,6 +13,7 @@ import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.segment.SegmentContent;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
+import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Compression;
 import io.waveline.common.Windows;
 import java.util.ArrayDeque;
@@ -209,7 +210,10 @@ final class StepRunner {
             }
             Optional<byte[]> nextModel = step.getNextModel();
             completeStep(step, context);
-            nextModel.ifPresent(model -> announceModel(context.getEndMs(), model));
+            // The indexes of the next model refer to this window's topology.
+            if (!WindowInputVersions.of(services.state(), context.getEndMs()).hasNewTopology()) {
+              nextModel.ifPresent(model -> announceModel(context.getEndMs(), model));
+            }
           });
     }
   }

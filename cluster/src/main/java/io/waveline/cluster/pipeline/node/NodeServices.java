@@ -50,13 +50,6 @@ public record NodeServices(
    */
   public void loadAttemptContext(
       long attempt, long windowStartMs, long minWatermarkMs, Consumer<WindowContext> callback) {
-    routing.loadPartialContext(
-        windowStartMs,
-        minWatermarkMs,
-        context -> {
-          if (state().getAttempt() == attempt && !state().isAttemptFenced()) {
-            callback.accept(context);
-          }
-        });
+    routing.loadPartialContext(attempt, windowStartMs, minWatermarkMs, callback);
   }
 }

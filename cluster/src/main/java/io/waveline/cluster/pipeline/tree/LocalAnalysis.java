@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,8 +43,8 @@ final class LocalAnalysis {
   private LoadMeter meter = new LoadMeter();
   private @Nullable WindowContext context;
 
-  /** The topologies and settings that the model and the workers refer to, or none if unknown. */
-  private final List<Object> inputVersions;
+  /** The inputs that the model and the workers refer to, or null if unknown. */
+  private final @Nullable WindowInputVersions inputVersions;
 
   private long attempt;
   private byte @Nullable [] model;
@@ -66,8 +67,8 @@ final class LocalAnalysis {
     ClusterState state = services.state();
     inputVersions =
         state.getAttempt() == attempt && !state.isAttemptFenced()
-            ? listInputVersions(state, windowStartMs)
-            : List.of();
+            ? WindowInputVersions.of(state, windowStartMs)
+            : null;
     this.costs = costs;
     this.assignWorkers = assignWorkers;
   }
@@ -94,7 +95,7 @@ final class LocalAnalysis {
       }
     }
     if (workers.isEmpty()
-        || !inputVersions.equals(listInputVersions(services.state(), windowStartMs))) {
+        || !WindowInputVersions.of(services.state(), windowStartMs).equals(inputVersions)) {
       return false;
     }
     attempt = newAttempt;
@@ -273,12 +274,5 @@ final class LocalAnalysis {
       worker.setContext(context);
     }
     return worker;
-  }
-
-  private static List<Object> listInputVersions(ClusterState state, long startMs) {
-    return List.of(
-        state.getTopologyHash(startMs),
-        state.getTopologyHash(startMs - Windows.LENGTH_MS),
-        state.getSettings(startMs));
   }
 }

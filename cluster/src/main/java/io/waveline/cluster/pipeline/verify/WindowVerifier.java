@@ -95,20 +95,22 @@ public final class WindowVerifier {
 
     private void recomputeWindow() {
       EventLoop loop = services.loop();
-      EventLoop.Timer timeout =
-          loop.schedule(
-              CONTEXT_TIMEOUT_MS,
-              () -> fail(Status.UNAVAILABLE, "cannot load the window's routes"));
+      Runnable onUnavailable = () -> fail(Status.UNAVAILABLE, "cannot load the window's routes");
+      EventLoop.Timer timeout = loop.schedule(CONTEXT_TIMEOUT_MS, onUnavailable);
       services
           .routing()
-          .loadContext(
+          .queryContext(
               commit.line().startMs(),
               context -> {
                 timeout.cancel();
+                if (context.isEmpty()) {
+                  onUnavailable.run();
+                  return;
+                }
                 services
                     .stepExecutor()
                     .offloadCatching(
-                        () -> runStep(context),
+                        () -> runStep(context.get()),
                         result -> compareDigest(result.verdict().window().digest()),
                         reason -> fail(Status.UNAVAILABLE, reason));
               });

@@ -1,0 +1,200 @@
+package io.waveline.cluster.pipeline;
+
+import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.WindowContext;
+import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Route feeds, queries and changes of a window's inputs on a running pipeline. */
+class RouteRequestsTest {
+  private final PipelineCluster cluster =
+      new PipelineCluster(3, 3, 64 << 20, PipelineCluster.RETENTION);
+  private final Analyzer node = cluster.getAnalyzer(0);
+
+  @BeforeEach
+  void commitTables() {
+    cluster.listRunningIds().forEach(id -> cluster.getMachine(id).jumpWallClock(86_400_000));
+    appendRoutes(TestFabric.createRoutes(getWindowStartMs(-100)), getWindowStartMs(-1));
+  }
+
+  @Test
+  void queriesOfPublishedWindowsDoNotStopPublication() {
+    TestSender sender = cluster.startSender();
+    publishWindows(sender, 0, 8);
+    for (int id : cluster.listRunningIds()) {
+      for (int window = 0; window < 8; window++) {
+        repeatQuery(cluster.getAnalyzer(id), window);
+      }
+    }
+
+    publishWindows(sender, 8, 10);
+
+    cluster.assertOfflineDigests(0, 10);
+  }
+
+  @Test
+  void fencedAttemptReleasesItsRequestsWhileRoutesAreMissing() {
+    WeakReference<List<WindowContext>> reference = requestContext();
+
+    commit(new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
+    System.gc();
+
+    assertThat(reference.get()).isNull();
+  }
+
+  @Test
+  void workersDiscardRoutesThatWereRewound() {
+    TestSender sender = cluster.startSender();
+    publishWindows(sender, 0, 2);
+    appendRoutes(List.of(), getWindowStartMs(500));
+    for (int rack = 0; rack < TestFabric.RACK_COUNT; rack++) {
+      sender.addMessage(rack, 2, 4);
+    }
+    cluster.simulation.runFor(2_000);
+
+    commit(new Command.RewindRoutes(getWindowStartMs(2) + 1_500));
+    appendRoutes(
+        List.of(
+            new RouteUpdate(
+                getWindowStartMs(2) + 1_600, "t0", Prefix.parse("0.0.0.0/0"), new int[0])),
+        getWindowStartMs(4));
+    sender.advanceWatermark(3);
+    cluster.waitUntil(() -> node.getState().getNextWindowStartMs() == getWindowStartMs(3));
+
+    assertThat(cluster.verifyWindow(0, 2).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void laggedModelIsNotUsedAcrossAScheduledTopology() {
+    commit(new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
+    setTopology(TestFabric.buildTopology(TestFabric.RACK_COUNT + 1), getWindowStartMs(15));
+    TestSender sender = cluster.startSender();
+    publishWindows(sender, 0, 12);
+    long attempt = node.getState().getAttempt();
+
+    publishWindows(sender, 12, 18);
+
+    assertThat(node.getState().getAttempt()).isEqualTo(attempt + 1);
+    assertThat(cluster.listRunningIds())
+        .allMatch(id -> cluster.getStatistics(id).ownedShardCount() > 0);
+  }
+
+  @Test
+  void feedOfARegionOutlivesATopologyThatOmitsIt() {
+    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    appendRoutes(List.of(), getWindowStartMs(1), "west");
+    setTopology(createTopology("east"), Command.NEXT_WINDOW);
+    appendRoutes(List.of(), getWindowStartMs(2), "east");
+
+    appendRoutes(List.of(), getWindowStartMs(3), "west");
+
+    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    appendRoutes(List.of(), getWindowStartMs(4), "east");
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(3));
+  }
+
+  @Test
+  void windowsOfAScheduledTopologyWaitForItsNewRegion() {
+    setTopology(createTopology("east"), Command.NEXT_WINDOW);
+    setTopology(createTopology("east", "west"), getWindowStartMs(5));
+
+    appendRoutes(List.of(), getWindowStartMs(4), "east");
+    appendRoutes(List.of(), getWindowStartMs(9), "east");
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(4));
+
+    appendRoutes(List.of(), getWindowStartMs(5), "west");
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(5));
+  }
+
+  private WeakReference<List<WindowContext>> requestContext() {
+    List<WindowContext> contexts = new ArrayList<>();
+    node.getRouting()
+        .loadPartialContext(
+            node.getState().getAttempt(), getWindowStartMs(0), Long.MAX_VALUE, contexts::add);
+    return new WeakReference<>(contexts);
+  }
+
+  private void repeatQuery(Analyzer analyzer, int window) {
+    analyzer
+        .getRouting()
+        .queryContext(
+            getWindowStartMs(window),
+            context -> {
+              assertThat(context).isPresent();
+              repeatQuery(analyzer, window);
+            });
+  }
+
+  private void publishWindows(TestSender sender, int firstWindow, int endWindow) {
+    appendRoutes(List.of(), getWindowStartMs(endWindow + 1));
+    sender.sendWindows(firstWindow, endWindow);
+    cluster.waitUntil(sender::isResolved);
+  }
+
+  private static Topology createTopology(String... regions) {
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int index = 0; index < regions.length; index++) {
+      String name = regions[index];
+      builder
+          .addDevice(new Device(name, "tor", name, null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0))
+          .addDevice(Device.ofHost("h" + index, name, IpAddress.ofIpv4(0x0a00_0001 + index)))
+          .addLink(new Link("edge" + index, "h" + index, 1, name, 1, 25));
+    }
+    return builder.build();
+  }
+
+  private void setTopology(Topology topology, long fromMs) {
+    EncodedTopology encoded = EncodedTopology.of(topology);
+    assertAccepted(
+        callback ->
+            node.getStateLog()
+                .proposeWithBlob(
+                    new Command.SetTopology(encoded.blobHash(), fromMs), encoded.blob(), callback));
+  }
+
+  private void appendRoutes(List<RouteUpdate> updates, long watermarkMs, String... regions) {
+    assertAccepted(
+        callback ->
+            node.getStateLog()
+                .createRouteAdmission(node.getRouting())
+                .appendRoutes(
+                    () -> RouteBatch.of(updates, watermarkMs),
+                    0,
+                    List.of(regions),
+                    /* isFutureDataset= */ false,
+                    outcome -> callback.accept(outcome.result())));
+  }
+
+  private void commit(Command command) {
+    assertAccepted(callback -> node.getStateLog().propose(command, callback));
+  }
+
+  private void assertAccepted(Consumer<Consumer<CommandResult>> operation) {
+    List<CommandResult> results = new ArrayList<>();
+    operation.accept(results::add);
+    cluster.waitUntil(() -> !results.isEmpty());
+    assertThat(results).containsExactly(CommandResult.ACCEPTED);
+  }
+}

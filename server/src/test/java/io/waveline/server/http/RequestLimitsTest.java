@@ -1,0 +1,69 @@
+package io.waveline.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.javalin.Javalin;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class RequestLimitsTest {
+  private static final String LIST_PATH = "/api/v1/windows";
+
+  @Test
+  @Timeout(120)
+  void refusesOnlyTheKindOfRequestThatIsAtItsLimit() throws Exception {
+    CountDownLatch started = new CountDownLatch(2);
+    CountDownLatch released = new CountDownLatch(1);
+    Javalin server =
+        Javalin.create(
+                config -> {
+                  HttpServer.registerErrorHandlers(config.routes);
+                  config.routes.before(new RequestLimits(/* heapBytes= */ 0));
+                  config.routes.get("/api/v1/cluster", context -> context.result("ok"));
+                  config.routes.get(
+                      LIST_PATH,
+                      _ -> {
+                        started.countDown();
+                        released.await();
+                      });
+                })
+            .start("127.0.0.1", 0);
+    HttpClient client = HttpClient.newHttpClient();
+    try {
+      var stalled =
+          List.of(sendRequest(client, server, LIST_PATH), sendRequest(client, server, LIST_PATH));
+      started.await();
+
+      HttpResponse<String> refusal = sendRequest(client, server, LIST_PATH).get();
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("limit of 2 list requests");
+      for (int count = 0; count < 3; count++) {
+        assertThat(sendRequest(client, server, "/api/v1/absent").get().statusCode()).isEqualTo(404);
+        assertThat(sendRequest(client, server, "/api/v1/cluster").get().statusCode())
+            .isEqualTo(200);
+      }
+
+      released.countDown();
+      assertThat(stalled).allMatch(response -> response.join().statusCode() == 200);
+      assertThat(sendRequest(client, server, LIST_PATH).get().statusCode()).isEqualTo(200);
+    } finally {
+      released.countDown();
+      client.shutdownNow();
+      server.stop();
+    }
+  }
+
+  private static CompletableFuture<HttpResponse<String>> sendRequest(
+      HttpClient client, Javalin server, String path) {
+    return client.sendAsync(
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path)).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+}
