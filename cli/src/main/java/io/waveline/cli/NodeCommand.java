@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** A node has no shutdown procedure: what it confirmed is synced, so a signal simply ends it. */
+/** What a node confirmed is synced, so on a signal only its embedded relay has work left. */
 @Command(name = "node", description = "Runs one analyzer.")
 final class NodeCommand implements Callable<Integer> {
   @Mixin private NodeOptions node;
@@ -15,6 +15,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (NodeServer server = NodeServer.start(node.loadSettings())) {
+      RelayCommand.closeOnShutdown(server::stopRelay);
       throw new InvalidInputException(server.awaitRefusal());
     }
   }

@@ -3,6 +3,7 @@ package io.waveline.cli;
 import io.waveline.client.relay.Relay;
 import io.waveline.client.relay.RelayFile;
 import io.waveline.server.http.RelayHttpServer;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ final class RelayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     RelayFile config = RelayFile.read(configFile);
     Relay relay = config.startRelay(configFile);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeRelay(relay)));
+    closeOnShutdown(relay);
     try (var _ =
         config.httpListen() == null
             ? null
@@ -36,7 +37,11 @@ final class RelayCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private static void closeRelay(Relay relay) {
+  static void closeOnShutdown(Closeable relay) {
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeRelay(relay)));
+  }
+
+  private static void closeRelay(Closeable relay) {
     try {
       relay.close();
     } catch (IOException failure) {

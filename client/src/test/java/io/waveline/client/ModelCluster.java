@@ -46,6 +46,7 @@ public final class ModelCluster {
   public long routeWatermarkMs;
   public long committedMs = NO_TIME;
   public long receivedBatchCount;
+  public boolean isLookupFailing;
   public BooleanSupplier retryCondition = () -> false;
 
   private final Map<Connection, Endpoint> nodeByConnection = new LinkedHashMap<>();
@@ -154,7 +155,9 @@ public final class ModelCluster {
         message -> {
           Outcome outcome =
               recordCountByMessage.containsKey(message.getId()) ? Outcome.ACKED : Outcome.LATE;
-          outcomes.writeByte((retryCondition.getAsBoolean() ? Outcome.RETRY : outcome).getCode());
+          outcomes.writeByte(
+              (isLookupFailing || retryCondition.getAsBoolean() ? Outcome.RETRY : outcome)
+                  .getCode());
         });
     return new Frame.Acknowledgement(batch.requestId(), outcomes.toByteArray());
   }

@@ -162,7 +162,10 @@ public final class Relay implements Closeable {
 
   /** Spools and syncs everything that was received. The next start forwards what remains. */
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (stopSignal.getCount() == 0) {
+      return;
+    }
     stopSignal.countDown();
     inventorySignal.countDown();
     forwarder.close();
@@ -177,6 +180,7 @@ public final class Relay implements Closeable {
       receiver.drainBlocks().forEach(this::decodeBlock);
       intake.finish();
       spool.close();
+      updateStatus(readSenderState());
       saveState();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -217,7 +221,7 @@ public final class Relay implements Closeable {
       return;
     }
     try {
-      SenderState state = runtime.call(() -> new SenderState(forwarder.getSender().getSender()));
+      SenderState state = readSenderState();
       spool.deleteResolvedFiles(state.resolvedMs());
       updateStatus(state);
       spool.sync();
@@ -229,6 +233,10 @@ public final class Relay implements Closeable {
       }
       isMaintenanceFailing = true;
     }
+  }
+
+  private SenderState readSenderState() throws IOException {
+    return runtime.call(() -> new SenderState(forwarder.getSender().getSender()));
   }
 
   private void updateStatus(SenderState state) {

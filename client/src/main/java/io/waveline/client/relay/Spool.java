@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * A bounded queue of chunks in append-only files, for one writer and one reader. A file is deleted
  * when all its messages have an outcome, or, oldest first, to stay within the bound. After a
  * restart the remaining files are read again. While the disk refuses writes, chunks pass through
- * memory.
+ * memory, and are written as soon as it accepts them again.
  */
 final class Spool {
   static final String DIRECTORY = "spool";
@@ -55,6 +55,10 @@ final class Spool {
   private final Deque<SpoolFile> readFiles = new ArrayDeque<>();
   private final Deque<SpoolFile> unreadFiles = new ArrayDeque<>();
   private final Deque<SpoolChunk> memoryChunks = new ArrayDeque<>();
+
+  /** Precede {@link #memoryChunks}; retained until they are resolved or written. */
+  private final Deque<SpoolChunk> readMemoryChunks = new ArrayDeque<>();
+
   private final List<Disk.File> sealedHandles = new ArrayList<>();
   private @Nullable OpenFile output;
   private long nextFileNumber;
@@ -80,11 +84,14 @@ final class Spool {
   }
 
   synchronized void append(SpoolChunk chunk) {
-    if (!memoryChunks.isEmpty() || !tryWrite(chunk)) {
-      memoryChunks.add(chunk);
-      memoryBytes += chunk.data().length;
-      while (memoryBytes > MAX_MEMORY_BYTES) {
-        droppedBytes += removeMemoryChunk().data().length;
+    memoryChunks.add(chunk);
+    memoryBytes += chunk.data().length;
+    writeMemoryChunks();
+    while (memoryBytes > MAX_MEMORY_BYTES) {
+      if (readMemoryChunks.isEmpty()) {
+        droppedBytes += releaseChunk(memoryChunks.removeFirst());
+      } else {
+        releaseChunk(readMemoryChunks.removeFirst());
       }
     }
     notifyAll();
@@ -119,13 +126,17 @@ final class Spool {
           file.readPosition = file.size;
         }
       } else if (isOutput(file) && file.chunkCount < CHUNKS_PER_FILE) {
-        return null;
+        break;
       } else {
         sealIfOutput(file);
         readFiles.add(unreadFiles.removeFirst());
       }
     }
-    return memoryChunks.isEmpty() ? null : removeMemoryChunk();
+    SpoolChunk chunk = memoryChunks.pollFirst();
+    if (chunk != null) {
+      readMemoryChunks.add(chunk);
+    }
+    return chunk;
   }
 
   /** Lets the file of the chunk that was read last be deleted without that chunk's outcome. */
@@ -133,11 +144,16 @@ final class Spool {
     SpoolFile file = unreadFiles.peekFirst();
     if (file != null) {
       file.lastExportTimeMs = file.previousExportTimeMs;
+    } else if (!readMemoryChunks.isEmpty()) {
+      releaseChunk(readMemoryChunks.removeLast());
     }
   }
 
   /** Makes the reader start again at the oldest file, as after a restart. */
   synchronized void rewindReader() {
+    while (!readMemoryChunks.isEmpty()) {
+      memoryChunks.addFirst(readMemoryChunks.removeLast());
+    }
     while (!readFiles.isEmpty()) {
       unreadFiles.addFirst(readFiles.removeLast());
     }
@@ -150,6 +166,10 @@ final class Spool {
 
   /** Deletes the files that were read and hold only messages from before {@code resolvedMs}. */
   synchronized void deleteResolvedFiles(long resolvedMs) throws IOException {
+    while (!readMemoryChunks.isEmpty()
+        && readMemoryChunks.getFirst().getLastExportTimeMs() < resolvedMs) {
+      releaseChunk(readMemoryChunks.removeFirst());
+    }
     while (!readFiles.isEmpty() && readFiles.getFirst().lastExportTimeMs < resolvedMs) {
       deleteOldestFile(readFiles);
     }
@@ -187,6 +207,11 @@ final class Spool {
   /** Syncs and closes the file that is being written. */
   void close() throws IOException {
     synchronized (this) {
+      writeMemoryChunks();
+      if (memoryBytes > 0) {
+        LOGGER.warn("dropping {} bytes that the spool's disk does not accept", memoryBytes);
+        droppedBytes += memoryBytes;
+      }
       sealOutput();
     }
     sync();
@@ -198,6 +223,19 @@ final class Spool {
 
   synchronized long getDroppedBytes() {
     return droppedBytes;
+  }
+
+  private void writeMemoryChunks() {
+    while (!readMemoryChunks.isEmpty() && tryWrite(readMemoryChunks.getFirst())) {
+      releaseChunk(readMemoryChunks.removeFirst());
+      // The reader has had this chunk and all before it.
+      var _ = poll();
+    }
+    while (readMemoryChunks.isEmpty()
+        && !memoryChunks.isEmpty()
+        && tryWrite(memoryChunks.getFirst())) {
+      releaseChunk(memoryChunks.removeFirst());
+    }
   }
 
   private boolean tryWrite(SpoolChunk chunk) {
@@ -224,7 +262,10 @@ final class Spool {
         LOGGER.warn("cannot write the spool; keeping messages in memory: {}", failure.getMessage());
       }
       isWriteFailing = true;
-      sealOutput();
+      // An empty file is used again, or each failed write would leave one.
+      if (output != null && output.file().size > 0) {
+        sealOutput();
+      }
     }
     return !isWriteFailing;
   }
@@ -278,9 +319,10 @@ final class Spool {
     return chunk;
   }
 
-  private SpoolChunk removeMemoryChunk() {
-    memoryBytes -= memoryChunks.getFirst().data().length;
-    return memoryChunks.removeFirst();
+  /** Returns the length of a chunk that has left the memory. */
+  private int releaseChunk(SpoolChunk chunk) {
+    memoryBytes -= chunk.data().length;
+    return chunk.data().length;
   }
 
   /** A power loss can leave a file empty or starting with zeros, which is damage and no version. */

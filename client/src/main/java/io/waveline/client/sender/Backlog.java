@@ -63,6 +63,11 @@ final class Backlog {
     return unresolvedCounts.isEmpty() ? Long.MAX_VALUE : unresolvedCounts.firstKey();
   }
 
+  boolean hasUnresolvedWindow(long fromMs, long toMs) {
+    Long windowStartMs = unresolvedCounts.ceilingKey(fromMs);
+    return windowStartMs != null && windowStartMs < toMs;
+  }
+
   /** Returns {@code Long.MAX_VALUE} if every batch from {@code fromMs} on has a receipt. */
   long getOldestUndeliveredWindowMs(long fromMs) {
     Long windowStartMs = undeliveredCounts.ceilingKey(fromMs);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each batch to its present owner, and turns the owners' answers into outcomes. */
@@ -62,14 +63,10 @@ final class Dispatcher {
   void setPlacement(Placement newPlacement) {
     boolean keepsGroups =
         placement != null && listExporters(placement).equals(listExporters(newPlacement));
+    boolean isFirst = placement == null;
     placement = newPlacement;
-    List<Request> moved = new ArrayList<>(unplacedRequests);
-    unplacedRequests.clear();
-    for (NodeSession session : sessions.getSessions()) {
-      session
-          .getQueue()
-          .removeMatching(request -> !isShardUnchanged(request.batch, newPlacement), moved);
-    }
+    List<Request> moved =
+        takeRequests(request -> isFirst || !isShardUnchanged(request.batch, newPlacement));
     // Taken from the end, oldest first, so that each old copy can be collected as the next is made.
     moved.sort(
         (first, second) -> Long.compare(second.getWindowStartMs(), first.getWindowStartMs()));
@@ -111,6 +108,26 @@ final class Dispatcher {
               batch.shardIndex(),
               batch.messages()));
     }
+  }
+
+  /** Reports the oldest committed windows' batches as expired until {@code maxBytes} remain. */
+  void abandonLookups(long committedMs, long maxBytes) {
+    while (backlog.getByteCount() > maxBytes
+        && backlog.getOldestUnresolvedWindowMs() < committedMs) {
+      long windowStartMs = backlog.getOldestUnresolvedWindowMs();
+      for (Request request : takeRequests(request -> request.getWindowStartMs() == windowStartMs)) {
+        backlog.remove(request);
+        listener.onOutcome(
+            request.batch, Outcome.EXPIRED, loop.getMonotonicMs() - request.submittedMs);
+      }
+    }
+  }
+
+  private List<Request> takeRequests(Predicate<Request> condition) {
+    List<Request> taken = new ArrayList<>();
+    unplacedRequests.removeIf(request -> condition.test(request) && taken.add(request));
+    sessions.getSessions().forEach(session -> session.getQueue().removeMatching(condition, taken));
+    return taken;
   }
 
   void recordRefusal(NodeSession session, Frame.Refusal refusal) {

@@ -43,6 +43,7 @@ public final class Sender {
   private final Backlog backlog = new Backlog();
   private final BatchBuilder builder = new BatchBuilder(null, this::submit);
   private final SiteLocator siteLocator = new SiteLocator();
+  private final LookupWatchdog lookupWatchdog = new LookupWatchdog();
   private final SessionPool sessions;
   private final Dispatcher dispatcher;
   private final RouteQueue routes;
@@ -226,6 +227,8 @@ public final class Sender {
       dispatcher.sendBatches(session);
     }
     routes.tick();
+    lookupWatchdog.recordTick(
+        isBlockedByLookups(), backlog.getOldestUnresolvedWindowMs(), committedMs);
     if (tickCount % HEARTBEAT_TICKS == 0) {
       lastHeartbeat = null;
       NodeSession localizer = getLocalizer();
@@ -251,6 +254,9 @@ public final class Sender {
     if (closed || (current == null && hasFlowInput)) {
       return;
     }
+    if (backlog.getByteCount() >= bufferBytes) {
+      dispatcher.abandonLookups(lookupWatchdog.getExpiredBeforeMs(), bufferBytes / 2);
+    }
     boolean isComplete =
         finishCallback != null && backlog.getByteCount() == 0 && routes.isIdle() && isPublished();
     if (hasFlowInput && current != null) {
@@ -268,6 +274,14 @@ public final class Sender {
       loop.execute(capacityCallback);
       capacityCallback = null;
     }
+  }
+
+  /** No answer for a committed window changes a verdict, whereas the input that waits can. */
+  private boolean isBlockedByLookups() {
+    return backlog.getByteCount() >= bufferBytes
+        && backlog.getOldestUnresolvedWindowMs() < committedMs
+        && !backlog.hasUnresolvedWindow(committedMs, watermarkMs)
+        && sessions.getSessions().stream().anyMatch(NodeSession::isResponsive);
   }
 
   private boolean isPublished() {

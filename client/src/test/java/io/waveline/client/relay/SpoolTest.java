@@ -94,7 +94,23 @@ class SpoolTest {
     appendChunks(spool, 10, 12);
     assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 12));
     appendChunks(spool, 12, 13);
-    assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).containsExactly(0L, 1L, 2L, 12L);
+    assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).isEqualTo(listRange(0, 13));
+  }
+
+  @Test
+  void writesForwardedAndWaitingChunksFromMemoryOnClose() throws IOException {
+    Spool spool = new Spool(disk, MAX_BYTES);
+    disk.setCapacityBytes(3 * CHUNK_BYTES + 10);
+    appendChunks(spool, 0, 20);
+    assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 20));
+    appendChunks(spool, 20, 30);
+    assertThat(disk.list(Spool.DIRECTORY)).hasSize(2);
+
+    disk.setCapacityBytes(MAX_BYTES);
+    spool.close();
+
+    assertThat(readWatermarks(spool)).isEqualTo(listRange(20, 30));
+    assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).isEqualTo(listRange(0, 30));
   }
 
   @Test

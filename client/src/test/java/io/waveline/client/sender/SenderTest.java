@@ -240,4 +240,20 @@ class SenderTest {
     assertThat(second.outcomes.values()).filteredOn(Outcome.LATE::equals).hasSize(SECOND_COUNT);
     first.assertAllAcknowledged();
   }
+
+  @Test
+  void unansweredLookupsDoNotBlockOpenWindows() {
+    Scenario scenario = new Scenario(1, 3);
+    scenario.cluster.committedMs = START_MS + 30_000;
+    scenario.cluster.isLookupFailing = true;
+
+    Producer producer = new Producer(scenario, "sender", 5_000, 0, EXPORTER_COUNT);
+    scenario.simulation.runFor(12_000);
+
+    assertThat(scenario.cluster.recordCountByMessage).hasSize(10 * EXPORTER_COUNT);
+    assertThat(producer.outcomes.values())
+        .containsOnly(Outcome.EXPIRED, Outcome.ACKED)
+        .filteredOn(Outcome.ACKED::equals)
+        .hasSize(10 * EXPORTER_COUNT);
+  }
 }

@@ -63,6 +63,7 @@ final class SegmentLog {
   private final Deque<Append> queue = new ArrayDeque<>();
   private @Nullable FileState openFile;
   private long attemptCount;
+  private long lastDeletedWindowMs = Long.MIN_VALUE;
   private long nextFileNumber;
   private long queuedBytes;
   private long appendedBytes;
@@ -153,6 +154,11 @@ final class SegmentLog {
     return !entries.containsKey(id)
         && !isTooOld(id.windowStartMs())
         && (!nearLimit || (oldest != null && id.windowStartMs() > oldest.lastWindowMs));
+  }
+
+  /** Returns whether the age or the size limit has reached the window on this node. */
+  boolean isPastRetention(long windowStartMs) {
+    return isTooOld(windowStartMs) || windowStartMs <= lastDeletedWindowMs;
   }
 
   /** Deletes the files that are beyond the retention limits. */
@@ -265,6 +271,7 @@ final class SegmentLog {
               || (overLimit && !isAwaitingCommit(file)))) {
         files.remove(file);
         file.entries.forEach(entry -> entries.remove(entry.id(), entry));
+        lastDeletedWindowMs = Math.max(lastDeletedWindowMs, file.lastWindowMs);
         storedBytes -= file.size;
         return file;
       }

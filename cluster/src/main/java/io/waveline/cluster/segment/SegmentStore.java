@@ -133,6 +133,11 @@ public final class SegmentStore {
     }
   }
 
+  /** Returns whether this node would have deleted the segment, had it been one of its holders. */
+  public boolean isPastRetention(SegmentId id) {
+    return getLog(id.kind()).isPastRetention(id.windowStartMs());
+  }
+
   /** Asks each live member in turn for its data segments of a window. */
   public void findSegments(long windowStartMs, Consumer<List<StoredSegment>> onResult) {
     listFromNext(

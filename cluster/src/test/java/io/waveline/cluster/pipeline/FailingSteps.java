@@ -7,8 +7,10 @@ import io.waveline.analysis.detection.shard.CounterPool;
 import io.waveline.analysis.step.Localizer;
 import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.node.StepFactory;
+import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +31,8 @@ public final class FailingSteps {
   public enum Mode {
     WORKER_THROWS,
     WORKER_ENDS_PROCESS,
+    /** The process ends as by a signal, in the window's first six attempts. */
+    WORKER_IS_KILLED,
     CHECKPOINT_IS_INVALID
   }
 
@@ -37,6 +41,8 @@ public final class FailingSteps {
   final List<Long> preparedWindows = new ArrayList<>();
   final Set<Long> queriedWindows = new HashSet<>();
   private final Set<SimulatedMachine> defectiveMachines = new HashSet<>();
+
+  private int killCount;
 
   public FailingSteps(Simulation simulation) {
     this.simulation = simulation;
@@ -82,7 +88,11 @@ public final class FailingSteps {
       public WindowWorker createWorker(WindowContext context, CounterPool pool) {
         queriedWindows.add(context.startMs());
         Mode mode = modesByWindow.get(context.startMs());
+        boolean isKilled = mode == Mode.WORKER_IS_KILLED && killCount++ < 6;
         if (mode == Mode.WORKER_ENDS_PROCESS) {
+          recordOutOfMemory(machine);
+        }
+        if (mode == Mode.WORKER_ENDS_PROCESS || isKilled) {
           // The exception below deletes the markers, which the end of a real process does not.
           List<String> markers = machine.getDisk().list("steps");
           simulation.schedule(
@@ -90,6 +100,7 @@ public final class FailingSteps {
           killProcess.run();
         }
         if (mode == Mode.WORKER_ENDS_PROCESS
+            || isKilled
             || mode == Mode.WORKER_THROWS
             || defectiveMachines.contains(machine)) {
           throw new InjectedFailure();
@@ -97,5 +108,13 @@ public final class FailingSteps {
         return StepFactory.super.createWorker(context, pool);
       }
     };
+  }
+
+  private static void recordOutOfMemory(SimulatedMachine machine) {
+    try (Disk.File file = machine.getDisk().open("steps/out-of-memory")) {
+      file.append(new byte[1]);
+    } catch (IOException _) {
+      // The simulated disk is full or failing; a later attempt records it.
+    }
   }
 }

@@ -241,4 +241,43 @@ class PipelineTest {
         .mapToLong(id -> cluster.getStatistics(id).receivedBytes())
         .toArray();
   }
+
+  @Test
+  void reportsExpiredAfterRetentionWhileAHolderIsDown() {
+    PipelineCluster cluster = new PipelineCluster(3, 64 << 20, new Retention(20_000, 64 << 20, 0));
+    TestSender first = cluster.startSender();
+    for (int window = 0; window < 10; window++) {
+      first.sendWindows(window, window + 1);
+      cluster.waitUntil(first::isResolved);
+    }
+    cluster.getMachine(cluster.findPlainOwnerId()).kill();
+    cluster.simulation.runFor(5_000);
+
+    TestSender second = cluster.startSender();
+    second.sendWindows(0, 1);
+    cluster.waitUntil(second::isResolved);
+
+    assertThat(second.getOutcomeCounts()).isEqualTo(Map.of(EXPIRED, RACK_COUNT));
+  }
+
+  @Test
+  void shedsNothingOfAWindowThatFitsWhileLaterOnesHoldHalfOfTheMemory() {
+    PipelineCluster cluster = new PipelineCluster(1, 40_000, PipelineCluster.RETENTION);
+    TestSender slow = cluster.startSender();
+    TestSender fast = cluster.startSender("fast", 32, 64);
+    slow.advanceWatermark(0);
+    cluster.simulation.runFor(1_000);
+    fast.sendWindows(0, 20);
+    cluster.simulation.runFor(3_000);
+
+    for (int rack = 0; rack < RACK_COUNT; rack++) {
+      slow.addMessage(rack, 0, 40);
+    }
+    slow.advanceWatermark(20);
+    cluster.waitUntil(() -> slow.isResolved() && fast.isResolved());
+
+    assertThat(slow.getOutcomeCounts()).isEqualTo(Map.of(ACKED, RACK_COUNT));
+    assertThat(slow.ackedBatches.stream().mapToInt(batch -> batch.messages().length).sum())
+        .isBetween(28_000, 36_000);
+  }
 }

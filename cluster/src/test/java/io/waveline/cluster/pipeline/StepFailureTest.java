@@ -42,6 +42,18 @@ class StepFailureTest {
   }
 
   @Test
+  void skipsNothingAfterRepeatedKillsDuringAStep() {
+    PipelineCluster single = new PipelineCluster(1);
+    single.failingSteps.failWindow(getWindowStartMs(0), FailingSteps.Mode.WORKER_IS_KILLED);
+    TestSender onlySender = single.startSender();
+
+    onlySender.sendWindows(0, 1);
+    single.waitUntil(onlySender::isResolved);
+
+    assertThat(onlySender.getOutcomeCounts()).isEqualTo(Map.of(ACKED, RACK_COUNT));
+  }
+
+  @Test
   void skipsNothingWhenOnlyOneMachineFails() {
     cluster.failingSteps.failAllWindowsOn(cluster.getMachine(cluster.getLocalizerId()));
 

@@ -52,6 +52,8 @@ public final class NodeServer implements Closeable {
 
   private final NodeAccess node = new NodeAccess();
 
+  private volatile @Nullable Relay embeddedRelay;
+
   private NodeServer() {}
 
   /** Starts a node. Every configured file is read and checked before its data directory changes. */
@@ -82,6 +84,14 @@ public final class NodeServer implements Closeable {
   /** Blocks while the node may run, and then returns why it must exit. */
   public String awaitRefusal() throws IOException {
     return getResult(node.getRefusal());
+  }
+
+  /** Makes an embedded relay spool and sync what it has received. Any thread may call it. */
+  public void stopRelay() throws IOException {
+    Relay relay = embeddedRelay;
+    if (relay != null) {
+      relay.close();
+    }
   }
 
   public NodeAccess getNode() {
@@ -137,6 +147,7 @@ public final class NodeServer implements Closeable {
           Relay.start(
               relayConfig, dataDirectory.resolve(RELAY_DIRECTORY), credentials, () -> seeds);
       resources.push(relay);
+      embeddedRelay = relay;
       metrics.setRelay(relay);
     }
     LOG.info(

@@ -163,10 +163,12 @@ public final class CommitLookup {
 
   private void addIndex(
       WindowLookup lookup, WindowManifest manifest, Part part, FetchResult result) {
+    // A holder that is down deletes such an index when it returns, so waiting for it is useless.
+    boolean isPastRetention = services.segments().isPastRetention(part.index().id());
     services
         .loop()
         .offload(
-            () -> decodeIndex(result),
+            () -> decodeIndex(result, isPastRetention),
             index -> {
               lookup.indexes.put(part.index().id(), index);
               loadIndexes(lookup, manifest);
@@ -232,9 +234,10 @@ public final class CommitLookup {
     return outcome;
   }
 
-  private static Index decodeIndex(FetchResult result) {
+  private static Index decodeIndex(FetchResult result, boolean isPastRetention) {
     return switch (result) {
-      case FetchResult.Unavailable _ -> new Index(LongSet.of(), Outcome.RETRY);
+      case FetchResult.Unavailable _ ->
+          new Index(LongSet.of(), isPastRetention ? Outcome.EXPIRED : Outcome.RETRY);
       case FetchResult.Expired _ -> new Index(LongSet.of(), Outcome.EXPIRED);
       case FetchResult.Found(byte[] content) ->
           new Index(MessageIndex.decodeKeys(content), Outcome.LATE);

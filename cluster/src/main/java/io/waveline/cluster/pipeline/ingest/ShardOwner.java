@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Holds this node's batches from receipt to acknowledgement, in bounded memory.
  *
  * <p>A receipt cannot be taken back within an attempt, so later windows may fill only half of the
- * memory: the oldest window always has the other half, and its commit frees memory for the next.
- * Committed batches that still await their copies take another quarter at most.
+ * limit. The oldest window may take the whole limit besides, and its commit frees memory for the
+ * next. Committed batches that still await their copies take another quarter at most.
  */
 public final class ShardOwner {
   private static final Logger LOG = LoggerFactory.getLogger(ShardOwner.class);
@@ -160,7 +160,7 @@ public final class ShardOwner {
       batch.sendRetry();
       return;
     }
-    if (heapBytes >= maxBytes && getWindowBytes(startMs) >= maxBytes / 2) {
+    if (getWindowBytes(startMs) >= maxBytes) {
       batch = shedBatch(connection, frame, messageCount);
     }
     getWindow(startMs).addBatch(batch);

@@ -26,12 +26,19 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A step can also end the process, by exhausting its memory. A window that does so is the oldest
  * in each later attempt, so work on an attempt's oldest window is marked by an empty file, which
- * the next process finds.
+ * the next process finds. A kill leaves that file too, so it counts only if the JVM has also
+ * recorded the lack of memory in {@link #OUT_OF_MEMORY_PATH}.
  */
 public final class StepExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(StepExecutor.class);
   private static final String DIRECTORY = "steps";
-  private static final Pattern MARKER_NAME = Pattern.compile("(\\d{1,18})_(\\d{1,18})_\\d+");
+
+  /** Stays open, so that the command in {@code jvm.options} finds it and makes it nonempty. */
+  private static final String OUT_OF_MEMORY_PATH = DIRECTORY + "/out-of-memory";
+
+  private static final String FAILED_SUFFIX = "_failed";
+  private static final Pattern MARKER_NAME =
+      Pattern.compile("(\\d{1,18})_(\\d{1,18})_\\d+" + FAILED_SUFFIX);
   private static final int MAX_REASON_LENGTH = 300;
   private static final int MAX_FAILURE_COUNT = 16;
 
@@ -39,6 +46,10 @@ public final class StepExecutor {
   private final Disk disk;
   private final ClusterState state;
   private final Deque<StepFailure> failures = new ArrayDeque<>();
+
+  @SuppressWarnings("UnusedVariable") // An unreachable file would be closed.
+  private final Disk.File outOfMemoryFile;
+
   private long markedAttempt;
   private long markedWindowMs;
   private long markerCount;
@@ -51,8 +62,17 @@ public final class StepExecutor {
     this.loop = environment.loop();
     this.disk = environment.disk();
     this.state = state;
+    outOfMemoryFile = disk.open(OUT_OF_MEMORY_PATH);
+    if (outOfMemoryFile.getSize() > 0) {
+      for (String name : listMarkerNames()) {
+        if (!name.endsWith(FAILED_SUFFIX)) {
+          disk.rename(DIRECTORY + "/" + name, DIRECTORY + "/" + name + FAILED_SUFFIX);
+        }
+      }
+      outOfMemoryFile.truncate(0);
+    }
     NavigableMap<Long, MatchResult> markersByAttempt = new TreeMap<>();
-    List<String> obsoleteNames = new ArrayList<>(disk.list(DIRECTORY));
+    List<String> obsoleteNames = new ArrayList<>(listMarkerNames());
     obsoleteNames.stream()
         .map(MARKER_NAME::matcher)
         .filter(Matcher::matches)
@@ -67,7 +87,7 @@ public final class StepExecutor {
               new StepFailure(
                   attempt,
                   Long.parseLong(marker.group(2)),
-                  "analyzer processes ended during the analysis; check their logs and memory"));
+                  "analyzer processes ended during the analysis for lack of memory"));
         });
     for (String name : obsoleteNames) {
       disk.delete(DIRECTORY + "/" + name);
@@ -109,6 +129,12 @@ public final class StepExecutor {
           }
         },
         Runnable::run);
+  }
+
+  private List<String> listMarkerNames() throws IOException {
+    return disk.list(DIRECTORY).stream()
+        .filter(name -> !OUT_OF_MEMORY_PATH.equals(DIRECTORY + "/" + name))
+        .toList();
   }
 
   private <T> Supplier<T> addMarker(Supplier<T> work) {

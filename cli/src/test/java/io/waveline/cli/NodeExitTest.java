@@ -1,0 +1,103 @@
+package io.waveline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class NodeExitTest {
+  @TempDir private Path directory;
+
+  /** Exhausts its heap while the file of its argument is open. */
+  static final class HeapExhauster {
+    private HeapExhauster() {}
+
+    static void main(String[] arguments) throws IOException {
+      try (var output = Files.newOutputStream(Path.of(arguments[0]))) {
+        output.write(new byte[1 << 30]);
+      }
+    }
+  }
+
+  @Test
+  void recordsOutOfMemoryInTheOpenFile() throws Exception {
+    Path file = Files.createDirectory(directory.resolve("steps")).resolve("out-of-memory");
+
+    assertThat(startJvm(HeapExhauster.class, file.toString()).waitFor()).isEqualTo(3);
+
+    assertThat(file).isNotEmptyFile();
+  }
+
+  @Test
+  void closesTheEmbeddedRelayOnSigterm() throws Exception {
+    Commands.runCommand(
+        0, "simulate", "tiny", "--duration", 5, "--output", directory.resolve("dataset"));
+    List<Integer> ports = findFreePorts();
+    Path config =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            """
+        cluster_id: test
+        data_directory: data
+        topology: {devices: dataset/devices.csv, links: dataset/links.csv}
+        members: [{id: 0, http_port: %d, ingest_port: %d, peer_port: %d}]
+        relay: {listen: ["127.0.0.1:%d"]}
+        """
+                .formatted(ports.get(0), ports.get(1), ports.get(2), ports.get(3)));
+    Process node =
+        startJvm(Waveline.class, "node", "--config", config.toString(), "--node-id", "0");
+    try (DatagramSocket socket = new DatagramSocket()) {
+      while (node.isAlive() && !Files.exists(directory.resolve("data/relay/placement"))) {
+        Thread.sleep(20);
+      }
+      socket.send(
+          new DatagramPacket(new byte[1], 1, InetAddress.getLoopbackAddress(), ports.get(3)));
+      node.toHandle().destroy();
+      node.waitFor();
+    } finally {
+      node.destroyForcibly();
+    }
+
+    assertThat(directory.resolve("data/relay/status.json"))
+        .content()
+        .contains("\"received_datagram_count\":1,");
+  }
+
+  private static Process startJvm(Class<?> mainClass, String... arguments) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "@../bin/jvm.options",
+                "-Xmx256m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName()));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
+  private static List<Integer> findFreePorts() throws IOException {
+    try (ServerSocket http = new ServerSocket(0);
+        ServerSocket ingest = new ServerSocket(0);
+        ServerSocket peer = new ServerSocket(0);
+        DatagramSocket relay = new DatagramSocket()) {
+      return List.of(
+          http.getLocalPort(), ingest.getLocalPort(), peer.getLocalPort(), relay.getLocalPort());
+    }
+  }
+}
