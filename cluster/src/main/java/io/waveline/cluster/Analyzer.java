@@ -20,6 +20,7 @@ import io.waveline.cluster.state.Compactor;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.History;
 import io.waveline.cluster.state.Initializer;
+import io.waveline.cluster.state.PeerClocks;
 import io.waveline.cluster.state.Restorer;
 import io.waveline.cluster.state.RoutingReplica;
 import io.waveline.cluster.state.StateLog;
@@ -80,7 +81,8 @@ public final class Analyzer {
             new ClusterStateMachine(loop, state));
     var _ = controlLog.getRefusal().thenAccept(refusal::complete);
     blobs = ReplicatedBlobStore.start(environment, messenger, controlLog);
-    stateLog = new StateLog(loop, controlLog, blobs, state);
+    stateLog =
+        new StateLog(loop, controlLog, blobs, state, new PeerClocks(loop, controlLog, messenger));
     routing = new RoutingReplica(loop, blobs, state);
     history = new History(loop, blobs, state);
     pipeline =

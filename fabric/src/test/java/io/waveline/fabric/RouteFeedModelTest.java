@@ -2,6 +2,7 @@ package io.waveline.fabric;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
@@ -175,6 +176,16 @@ final class RouteFeedModelTest {
 
     assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("watermark")))
         .hasSizeGreaterThanOrEqualTo(40);
+  }
+
+  @Test
+  void liveFeedEndsWhenItsClockStepsBack() throws Exception {
+    DerivedRouteFeed feed =
+        new DerivedRouteFeed(topology, new RouteFeedWriter(new ByteArrayOutputStream()), _ -> {});
+    followEvents(feed, formatEvent(300_000, "t1-s1", false), 301_000);
+
+    assertThatThrownBy(() -> followEvents(feed, formatEvent(1_000, "t1-s1", true), 1_000))
+        .hasMessageContaining("stepped back by 300000 ms");
   }
 
   private void followEvents(DerivedRouteFeed feed, String text, long nowMs) throws Exception {

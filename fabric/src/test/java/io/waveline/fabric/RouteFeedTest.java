@@ -112,6 +112,22 @@ final class RouteFeedTest {
   }
 
   @Test
+  void skipsAnotherVrfWhateverItsFields() throws IOException {
+    String line =
+        """
+        {"time_ms":1000,"prefix":"evpn:2","next_hops":[1,{"label":[7]},"Vlan9"],"vrf":"tenant"}
+        """;
+    assertThat(openFeed(line + FEED).readThrough(9000).getUpdates())
+        .isEqualTo(openFeed(FEED).readThrough(9000).getUpdates());
+  }
+
+  @Test
+  void refusesBinaryInput() {
+    assertThatThrownBy(() -> openFeed("\0\0\0{zzzz").readBatch())
+        .isInstanceOf(InvalidInputException.class);
+  }
+
+  @Test
   void toleratesByteOrderMarkBlankLinesAndUnknownFields() throws IOException {
     String saved =
         "\ufeff"

@@ -2,8 +2,10 @@ package io.waveline.fabric;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,6 +84,29 @@ final class RouteRetentionTest {
     history.advanceWatermark(800);
 
     assertLatestRoutes();
+  }
+
+  @Test
+  void repeatsChangeNothingAfterASnapshotWithoutUpdateTimes() {
+    for (long retainedFromMs : new long[] {Long.MIN_VALUE, 800}) {
+      RouteColumns columns = new RouteColumns();
+      List.of(
+              createUpdate(100, RACK_PREFIX, 11),
+              createUpdate(500, RACK_PREFIX),
+              createUpdate(500, DEFAULT_PREFIX, 12))
+          .forEach(columns::add);
+      BinaryWriter writer =
+          new BinaryWriter().writeByte(1).writeLong(1_000).writeLong(Long.MIN_VALUE);
+      columns.writeTo(writer);
+      history = RoutingHistory.decode(writer.toByteArray());
+      history.discardBefore(retainedFromMs);
+
+      commitBatch(2_000, createUpdate(100, RACK_PREFIX, 11), createUpdate(100, DEFAULT_PREFIX, 11));
+      assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
+
+      commitBatch(3_000, createUpdate(900, DEFAULT_PREFIX, 11));
+      assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
+    }
   }
 
   private void restoreBackup() {

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(25)
 class StalledConnectionsTest {
@@ -59,6 +61,26 @@ class StalledConnectionsTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"?region=r0%, 0", "'', 100"})
+  void refusesRoutesWithAnInvalidQueryOrATruncatedBody(String query, int missingByteCount)
+      throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      socket
+          .getOutputStream()
+          .write(
+              "POST /api/v1/routes%s HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n%s"
+                  .formatted(query, WATERMARK.length() + missingByteCount, WATERMARK)
+                  .getBytes(UTF_8));
+      socket.shutdownOutput();
+
+      assertThat(socket.getInputStream().readAllBytes())
+          .asString(UTF_8)
+          .startsWith("HTTP/1.1 400")
+          .contains("\"error\"");
     }
   }
 

@@ -7,7 +7,8 @@ public enum Channel {
   PIPELINE(128 << 20),
   SEGMENT(256 << 20),
   /** Indexes, which a commit waits for, apart from the segments, which it does not. */
-  INDEX(64 << 20);
+  INDEX(64 << 20),
+  CLOCK(1 << 20);
 
   private final int maxQueuedBytes;
 

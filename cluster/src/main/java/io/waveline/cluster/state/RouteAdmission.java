@@ -26,6 +26,10 @@ public final class RouteAdmission {
   /** How far a batch may advance the routing watermark on a node whose clock is behind it. */
   private static final long MAX_UNVERIFIED_STEP_MS = 600_000;
 
+  /** How far the routing watermark may be ahead of most members' clocks. */
+  private static final long MAX_COMMITTED_LEAD_MS = 2 * MAX_LEAD_MS;
+
+  private static final long MAX_CLOCK_SAMPLE_AGE_MS = 30_000;
   private static final int MAX_LISTED_NAME_COUNT = 10;
   private static final Logger LOG = LoggerFactory.getLogger(RouteAdmission.class);
 
@@ -33,6 +37,7 @@ public final class RouteAdmission {
   private final StateLog stateLog;
   private final ClusterState state;
   private final RoutingReplica routing;
+  private final PeerClocks clocks;
 
   /**
    * The answer to a batch.
@@ -54,7 +59,8 @@ public final class RouteAdmission {
       boolean isFutureDataset,
       Consumer<Outcome> callback) {}
 
-  RouteAdmission(EventLoop loop, StateLog stateLog, RoutingReplica routing) {
+  RouteAdmission(EventLoop loop, StateLog stateLog, RoutingReplica routing, PeerClocks clocks) {
+    this.clocks = clocks;
     this.loop = loop;
     this.stateLog = stateLog;
     this.state = stateLog.getState();
@@ -112,12 +118,19 @@ public final class RouteAdmission {
 
   /**
    * Takes back a watermark that this node's clock, the batch and the published windows all show to
-   * be in the future. A watermark that another node's clock admitted must be far ahead.
+   * be in the future. A watermark that another node's clock admitted must be far ahead, or ahead of
+   * most members' clocks.
    */
   private void repairWatermark(Request request) {
+    clocks.requestSamples();
     long nowMs = loop.getWallClockMs();
     long watermarkMs = state.getRoutingWatermarkMs();
-    long maxLeadMs = isWatermarkUnchecked() ? MAX_LEAD_MS : MAX_UNVERIFIED_STEP_MS;
+    long maxLeadMs =
+        isWatermarkUnchecked()
+                || clocks.isMajorityBefore(
+                    watermarkMs - MAX_COMMITTED_LEAD_MS, MAX_CLOCK_SAMPLE_AGE_MS)
+            ? MAX_LEAD_MS
+            : MAX_UNVERIFIED_STEP_MS;
     if (watermarkMs <= nowMs + maxLeadMs
         || request.isFutureDataset()
         || request.batch().findLatestTimeMs() > nowMs + MAX_LEAD_MS
@@ -175,6 +188,8 @@ public final class RouteAdmission {
             request.callback().accept(new Outcome(result, "", findUnknownDevices(request.batch())));
     if (refusal.isPresent()) {
       request.callback().accept(Outcome.ofRefusal(refusal.get()));
+    } else if (dependsOnDeviatingClock(request)) {
+      onResult.accept(CommandResult.UNKNOWN);
     } else if (request.payload() instanceof RoutePayload.Empty
         && command.watermarkMs() <= state.getRoutingWatermarkMs()) {
       onResult.accept(CommandResult.ACCEPTED);
@@ -183,6 +198,18 @@ public final class RouteAdmission {
     } else {
       stateLog.propose(command, onResult);
     }
+  }
+
+  /**
+   * Returns whether this node's clock admits a new watermark that most clocks do not. Other nodes
+   * then decide.
+   */
+  private boolean dependsOnDeviatingClock(Request request) {
+    long watermarkMs = request.batch().getWatermarkMs();
+    return !request.isFutureDataset()
+        && watermarkMs > state.getRoutingWatermarkMs()
+        && watermarkMs <= loop.getWallClockMs() + MAX_LEAD_MS
+        && clocks.isMajorityBefore(watermarkMs - MAX_LEAD_MS, Long.MAX_VALUE);
   }
 
   private Optional<String> findTimeError(RouteBatch batch, boolean isFutureDataset) {

@@ -15,9 +15,15 @@ public final class StateLog {
   private final ControlLog<CommandResult> controlLog;
   private final BlobStore blobs;
   private final ClusterState state;
+  private final PeerClocks clocks;
 
   public StateLog(
-      EventLoop loop, ControlLog<CommandResult> controlLog, BlobStore blobs, ClusterState state) {
+      EventLoop loop,
+      ControlLog<CommandResult> controlLog,
+      BlobStore blobs,
+      ClusterState state,
+      PeerClocks clocks) {
+    this.clocks = clocks;
     this.loop = loop;
     this.controlLog = controlLog;
     this.blobs = blobs;
@@ -72,6 +78,6 @@ public final class StateLog {
   }
 
   public RouteAdmission createRouteAdmission(RoutingReplica routing) {
-    return new RouteAdmission(loop, this, routing);
+    return new RouteAdmission(loop, this, routing, clocks);
   }
 }

@@ -87,6 +87,37 @@ class RouteRequestsTest {
   }
 
   @Test
+  void watermarkFromOneSteppedClockIsRewoundAndNotAdmittedAgain() {
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    cluster.getMachine(2).jumpWallClock(300_000);
+    assertThat(submitRoutes(2, RouteBatch.of(List.of(), nowMs + 300_000)))
+        .isEqualTo(CommandResult.ACCEPTED);
+    cluster.simulation.runFor(1_000);
+
+    for (int count = 0; count < 2; count++) {
+      assertThat(submitRoutes(1, RouteBatch.of(List.of(), nowMs)))
+          .isEqualTo(CommandResult.ACCEPTED);
+      cluster.simulation.runFor(1_000);
+    }
+
+    assertThat(node.getState().getRoutingWatermarkMs()).isLessThan(nowMs + 5_000);
+    assertThat(submitRoutes(2, RouteBatch.of(List.of(), nowMs + 301_000)))
+        .isEqualTo(CommandResult.UNKNOWN);
+  }
+
+  @Test
+  void oneClockThatIsBehindRewindsNothing() {
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    appendRoutes(List.of(), nowMs);
+    cluster.getMachine(0).jumpWallClock(-300_000);
+    cluster.simulation.runFor(1_000);
+
+    appendRoutes(List.of(), nowMs - 300_000);
+
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(nowMs);
+  }
+
+  @Test
   void laggedModelIsNotUsedAcrossAScheduledTopology() {
     commit(new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
     setTopology(TestFabric.buildTopology(TestFabric.RACK_COUNT + 1), getWindowStartMs(15));
@@ -175,12 +206,19 @@ class RouteRequestsTest {
   }
 
   private void appendRoutes(List<RouteUpdate> updates, long watermarkMs, String... regions) {
-    assertAccepted(
+    assertThat(submitRoutes(0, RouteBatch.of(updates, watermarkMs), regions))
+        .isEqualTo(CommandResult.ACCEPTED);
+  }
+
+  private CommandResult submitRoutes(int id, RouteBatch batch, String... regions) {
+    Analyzer target = cluster.getAnalyzer(id);
+    return awaitResult(
         callback ->
-            node.getStateLog()
-                .createRouteAdmission(node.getRouting())
+            target
+                .getStateLog()
+                .createRouteAdmission(target.getRouting())
                 .appendRoutes(
-                    () -> RouteBatch.of(updates, watermarkMs),
+                    () -> batch,
                     0,
                     List.of(regions),
                     /* isFutureDataset= */ false,
@@ -192,9 +230,13 @@ class RouteRequestsTest {
   }
 
   private void assertAccepted(Consumer<Consumer<CommandResult>> operation) {
+    assertThat(awaitResult(operation)).isEqualTo(CommandResult.ACCEPTED);
+  }
+
+  private CommandResult awaitResult(Consumer<Consumer<CommandResult>> operation) {
     List<CommandResult> results = new ArrayList<>();
     operation.accept(results::add);
     cluster.waitUntil(() -> !results.isEmpty());
-    assertThat(results).containsExactly(CommandResult.ACCEPTED);
+    return results.getFirst();
   }
 }

@@ -372,7 +372,13 @@ class StateRecoveryTest {
             messenger,
             new ClusterStateMachine(environment.loop(), state));
     BlobStore blobs = ReplicatedBlobStore.start(environment, messenger, log);
-    StateLog stateLog = new StateLog(environment.loop(), log, blobs, state);
+    StateLog stateLog =
+        new StateLog(
+            environment.loop(),
+            log,
+            blobs,
+            state,
+            new PeerClocks(environment.loop(), log, messenger));
     RoutingReplica routing = new RoutingReplica(environment.loop(), blobs, state);
     Compactor.start(environment.loop(), log, stateLog, routing);
     if (id == 1) {

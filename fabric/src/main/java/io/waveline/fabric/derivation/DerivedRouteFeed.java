@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DerivedRouteFeed {
   private static final long WATERMARK_INTERVAL_MS = 1000;
+  private static final long MAX_CLOCK_STEP_MS = 10_000;
 
   private final Topology topology;
   private final ShortestPathRoutes routes;
@@ -40,6 +41,7 @@ public final class DerivedRouteFeed {
   private final Deque<LinkEvent> pendingEvents = new ArrayDeque<>();
 
   private long startMs;
+  private long latestClockMs;
 
   private long watermarkMs = -1;
 
@@ -104,7 +106,7 @@ public final class DerivedRouteFeed {
       long completeTimeMs =
           Math.min(
               event.timeMs() < watermarkMs ? Long.MAX_VALUE : event.timeMs() - 1,
-              clock.millis() - maxDelayMs);
+              readClockMs(clock) - maxDelayMs);
       if (completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
         writeWatermark(completeTimeMs);
       }
@@ -118,7 +120,7 @@ public final class DerivedRouteFeed {
       try {
         return nextEvent.get(WATERMARK_INTERVAL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        writeWatermark(clock.millis() - maxDelayMs);
+        writeWatermark(readClockMs(clock) - maxDelayMs);
       } catch (ExecutionException failure) {
         if (failure.getCause() instanceof RuntimeException invalidInput) {
           throw invalidInput;
@@ -126,6 +128,18 @@ public final class DerivedRouteFeed {
         throw new IOException("cannot read link events", failure.getCause());
       }
     }
+  }
+
+  /** After a step back, the watermarks that were written would postpone every event. */
+  private long readClockMs(InstantSource clock) throws IOException {
+    long nowMs = clock.millis();
+    latestClockMs = Math.max(latestClockMs, nowMs);
+    if (latestClockMs - nowMs > MAX_CLOCK_STEP_MS) {
+      throw new IOException(
+          "the clock stepped back by %d ms; restart the route feed"
+              .formatted(latestClockMs - nowMs));
+    }
+    return nowMs;
   }
 
   private void acceptEvent(LinkEvent event) throws IOException {

@@ -37,6 +37,13 @@ public final class RoutingHistory {
   private final Map<String, RouteSlot> slotByDeviceName = new HashMap<>();
   private final List<RouteSlot> slots = new ArrayList<>();
   private final PendingUpdates pendingUpdates = new PendingUpdates();
+
+  /**
+   * False until the first batch of the present format; see {@link
+   * UpdateTimes#estimateMissingTimes}.
+   */
+  private boolean hasAllUpdateTimes;
+
   private RestorePhase restorePhase = RestorePhase.NONE;
   private long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
   private long watermarkMs = Long.MIN_VALUE;
@@ -86,6 +93,7 @@ public final class RoutingHistory {
     }
     if (version >= 3) {
       history.pendingUpdates.restoreFrom(reader);
+      history.hasAllUpdateTimes = reader.readBoolean();
       history.restorePhase = RestorePhase.valueOf(reader.readString());
       history.nextWithdrawalCheckMs = reader.readLong();
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
@@ -113,7 +121,10 @@ public final class RoutingHistory {
     columns.writeTo(writer);
     times.writeTo(writer);
     pendingUpdates.writeTo(writer);
-    writer.writeString(restorePhase.name()).writeLong(nextWithdrawalCheckMs);
+    writer
+        .writeBoolean(hasAllUpdateTimes)
+        .writeString(restorePhase.name())
+        .writeLong(nextWithdrawalCheckMs);
     writer.writeList(
         slots.stream().filter(slot -> slot.updateTimes.retainedFromMs > Long.MIN_VALUE).toList(),
         (slot, _) ->
@@ -138,6 +149,11 @@ public final class RoutingHistory {
       mergeUpdates(batch, watermarkMs + 1);
       return;
     }
+    if (!hasAllUpdateTimes) {
+      hasAllUpdateTimes = true;
+      slots.forEach(
+          slot -> slot.updateTimes.estimateMissingTimes(slot.routes, retainedFromMs, watermarkMs));
+    }
     discardWithdrawals();
     if (restorePhase != RestorePhase.NONE) {
       pendingUpdates.addBatch(createRestoreWithdrawals(batch));
@@ -161,6 +177,7 @@ public final class RoutingHistory {
   public void markRestored() {
     rewindWatermark(watermarkMs);
     slots.forEach(slot -> slot.updateTimes.markRestored(slot.routes));
+    hasAllUpdateTimes = true;
     restorePhase = RestorePhase.AWAITING_TABLES;
   }
 

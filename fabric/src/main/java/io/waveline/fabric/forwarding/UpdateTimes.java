@@ -5,6 +5,8 @@ import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -82,6 +84,27 @@ final class UpdateTimes {
             .mapToLong(index -> timesMs[index] + 1)
             .reduce(retainedFromMs, Math::max);
     retainEntries(isDiscarded.negate());
+  }
+
+  /**
+   * Adds the entries that a snapshot of version 1, and so its successors, did not have. That
+   * release applied each update at its stated time. Its updates up to {@code discardedThroughMs}
+   * have no time left, and count as repeats.
+   */
+  void estimateMissingTimes(DeviceRoutes routes, long discardedThroughMs, long watermarkMs) {
+    SortedMap<Prefix, Long> entries = new TreeMap<>();
+    for (int row = 0; row < routes.size(); row++) {
+      if (routes.timesMs[row] <= watermarkMs
+          && Arrays.binarySearch(prefixes, routes.prefixes[row]) < 0) {
+        retainedFromMs = discardedThroughMs + 1;
+        entries.put(routes.prefixes[row], Math.max(retainedFromMs, routes.timesMs[row]));
+      }
+    }
+    if (!entries.isEmpty()) {
+      IntStream.range(0, size()).forEach(index -> entries.put(prefixes[index], timesMs[index]));
+      prefixes = entries.keySet().toArray(Prefix[]::new);
+      timesMs = entries.values().stream().mapToLong(Long::longValue).toArray();
+    }
   }
 
   /** Forgets all times, and marks the prefixes in force in {@code routes} as restored. */

@@ -44,6 +44,7 @@ public final class RouteFeedReader implements Closeable {
   private @Nullable Prefix prefix;
   private boolean hasNextHops;
   private boolean isOtherVrf;
+  private @Nullable String fieldError;
   private long statedTimeMs;
 
   private @Nullable RouteUpdate previousUpdate;
@@ -158,6 +159,7 @@ public final class RouteFeedReader implements Closeable {
       prefix = null;
       hasNextHops = false;
       isOtherVrf = false;
+      fieldError = null;
       statedTimeMs = Long.MAX_VALUE;
       if (!lines.readLine(fieldReader)) {
         return false;
@@ -190,7 +192,19 @@ public final class RouteFeedReader implements Closeable {
     }
   }
 
+  /** Defers errors to the end of the line, because its vrf may follow. */
   private void readField(String name, JsonParser parser) {
+    try {
+      parseField(name, parser);
+    } catch (IllegalArgumentException failure) {
+      fieldError = fieldError == null ? String.valueOf(failure.getMessage()) : fieldError;
+      while (parser.streamReadContext().getNestingDepth() > 1) {
+        parser.nextToken();
+      }
+    }
+  }
+
+  private void parseField(String name, JsonParser parser) {
     switch (name) {
       case "device" -> deviceName = TimedJsonLines.readString(name, parser).strip();
       case "prefix" -> {
@@ -229,6 +243,9 @@ public final class RouteFeedReader implements Closeable {
 
   /** Returns the update of the current line, or null for a watermark line. */
   private @Nullable RouteUpdate createUpdate() {
+    if (fieldError != null) {
+      throw lines.createError(fieldError);
+    }
     if (lines.isWatermark()) {
       if (prefix != null || hasNextHops) {
         throw lines.createError("a watermark line must not have prefix or next_hops");

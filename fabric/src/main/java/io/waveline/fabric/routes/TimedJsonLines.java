@@ -1,6 +1,7 @@
 package io.waveline.fabric.routes;
 
 import io.waveline.common.InvalidInputException;
+import java.io.CharConversionException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -80,6 +81,9 @@ final class TimedJsonLines implements Closeable {
       readFields(parser, fieldReader);
       return true;
     } catch (JacksonIOException failure) {
+      if (failure.getCause() instanceof CharConversionException) {
+        throw createError("invalid JSON: " + failure.getOriginalMessage());
+      }
       throw failure.getCause();
     } catch (JacksonException failure) {
       if (!isInsideObject && failure.getLocation() != null) {

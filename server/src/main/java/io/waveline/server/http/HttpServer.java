@@ -70,6 +70,7 @@ public final class HttpServer implements Closeable {
               routes.before(new AccessControl(credentials, settings.localMember()));
               registerErrorHandlers(routes);
               registerProbes(routes, node);
+              routes.before("/api/*", Requests::requireValidQuery);
               routes.before("/api/*", new RequestLimits(Runtime.getRuntime().maxMemory()));
               routes.get(
                   "/metrics",

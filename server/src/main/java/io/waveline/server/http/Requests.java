@@ -8,6 +8,9 @@ import io.waveline.common.Yaml;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,18 @@ final class Requests {
   private static final int MAX_JSON_BYTES = 64 << 10;
 
   private Requests() {}
+
+  /** Javalin drops a parameter that it cannot decode, which would select its default. */
+  static void requireValidQuery(Context context) {
+    try {
+      var _ =
+          URLDecoder.decode(
+              Objects.requireNonNullElse(context.queryString(), ""), StandardCharsets.UTF_8);
+    } catch (IllegalArgumentException failure) {
+      throw new InvalidInputException(
+          "the query has invalid percent-encoding: " + context.queryString());
+    }
+  }
 
   /** An empty parameter counts as absent. */
   static long getLong(Context context, String name, long defaultValue, long minimum, long maximum) {

@@ -7,6 +7,7 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.server.NodeAccess;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
 
@@ -49,6 +50,8 @@ final class RouteEndpoints {
                       null)) {
             Responses.sendJson(
                 context, appendRoutes(reader, context.queryParams("region"), reservation));
+          } catch (EOFException _) {
+            throw new InvalidInputException("the request body is truncated");
           }
         });
   }

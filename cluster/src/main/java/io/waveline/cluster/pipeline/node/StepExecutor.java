@@ -45,6 +45,7 @@ public final class StepExecutor {
   private final EventLoop loop;
   private final Disk disk;
   private final ClusterState state;
+  private final StepDeadline deadline;
   private final Deque<StepFailure> failures = new ArrayDeque<>();
 
   @SuppressWarnings("UnusedVariable") // An unreachable file would be closed.
@@ -62,6 +63,7 @@ public final class StepExecutor {
     this.loop = environment.loop();
     this.disk = environment.disk();
     this.state = state;
+    this.deadline = new StepDeadline(loop);
     outOfMemoryFile = disk.open(OUT_OF_MEMORY_PATH);
     if (outOfMemoryFile.getSize() > 0) {
       for (String name : listMarkerNames()) {
@@ -107,8 +109,9 @@ public final class StepExecutor {
       markedAttempt = attempt;
       markedWindowMs = windowStartMs;
     }
+    Supplier<T> limitedWork = () -> deadline.runWork(work);
     offloadCatching(
-        windowStartMs == markedWindowMs ? addMarker(work) : work,
+        windowStartMs == markedWindowMs ? addMarker(limitedWork) : limitedWork,
         onResult,
         reason -> recordFailure(new StepFailure(attempt, windowStartMs, reason)));
   }

@@ -10,7 +10,9 @@ public final class Figures {
   private Figures() {}
 
   public static String formatNumber(double value) {
-    return new BigDecimal(value, PRECISION).stripTrailingZeros().toPlainString();
+    return !Double.isFinite(value)
+        ? Double.toString(value)
+        : new BigDecimal(value, PRECISION).stripTrailingZeros().toPlainString();
   }
 
   public static String formatPercent(double share) {

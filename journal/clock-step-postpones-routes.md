@@ -1,0 +1,25 @@
+# A short clock step postponed all route changes
+
+Found by an independent model checking recorded histories.
+
+## Symptom
+
+A feed and an analyzer shared a machine whose clock was 300 s ahead for 15 s. For the next five minutes, flows were traced on stale routes, and a healthy link got the alarm.
+
+## Cause
+
+One node's clock admitted the watermark, and only a watermark over 10 minutes ahead was taken back. That bound protects against a node whose clock is behind.
+
+## Fix
+
+A node that receives route batches samples the clocks of up to four others each second, without waiting for them. If most clocks agree, a watermark
+that is 10 s ahead is taken back. A node whose own clock admits a watermark that most do not answers with a retry, so the others decide; without that, two feeds
+would advance and rewind the watermark in turn, and each rewind starts a new attempt. `routes derive --live` exits when its clock steps back.
+
+## Cost
+
+One more peer channel. A node's first batch has no samples, so it can still be admitted, and is then taken back by the next correct feed.
+
+## Test
+
+`RouteRequestsTest.watermarkFromOneSteppedClockIsRewoundAndNotAdmittedAgain` and `oneClockThatIsBehindRewindsNothing`; `RouteFeedModelTest.liveFeedEndsWhenItsClockStepsBack`.
