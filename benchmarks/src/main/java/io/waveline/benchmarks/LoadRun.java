@@ -85,7 +85,7 @@ public final class LoadRun {
 
   /** Runs once; {@code onProgress} receives the fraction of the windows that is published. */
   public Measurement run(DoubleConsumer onProgress) throws IOException, InterruptedException {
-    List<Endpoint> seeds = client.discoverIngestEndpoints();
+    List<Endpoint> seeds = client.discoverSeeds().endpoints();
     ClusterStatus status = client.getJson("/api/v1/cluster", ClusterStatus.class);
     if (status.lastWindow() != null && status.lastWindow().endMs() > getStartMs()) {
       throw new InvalidInputException(

@@ -52,7 +52,7 @@ public final class ClusterClient implements AutoCloseable {
 
   record NodeView(String ingestAddress) {}
 
-  record ClusterView(List<NodeView> nodes) {}
+  record ClusterView(String clusterId, List<NodeView> nodes) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterClient.class);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
@@ -195,13 +195,14 @@ public final class ClusterClient implements AutoCloseable {
    * Returns the ingest endpoints of all members. It waits without limit for nodes that are running
    * but not ready, and about 20 s for any node to run.
    */
-  public List<Endpoint> discoverIngestEndpoints() throws IOException {
+  public ClusterSeeds discoverSeeds() throws IOException {
     for (int failureCount = 1; ; failureCount++) {
       try {
         byte[] body = send("/api/v1/cluster", HttpRequest.newBuilder().timeout(DISCOVERY_TIMEOUT));
-        return Json.MAPPER.readValue(body, ClusterView.class).nodes().stream()
-            .map(node -> Endpoint.parse(node.ingestAddress()))
-            .toList();
+        ClusterView view = Json.MAPPER.readValue(body, ClusterView.class);
+        return new ClusterSeeds(
+            view.clusterId(),
+            view.nodes().stream().map(node -> Endpoint.parse(node.ingestAddress())).toList());
       } catch (UnavailableException failure) {
         if (failureCount % MAX_DISCOVERY_FAILURE_COUNT == 0 && !failure.anyNodeRunning) {
           throw failure;

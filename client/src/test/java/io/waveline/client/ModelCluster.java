@@ -21,6 +21,7 @@ import io.waveline.runtime.Permission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,13 +44,18 @@ public final class ModelCluster {
 
   public final Map<MessageId, Integer> recordCountByMessage = new HashMap<>();
   public final List<RouteUpdate> routeUpdates = new ArrayList<>();
+  public String clusterId = "model";
+  public long historyId = 1;
+  public long wallClockMs;
   public long routeWatermarkMs;
   public long committedMs = NO_TIME;
   public long receivedBatchCount;
+
   public boolean isLookupFailing;
   public BooleanSupplier retryCondition = () -> false;
 
   private final Map<Connection, Endpoint> nodeByConnection = new LinkedHashMap<>();
+  private final Set<Connection> silentConnections = new HashSet<>();
   private final Set<Endpoint> isolatedNodes = new LinkedHashSet<>();
   private final List<HeldBatch> heldBatches = new ArrayList<>();
   private final Map<Long, Frame.Heartbeat> heartbeats = new LinkedHashMap<>();
@@ -100,6 +106,17 @@ public final class ModelCluster {
   public void isolateNodes(List<Endpoint> nodes) {
     isolatedStatus = getStatus();
     isolatedNodes.addAll(nodes);
+  }
+
+  /** Makes the open connections silent, as in TCP's backoff after a cut. New ones work. */
+  public void silenceConnections() {
+    silentConnections.addAll(nodeByConnection.keySet());
+    heldBatches.clear();
+    forgetConnections();
+  }
+
+  public List<Frame.Heartbeat> listHeartbeats() {
+    return List.copyOf(heartbeats.values());
   }
 
   public void forgetConnections() {
@@ -211,6 +228,13 @@ public final class ModelCluster {
     @Override
     public void onFrame(Connection connection, byte[] data) {
       Frame frame = FrameCodec.decode(data);
+      if (silentConnections.contains(connection)) {
+        return;
+      }
+      if (frame instanceof Frame.Identify) {
+        FrameCodec.send(connection, new Frame.Identity(historyId, wallClockMs, true, clusterId));
+        return;
+      }
       if (isolatedNodes.contains(nodeByConnection.get(connection))) {
         FrameCodec.send(
             connection,

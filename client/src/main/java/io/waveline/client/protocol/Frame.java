@@ -1,5 +1,6 @@
 package io.waveline.client.protocol;
 
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import java.io.ByteArrayInputStream;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** One frame of the acknowledged protocol. {@link FrameCodec} defines the bytes. */
 public sealed interface Frame {
@@ -15,7 +17,36 @@ public sealed interface Frame {
 
   int NO_NODE = -1;
 
-  /** Sender to any node: requests a {@link Status}. It is the first frame of a connection. */
+  long NO_HISTORY = 0;
+
+  /** Sender to any node: requests its {@link Identity}. */
+  record Identify() implements Frame {}
+
+  /**
+   * Node to sender: the cluster that the node belongs to.
+   *
+   * @param historyId new at each founding and restore, or {@link #NO_HISTORY} if the node has none
+   *     yet
+   * @param isReady whether the node is caught up with a majority
+   */
+  record Identity(long historyId, long wallClockMs, boolean isReady, String clusterId)
+      implements Frame {}
+
+  /**
+   * Sender to any node: requests {@link Exporters}, unless their version is {@code knownVersion}.
+   */
+  record ExportersRequest(long knownVersion) implements Frame {}
+
+  /**
+   * Node to sender: the switches of the present topology and of all scheduled ones.
+   *
+   * @param fromMsByExporter the start of the first of these topologies that has the switch
+   */
+  record Exporters(long version, Map<IpAddress, Long> fromMsByExporter) implements Frame {
+    public static final Exporters NONE = new Exporters(0, Map.of());
+  }
+
+  /** Sender to any node: requests a {@link Status}. */
   record Ping() implements Frame {}
 
   /** A {@link Ping} that is answered with a {@link Pong}, unlike a status never sent unasked. */

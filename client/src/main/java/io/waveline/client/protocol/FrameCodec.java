@@ -19,6 +19,7 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Connection;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 
 /** Encodes a frame as a version byte, a type byte, fixed-width fields and an optional payload. */
@@ -35,6 +36,8 @@ public final class FrameCodec {
   /** A synonym of {@link #BATCH}: no outcome depends on what a sender asserts. */
   private static final int TIMELY_BATCH = 7;
 
+  private static final int IDENTIFY = 8;
+  private static final int EXPORTERS_REQUEST = 9;
   private static final int STATUS = 65;
   private static final int PLACEMENT_REPLY = 66;
   private static final int RECEIPT = 67;
@@ -43,6 +46,8 @@ public final class FrameCodec {
   private static final int REFUSAL = 69;
   private static final int ACKNOWLEDGEMENT = 70;
   private static final int UNKNOWN_DEVICES = 71;
+  private static final int IDENTITY = 73;
+  private static final int EXPORTERS = 74;
   private static final byte[] NO_PAYLOAD = {};
 
   private FrameCodec() {}
@@ -69,6 +74,12 @@ public final class FrameCodec {
       case PING ->
           reader.getRemaining() < Long.BYTES ? new Ping() : new Frame.TimedPing(reader.readLong());
       case PONG -> new Frame.Pong(reader.readLong());
+      case IDENTIFY -> new Frame.Identify();
+      case IDENTITY ->
+          new Frame.Identity(
+              reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readString());
+      case EXPORTERS_REQUEST -> new Frame.ExportersRequest(reader.readLong());
+      case EXPORTERS -> readExporters(reader);
       case PLACEMENT_REQUEST -> new PlacementRequest();
       case BATCH, TIMELY_BATCH ->
           new Batch(
@@ -110,6 +121,24 @@ public final class FrameCodec {
   private static void writeHeader(Frame frame, BinaryWriter header) {
     switch (frame) {
       case Ping _ -> header.writeByte(PING);
+      case Frame.Identify _ -> header.writeByte(IDENTIFY);
+      case Frame.Identity identity ->
+          header
+              .writeByte(IDENTITY)
+              .writeLong(identity.historyId())
+              .writeLong(identity.wallClockMs())
+              .writeBoolean(identity.isReady())
+              .writeString(identity.clusterId());
+      case Frame.ExportersRequest request ->
+          header.writeByte(EXPORTERS_REQUEST).writeLong(request.knownVersion());
+      case Frame.Exporters exporters ->
+          header
+              .writeByte(EXPORTERS)
+              .writeLong(exporters.version())
+              .writeList(
+                  exporters.fromMsByExporter().entrySet(),
+                  (entry, writer) ->
+                      Placement.writeAddress(entry.getKey(), writer).writeLong(entry.getValue()));
       case PlacementRequest _ -> header.writeByte(PLACEMENT_REQUEST);
       case Batch batch ->
           header
@@ -161,6 +190,14 @@ public final class FrameCodec {
       case Acknowledgement acknowledgement ->
           header.writeByte(ACKNOWLEDGEMENT).writeLong(acknowledgement.requestId());
     }
+  }
+
+  private static Frame.Exporters readExporters(BinaryReader reader) {
+    Frame.Exporters exporters = new Frame.Exporters(reader.readLong(), new LinkedHashMap<>());
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      exporters.fromMsByExporter().put(Placement.readAddress(reader), reader.readLong());
+    }
+    return exporters;
   }
 
   private static byte[] getPayload(Frame frame) {

@@ -103,8 +103,7 @@ public final class Placement {
             .writeLong(shard.sinceAttempt())
             .writeInt(shard.exporters().size());
         for (IpAddress exporter : shard.exporters()) {
-          writer.writeLong(Long.reverseBytes(exporter.high()));
-          writer.writeLong(Long.reverseBytes(exporter.low()));
+          writeAddress(exporter, writer);
         }
       }
       encoded = writer.toByteArray();
@@ -133,11 +132,20 @@ public final class Placement {
   private static List<IpAddress> readExporters(BinaryReader reader) {
     List<IpAddress> exporters = new ArrayList<>();
     for (int remaining = reader.readInt(); remaining > 0; remaining--) {
-      exporters.add(
-          new IpAddress(
-              Long.reverseBytes(reader.readLong()), Long.reverseBytes(reader.readLong())));
+      exporters.add(readAddress(reader));
     }
     return exporters;
+  }
+
+  static BinaryWriter writeAddress(IpAddress address, BinaryWriter writer) {
+    return writer
+        .writeLong(Long.reverseBytes(address.high()))
+        .writeLong(Long.reverseBytes(address.low()));
+  }
+
+  static IpAddress readAddress(BinaryReader reader) {
+    return new IpAddress(
+        Long.reverseBytes(reader.readLong()), Long.reverseBytes(reader.readLong()));
   }
 
   private void requireNodeIndex(int nodeIndex) {

@@ -28,7 +28,8 @@ final class CaptureClock {
   private long errorUs;
   private long lastUpdateUs;
   private long voteStartUs;
-  private boolean confirmed;
+  private volatile boolean confirmed;
+  private volatile boolean isConfirmedByExportTime;
 
   CaptureClock(long monotonicUs, long systemOffsetUs) {
     offsetUs = systemOffsetUs;
@@ -57,6 +58,7 @@ final class CaptureClock {
       if (steps) {
         offsetUs = systemOffsetUs;
         confirmed = false;
+        isConfirmedByExportTime = false;
         return true;
       }
     }
@@ -71,7 +73,10 @@ final class CaptureClock {
 
   /** An sFlow message has no vote, since its export time is read from this clock. */
   void recordAdmission(FlowMessage message) {
-    confirmed = true;
+    if (!isConfirmedByExportTime) {
+      confirmed = true;
+      isConfirmedByExportTime = message.getProtocol() != ExportProtocol.SFLOW5;
+    }
     if (isVoting() && message.getProtocol() != ExportProtocol.SFLOW5) {
       agreeingExporters.add(message.getExporter());
     }
@@ -86,6 +91,14 @@ final class CaptureClock {
   /** Returns whether a message was admitted since the start or the last step. */
   boolean isConfirmed() {
     return confirmed;
+  }
+
+  /**
+   * Returns whether this clock has as much evidence as the one that admitted {@code message}. Any
+   * thread may call it and {@link #isConfirmed}.
+   */
+  boolean canOverrule(FlowMessage message) {
+    return message.getProtocol() == ExportProtocol.SFLOW5 ? confirmed : isConfirmedByExportTime;
   }
 
   long getOffsetUs() {

@@ -1,11 +1,13 @@
 package io.waveline.client.relay;
 
+import io.waveline.client.protocol.Frame;
 import io.waveline.client.sender.BlockingSender;
 import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.client.sender.Sender;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.runtime.EventLoop;
 import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,12 +16,16 @@ import java.util.function.Supplier;
  * in the future.
  */
 final class Forwarder {
+  private static final long CLOCK_CHECK_INTERVAL_MS = 200;
+
   private final Spool spool;
   private final OutcomeCounts counts;
   private final EventLoop loop;
   private final Supplier<BlockingSender> senderFactory;
   private volatile BlockingSender sender;
   private BlockingSender suppliedSender;
+  private long forwardedWatermarkMs = Frame.NO_TIME;
+  private boolean isInputIdle;
   private boolean closed;
 
   Forwarder(
@@ -41,28 +47,55 @@ final class Forwarder {
     if (!suppliedSender.equals(sender)) {
       suppliedSender = sender;
       spool.rewindReader();
+      forwardedWatermarkMs = Frame.NO_TIME;
+      isInputIdle = false;
     }
-    SpoolChunk chunk = spool.awaitChunk();
+    SpoolChunk chunk = spool.poll();
+    if (chunk == null) {
+      setInputIdle(intake.isIdleAt(forwardedWatermarkMs));
+      chunk = spool.awaitChunk();
+    }
     if (chunk == null) {
       return;
     }
     try {
-      if (intake.isFromFuture(chunk, UdpReceiver.getMonotonicUs())) {
-        // The cluster's last window may show that the present clock is the wrong one.
-        suppliedSender.connect();
-      }
-      if (intake.isFromFuture(chunk, UdpReceiver.getMonotonicUs())) {
+      if (isMisdated(chunk, intake)) {
         spool.discardLastChunk();
         chunk.forEachMessage(
             message ->
                 counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), 1, message.getRecordCount()));
       } else {
         intake.recordSpooledExportTime(chunk.getLastExportTimeMs());
+        setInputIdle(isInputIdle && intake.isIdleAt(forwardedWatermarkMs));
         chunk.forEachMessage(suppliedSender::add);
         suppliedSender.advanceWatermark(chunk.getWatermarkMs());
+        forwardedWatermarkMs = Math.max(forwardedWatermarkMs, chunk.getWatermarkMs());
       }
     } catch (CancellationException _) {
       // The sender was closed meanwhile; its messages are still in the spool.
+    }
+  }
+
+  /**
+   * Blocks while it is unknown whether the chunk's clock was ahead or the present one is behind.
+   */
+  private boolean isMisdated(SpoolChunk chunk, Intake intake) throws InterruptedException {
+    BooleanSupplier isFromFuture = () -> intake.isFromFuture(chunk, UdpReceiver.getMonotonicUs());
+    // Connecting also updates the last published window, which can refute the present clock.
+    while (isFromFuture.getAsBoolean() && intake.isAheadOf(chunk, suppliedSender.connect())) {
+      if (intake.canOverrule(chunk)) {
+        return isFromFuture.getAsBoolean();
+      }
+      Thread.sleep(CLOCK_CHECK_INTERVAL_MS);
+    }
+    return false;
+  }
+
+  private void setInputIdle(boolean isIdle) {
+    if (isInputIdle != isIdle) {
+      isInputIdle = isIdle;
+      Sender target = suppliedSender.getSender();
+      loop.execute(() -> target.setInputIdle(isIdle));
     }
   }
 

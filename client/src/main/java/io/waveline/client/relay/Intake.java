@@ -2,7 +2,6 @@ package io.waveline.client.relay;
 
 import io.waveline.client.DatagramBlock;
 import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.Placement;
 import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
@@ -14,7 +13,9 @@ import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.Refusal;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class Intake implements AdmissionSink {
   private final ProblemLog problems = new ProblemLog();
   private final AtomicReference<byte @Nullable []> templateSnapshot = new AtomicReference<>();
   private Admission admission;
+  private @Nullable Inventory latestInventory;
   private long lastExportTimeMs = Frame.NO_TIME;
   private long spooledWatermarkMs = Frame.NO_TIME;
   private long savedTemplateRevision;
@@ -71,7 +73,8 @@ final class Intake implements AdmissionSink {
   /**
    * Drains {@code block}; the system clock is {@code systemOffsetUs} ahead of the monotonic one.
    */
-  void processBlock(DatagramBlock block, long systemOffsetUs, Placement inventory) {
+  void processBlock(DatagramBlock block, long systemOffsetUs, Inventory inventory) {
+    latestInventory = inventory;
     if (clock.update(block.getEndUs(), systemOffsetUs, committedMs)) {
       LOGGER.warn("following a step of the system clock by {} ms", clock.getErrorUs() / 1000);
       restartAdmission();
@@ -125,9 +128,29 @@ final class Intake implements AdmissionSink {
   /** Returns whether a clock that was ahead stamped {@code chunk}. Any thread may call it. */
   boolean isFromFuture(SpoolChunk chunk, long monotonicUs) {
     long nowMs = (monotonicUs + clockOffsetUs) / 1000;
-    return !CaptureClock.isBehindCluster(nowMs, committedMs)
-        && Math.max(chunk.getLastExportTimeMs(), chunk.getWatermarkMs())
-            > nowMs + settings.allowedClockOffsetMs() + Windows.LENGTH_MS;
+    return !CaptureClock.isBehindCluster(nowMs, committedMs) && isAheadOf(chunk, nowMs);
+  }
+
+  boolean isAheadOf(SpoolChunk chunk, long nowMs) {
+    return Math.max(chunk.getLastExportTimeMs(), chunk.getWatermarkMs())
+        > nowMs + settings.allowedClockOffsetMs() + Windows.LENGTH_MS;
+  }
+
+  /**
+   * Returns whether the clock is credible enough to discard {@code chunk}. Any thread may call it.
+   */
+  boolean canOverrule(SpoolChunk chunk) {
+    Set<Boolean> answers = new HashSet<>();
+    chunk.forEachMessage(message -> answers.add(clock.canOverrule(message)));
+    return !answers.contains(false);
+  }
+
+  /**
+   * Returns whether the watermark stays at {@code watermarkMs} until a message is admitted. Any
+   * thread may call it.
+   */
+  boolean isIdleAt(long watermarkMs) {
+    return !clock.isConfirmed() && watermarkMs >= knownWindowEndMs;
   }
 
   long getDatagramCount() {
@@ -144,6 +167,12 @@ final class Intake implements AdmissionSink {
 
   @Override
   public void onMessage(FlowMessage message) {
+    if (latestInventory != null
+        && !latestInventory.isListedAt(
+            message.getExporterHigh(), message.getExporterLow(), message.getExportTimeMs())) {
+      counts.add(UNKNOWN_EXPORTER, 1, message.getRecordCount());
+      return;
+    }
     message.writeTo(messages);
     lastExportTimeMs = Math.max(lastExportTimeMs, message.getExportTimeMs());
     clock.recordAdmission(message);
@@ -164,10 +193,10 @@ final class Intake implements AdmissionSink {
     problems.reportProblem(exporter, "template", warning);
   }
 
-  private void admitDatagram(Datagram datagram, Placement inventory) {
+  private void admitDatagram(Datagram datagram, Inventory inventory) {
     datagramCount++;
-    SflowAgents.resolveExporter(datagram, inventory::isListed);
-    if (inventory.isListed(datagram.sourceHigh, datagram.sourceLow)) {
+    SflowAgents.resolveExporter(datagram, inventory::isKnown);
+    if (inventory.isKnown(datagram.sourceHigh, datagram.sourceLow)) {
       admission.accept(datagram);
     } else {
       counts.add(UNKNOWN_EXPORTER, 1, 0);

@@ -3,6 +3,7 @@ package io.waveline.client.relay;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.waveline.client.ClusterSeeds;
 import io.waveline.client.DatagramBlock;
 import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.FrameCodec;
@@ -28,8 +29,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +41,13 @@ public final class Relay implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Relay.class);
   private static final String TEMPLATES_FILE = "templates";
   private static final String PLACEMENT_FILE = "placement";
+  private static final String EXPORTERS_FILE = "exporters";
   private static final String SENDER_ID_FILE = "sender-id";
   private static final String STATUS_FILE = "status.json";
   private static final long MAINTENANCE_INTERVAL_MS = 1_000;
+
+  /** The discovery is repeated after each such interval without a commit. */
+  private static final long DISCOVERY_INTERVAL_MS = 7_000;
 
   /** About 2 s of datagrams at 4M records/s. Blocks are allocated only when the queue grows. */
   private static final long MAX_RECEIVE_QUEUE_BYTES = 512 << 20;
@@ -53,16 +57,28 @@ public final class Relay implements Closeable {
     void run() throws IOException, InterruptedException;
   }
 
-  private record SenderState(long resolvedMs, long committedMs, long bufferedBytes) {
+  /**
+   * How a relay finds its cluster.
+   *
+   * @param target the configured value that names the cluster
+   */
+  public record Discovery(String target, IoWork<ClusterSeeds> request) {}
+
+  private record SenderState(
+      long resolvedMs, long committedMs, long bufferedBytes, long historyId) {
     SenderState(Sender sender) {
-      this(sender.getResolvedMs(), sender.getCommittedMs(), sender.getBufferedBytes());
+      this(
+          sender.getResolvedMs(),
+          sender.getCommittedMs(),
+          sender.getBufferedBytes(),
+          sender.getHistoryId());
     }
   }
 
   private final OutcomeCounts counts = new OutcomeCounts();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final CountDownLatch inventorySignal = new CountDownLatch(1);
-  private final Set<Endpoint> seeds = new CopyOnWriteArraySet<>();
+  private final ClusterLocator locator;
   private final FileChannel lockFile;
   private final Disk disk;
   private final Spool spool;
@@ -73,7 +89,9 @@ public final class Relay implements Closeable {
   private final List<Thread> threads;
   private volatile @Nullable Placement placement;
   private volatile RelayStatus status;
-  private long savedAttempt;
+  private volatile Frame.Exporters exporters;
+  private @Nullable Placement savedPlacement;
+  private long savedExportersVersion;
   private long savedSenderId;
   private byte @Nullable [] savedTemplates;
   private boolean isMaintenanceFailing;
@@ -81,14 +99,14 @@ public final class Relay implements Closeable {
   /**
    * Binds the sockets and starts forwarding.
    *
-   * @param discovery returns ingest endpoints. The first start waits for it; later ones use the
-   *     saved placement, so that they need no running cluster, and call it in the background.
+   * @param discovery the first start waits for it; later ones use the saved placement, so that they
+   *     need no running cluster, and call it in the background.
    */
   public static Relay start(
       RelayConfig config,
       Path dataDirectory,
       @Nullable Credentials credentials,
-      IoWork<List<Endpoint>> discovery)
+      Discovery discovery)
       throws IOException {
     Disk disk = new FileDisk(dataDirectory);
     FileChannel lockFile = FileChannel.open(dataDirectory.resolve("lock"), CREATE, WRITE);
@@ -108,7 +126,7 @@ public final class Relay implements Closeable {
       Disk disk,
       FileChannel lockFile,
       @Nullable Credentials credentials,
-      IoWork<List<Endpoint>> discovery)
+      Discovery discovery)
       throws IOException {
     this.disk = disk;
     this.lockFile = lockFile;
@@ -121,9 +139,19 @@ public final class Relay implements Closeable {
             spool,
             counts,
             this::restartSender);
-    Placement saved = readSavedPlacement(disk);
+    Placement saved =
+        readFrame(disk, PLACEMENT_FILE) instanceof Frame.PlacementReply reply
+            ? reply.placement()
+            : null;
+    exporters =
+        readFrame(disk, EXPORTERS_FILE) instanceof Frame.Exporters listed
+            ? listed
+            : Frame.Exporters.NONE;
     byte[] previousSenderId = StateFiles.read(disk, SENDER_ID_FILE);
-    seeds.addAll(saved != null ? saved.getNodes() : discovery.run());
+    locator = new ClusterLocator(disk, discovery);
+    if (saved == null) {
+      locator.discoverSeeds();
+    }
     long heapBytes = Runtime.getRuntime().maxMemory();
     receiver =
         new UdpReceiver(
@@ -144,9 +172,7 @@ public final class Relay implements Closeable {
             startThread("intake", this::decodeNextBlock),
             startThread("forwarder", () -> forwarder.forwardNextChunk(intake)),
             startThread("maintenance", this::awaitAndMaintain));
-    if (saved != null) {
-      Thread.ofPlatform().daemon().name("relay-discovery").start(() -> addSeeds(discovery));
-    }
+    Thread.ofPlatform().daemon().name("relay-discovery").start(this::repeatDiscovery);
     LOGGER.info("relay is listening for UDP on {}", receiver.getEndpoints());
   }
 
@@ -199,17 +225,21 @@ public final class Relay implements Closeable {
   private void decodeBlock(DatagramBlock block) {
     Placement inventory = placement;
     if (inventory != null) {
-      intake.processBlock(block, measureSystemOffsetUs(), inventory);
+      intake.processBlock(block, measureSystemOffsetUs(), new Inventory(inventory, exporters));
     }
   }
 
   private BlockingSender createSender() {
-    return new BlockingSender(
-        runtime.getLoop(),
-        runtime.getNetwork(),
-        List.copyOf(seeds),
-        BlockingSender.getDefaultBufferBytes(),
-        new OutcomeRecorder());
+    BlockingSender sender =
+        new BlockingSender(
+            runtime.getLoop(),
+            runtime.getNetwork(),
+            List.of(),
+            BlockingSender.getDefaultBufferBytes(),
+            new OutcomeRecorder());
+    runtime.getLoop().execute(sender.getSender()::subscribeToExporters);
+    locator.directSender(runtime.getLoop(), sender.getSender(), placement);
+    return sender;
   }
 
   private void restartSender() {
@@ -225,6 +255,7 @@ public final class Relay implements Closeable {
       spool.deleteResolvedFiles(state.resolvedMs());
       updateStatus(state);
       spool.sync();
+      locator.saveHistory(state.historyId());
       saveState();
       isMaintenanceFailing = false;
     } catch (IOException failure) {
@@ -265,9 +296,14 @@ public final class Relay implements Closeable {
       savedSenderId = senderId;
     }
     Placement current = placement;
-    if (current != null && current.getAttempt() != savedAttempt) {
+    if (current != null && !current.equals(savedPlacement)) {
       StateFiles.write(disk, PLACEMENT_FILE, FrameCodec.encode(new Frame.PlacementReply(current)));
-      savedAttempt = current.getAttempt();
+      savedPlacement = current;
+    }
+    Frame.Exporters listed = exporters;
+    if (listed.version() != savedExportersVersion) {
+      StateFiles.write(disk, EXPORTERS_FILE, FrameCodec.encode(listed));
+      savedExportersVersion = listed.version();
     }
     byte[] templates = intake.getTemplates();
     if (templates != null && !Arrays.equals(templates, savedTemplates)) {
@@ -282,14 +318,24 @@ public final class Relay implements Closeable {
     inventorySignal.countDown();
   }
 
-  private void addSeeds(IoWork<List<Endpoint>> discovery) {
+  /** Without commits, the nodes may have been replaced or restored at other addresses. */
+  private void repeatDiscovery() {
     try {
-      seeds.addAll(discovery.run());
-      runtime
-          .getLoop()
-          .execute(() -> forwarder.getSender().getSender().addSeeds(List.copyOf(seeds)));
-    } catch (IOException | InvalidInputException failure) {
-      LOGGER.warn("using the saved list of nodes: {}", failure.getMessage());
+      boolean isStalled = false;
+      boolean isStopped = false;
+      while (!isStopped) {
+        if ((isStalled || !locator.hasSeeds()) && locator.tryDiscoverSeeds()) {
+          locator.directSender(runtime.getLoop(), forwarder.getSender().getSender(), placement);
+        }
+        Long committedMs = status.committedMs();
+        isStopped =
+            stopSignal.await(
+                locator.hasSeeds() ? DISCOVERY_INTERVAL_MS : MAINTENANCE_INTERVAL_MS,
+                TimeUnit.MILLISECONDS);
+        isStalled = Objects.equals(committedMs, status.committedMs());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -309,9 +355,9 @@ public final class Relay implements Closeable {
     }
   }
 
-  private static @Nullable Placement readSavedPlacement(Disk disk) throws IOException {
-    byte[] content = StateFiles.read(disk, PLACEMENT_FILE);
-    return content == null ? null : ((Frame.PlacementReply) FrameCodec.decode(content)).placement();
+  private static @Nullable Frame readFrame(Disk disk, String path) throws IOException {
+    byte[] content = StateFiles.read(disk, path);
+    return content == null ? null : FrameCodec.decode(content);
   }
 
   private static long measureSystemOffsetUs() {
@@ -333,6 +379,11 @@ public final class Relay implements Closeable {
     @Override
     public void onCommitted(long committedMs) {
       intake.recordCommit(committedMs);
+    }
+
+    @Override
+    public void onExporters(Frame.Exporters newExporters) {
+      exporters = newExporters;
     }
 
     @Override

@@ -51,10 +51,12 @@ public record RelayFile(
         new RelayConfig(listen, maxSpoolBytes, allowedLatenessMs, allowedClockOffsetMs),
         resolveDataDirectory(file),
         loaded,
-        () -> {
-          try (ClusterClient client = ClusterClient.open(target, loaded)) {
-            return client.discoverIngestEndpoints();
-          }
-        });
+        new Relay.Discovery(
+            cluster,
+            () -> {
+              try (ClusterClient client = ClusterClient.open(target, loaded)) {
+                return client.discoverSeeds();
+              }
+            }));
   }
 }

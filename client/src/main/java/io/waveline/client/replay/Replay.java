@@ -107,7 +107,7 @@ public final class Replay {
               ? null
               : routes.readThrough(firstCaptureUs / 1000 - Windows.LENGTH_MS);
       awaitValidation(validation);
-      List<Endpoint> seeds = cluster.discoverIngestEndpoints();
+      List<Endpoint> seeds = cluster.discoverSeeds().endpoints();
       try (AckLog log = options.ackLog() == null ? null : new AckLog(options.ackLog());
           SystemRuntime runtime = new SystemRuntime("replay", 1, cluster.getCredentials());
           BlockingSender opened =

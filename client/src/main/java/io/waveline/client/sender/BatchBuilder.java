@@ -7,6 +7,7 @@ import io.waveline.flow.FlowMessage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,8 @@ final class BatchBuilder {
   }
 
   /** Switches to {@code newPlacement}, after emitting what was grouped under the previous one. */
-  void setPlacement(Placement newPlacement) {
-    if (placement == null || placement.getAttempt() != newPlacement.getAttempt()) {
+  void setPlacement(@Nullable Placement newPlacement) {
+    if (!Objects.equals(placement, newPlacement)) {
       flushAll();
       spareWindows.clear();
       placement = newPlacement;

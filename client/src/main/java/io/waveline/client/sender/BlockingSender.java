@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * sender has no capacity. The event loop only moves finished batches.
  */
 public final class BlockingSender implements AutoCloseable {
-  private record Snapshot(Placement placement, long routeMarginMs) {}
+  private record Snapshot(
+      Placement placement, long historyId, long routeMarginMs, long clusterTimeMs) {}
 
   private final EventLoop loop;
   private final Sender sender;
@@ -31,6 +32,10 @@ public final class BlockingSender implements AutoCloseable {
   private List<RouteBatch> routeBatches = new ArrayList<>();
   private long sentWindowMs = Frame.NO_TIME;
   private long routeMarginMs;
+
+  /** The history of the placement by which {@link #batches} are grouped. */
+  private long historyId = Frame.NO_HISTORY;
+
   private volatile boolean hasReachedCluster;
   private volatile @Nullable RuntimeException failure;
   private volatile CompletableFuture<?> pendingCall = new CompletableFuture<>();
@@ -56,9 +61,9 @@ public final class BlockingSender implements AutoCloseable {
     return Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 4);
   }
 
-  /** Announces this sender and blocks until the cluster has a placement. */
-  public void connect() {
-    handOver(Frame.NO_TIME);
+  /** Announces this sender and blocks until the cluster has a placement; returns its time. */
+  public long connect() {
+    return handOver(Frame.NO_TIME).clusterTimeMs();
   }
 
   /** Copies {@code message} without blocking. */
@@ -121,7 +126,8 @@ public final class BlockingSender implements AutoCloseable {
     loop.execute(sender::close);
   }
 
-  private void handOver(long windowMs) {
+  private Snapshot handOver(long windowMs) {
+    long batchHistoryId = historyId;
     List<MessageBatch> finishedBatches = batches;
     List<RouteBatch> finishedRouteBatches = routeBatches;
     batches = new ArrayList<>();
@@ -131,17 +137,38 @@ public final class BlockingSender implements AutoCloseable {
         awaitCall(
             result -> {
               finishedRouteBatches.forEach(sender::addRoutes);
-              finishedBatches.forEach(sender::submit);
+              finishedBatches.forEach(
+                  batch ->
+                      sender.submit(
+                          sender.getHistoryId() == batchHistoryId ? batch : batch.withAttempt(0)));
               sender.advanceWatermark(windowMs);
-              sender.runWhenReady(() -> result.complete(takeSnapshot()));
+              completeWhenReady(result);
             });
     hasReachedCluster = true;
     routeMarginMs = snapshot.routeMarginMs();
     builder.setPlacement(snapshot.placement());
+    if (historyId != snapshot.historyId()) {
+      historyId = snapshot.historyId();
+      batches.replaceAll(batch -> batch.withAttempt(0));
+    }
+    return snapshot;
   }
 
-  private Snapshot takeSnapshot() {
-    return new Snapshot(Objects.requireNonNull(sender.getPlacement()), sender.getRouteMarginMs());
+  private void completeWhenReady(CompletableFuture<Snapshot> result) {
+    sender.runWhenReady(
+        () -> {
+          Placement placement = sender.getPlacement();
+          if (placement == null) {
+            completeWhenReady(result);
+          } else {
+            result.complete(
+                new Snapshot(
+                    placement,
+                    sender.getHistoryId(),
+                    sender.getRouteMarginMs(),
+                    sender.getClusterTimeMs()));
+          }
+        });
   }
 
   private <T> T awaitCall(Consumer<CompletableFuture<T>> call) {

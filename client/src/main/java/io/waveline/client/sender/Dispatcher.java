@@ -43,7 +43,7 @@ final class Dispatcher {
   void submit(MessageBatch batch, long submittedMs) {
     Placement current = placement;
     if (current == null) {
-      unplacedRequests.add(backlog.add(batch, submittedMs));
+      unplacedRequests.add(backlog.add(batch.withAttempt(0), submittedMs));
     } else if (isShardUnchanged(batch, current)) {
       int ownerIndex = current.getShards().get(batch.shardIndex()).ownerIndex();
       NodeSession session = sessions.acquire(current.getNodes().get(ownerIndex));
@@ -63,10 +63,9 @@ final class Dispatcher {
   void setPlacement(Placement newPlacement) {
     boolean keepsGroups =
         placement != null && listExporters(placement).equals(listExporters(newPlacement));
-    boolean isFirst = placement == null;
+
     placement = newPlacement;
-    List<Request> moved =
-        takeRequests(request -> isFirst || !isShardUnchanged(request.batch, newPlacement));
+    List<Request> moved = takeRequests(request -> !isShardUnchanged(request.batch, newPlacement));
     // Taken from the end, oldest first, so that each old copy can be collected as the next is made.
     moved.sort(
         (first, second) -> Long.compare(second.getWindowStartMs(), first.getWindowStartMs()));
@@ -75,18 +74,18 @@ final class Dispatcher {
       backlog.remove(request);
       MessageBatch batch = request.batch;
       submit(
-          keepsGroups
-              ? new MessageBatch(
-                  batch.windowStartMs(),
-                  newPlacement.getAttempt(),
-                  batch.shardIndex(),
-                  batch.messages(),
-                  batch.messageCount(),
-                  batch.recordCount())
-              : batch,
-          request.submittedMs);
+          keepsGroups ? batch.withAttempt(newPlacement.getAttempt()) : batch, request.submittedMs);
     }
     sessions.getSessions().forEach(this::sendBatches);
+  }
+
+  /** Forgets the placement and all receipts. */
+  void clearPlacement() {
+    placement = null;
+    for (Request request : takeRequests(_ -> true)) {
+      backlog.remove(request);
+      submit(request.batch, request.submittedMs);
+    }
   }
 
   void sendBatches(NodeSession session) {

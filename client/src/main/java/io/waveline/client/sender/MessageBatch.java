@@ -12,4 +12,9 @@ public record MessageBatch(
     int shardIndex,
     byte[] messages,
     int messageCount,
-    long recordCount) {}
+    long recordCount) {
+  MessageBatch withAttempt(long newAttempt) {
+    return new MessageBatch(
+        windowStartMs, newAttempt, shardIndex, messages, messageCount, recordCount);
+  }
+}

@@ -19,10 +19,17 @@ final class NodeSession implements Connection.Handler {
   private static final int SUSPECT_TICKS = 6;
   private static final int UNREACHABLE_TICKS = 16;
   private static final int RECONNECT_TICKS = 40;
+
+  /** Probes continue for as long as the cluster may still wait for this sender. */
+  private static final int LAST_PROBE_TICKS = 48;
+
   private static final Status NO_STATUS = new Status(0, Frame.NO_TIME, Frame.NO_TIME, 0);
 
   /** Receives the events of all sessions. */
   interface Listener {
+    /** Returns whether the node belongs to the history that the sender delivers to. */
+    boolean acceptIdentity(NodeSession session, Frame.Identity identity);
+
     void onFrame(NodeSession session, Frame frame);
 
     void onWritable(NodeSession session);
@@ -34,10 +41,13 @@ final class NodeSession implements Connection.Handler {
   private final Endpoint endpoint;
   private final Listener listener;
   private final OwnerQueue queue;
+  private final PathProbe probe = new PathProbe();
   private @Nullable Connection connection;
   private Status status = NO_STATUS;
   private String lastFailure = "no answer yet";
   private boolean hasAnswered;
+  private boolean isIdentityRejected;
+  private boolean wasProbeAnswered;
   private int silentTicks;
   private int ticksSinceConnecting;
 
@@ -56,11 +66,22 @@ final class NodeSession implements Connection.Handler {
       if (silentTicks < UNREACHABLE_TICKS || silentTicks % 4 == 0) {
         connect();
       }
-    } else if (Math.min(silentTicks, ticksSinceConnecting) >= RECONNECT_TICKS) {
-      connection.close();
-      onClosed(connection, "no answer for " + silentTicks * TICK_MS + " ms");
-    } else if (silentTicks % PING_TICKS == 0) {
-      send(new Frame.Ping());
+    } else if (Math.min(silentTicks, ticksSinceConnecting) >= RECONNECT_TICKS || wasProbeAnswered) {
+      reconnect("no answer for " + silentTicks * TICK_MS + " ms");
+    } else if (silentTicks % PING_TICKS == 0 || isIdentityRejected) {
+      sendPing();
+      if (!isIdentityRejected && silentTicks > SUSPECT_TICKS && silentTicks <= LAST_PROBE_TICKS) {
+        probe.openConnection(network, endpoint);
+      }
+    }
+    // One tick later, because a node that was only paused answers on both connections.
+    wasProbeAnswered = probe.hasAnswer();
+  }
+
+  /** Reconnects if the node's identity was accepted, so that it is checked again. */
+  void revokeIdentity() {
+    if (hasAnswered) {
+      reconnect("its history was replaced");
     }
   }
 
@@ -71,6 +92,7 @@ final class NodeSession implements Connection.Handler {
   }
 
   void close() {
+    stopProbing();
     if (connection != null) {
       connection.close();
       connection = null;
@@ -118,7 +140,18 @@ final class NodeSession implements Connection.Handler {
   @Override
   public void onFrame(Connection source, byte[] data) {
     Frame frame = FrameCodec.decode(data);
-    hasAnswered = true;
+    stopProbing();
+    if (frame instanceof Frame.Identity identity && !hasAnswered) {
+      hasAnswered = listener.acceptIdentity(this, identity);
+      isIdentityRejected = !hasAnswered;
+      lastFailure =
+          identity.isReady()
+              ? "it serves another history, of cluster " + identity.clusterId()
+              : "not ready";
+    }
+    if (!hasAnswered || frame instanceof Frame.Identity) {
+      return;
+    }
     silentTicks = 0;
     lastFailure = "no answer";
     if (frame instanceof Status newStatus) {
@@ -129,8 +162,10 @@ final class NodeSession implements Connection.Handler {
 
   @Override
   public void onClosed(Connection source, String reason) {
+    stopProbing();
     connection = null;
     hasAnswered = false;
+    isIdentityRejected = false;
     status = NO_STATUS;
     lastFailure = reason;
     listener.onDisconnected(this);
@@ -144,6 +179,26 @@ final class NodeSession implements Connection.Handler {
   private void connect() {
     connection = network.connect(endpoint, (int) (RECONNECT_TICKS * TICK_MS), this);
     ticksSinceConnecting = 0;
+    sendPing();
+  }
+
+  private void reconnect(String reason) {
+    if (connection != null) {
+      connection.close();
+      onClosed(connection, reason);
+    }
+    connect();
+  }
+
+  private void sendPing() {
+    if (!hasAnswered) {
+      send(new Frame.Identify());
+    }
     send(new Frame.Ping());
+  }
+
+  private void stopProbing() {
+    probe.closeConnections();
+    wasProbeAnswered = false;
   }
 }

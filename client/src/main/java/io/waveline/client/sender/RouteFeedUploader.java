@@ -24,7 +24,7 @@ public final class RouteFeedUploader implements SenderListener {
   public static long uploadFeed(
       ClusterClient cluster, RouteFeedReader reader, RouteFeedOptions options)
       throws IOException, InterruptedException {
-    List<Endpoint> seeds = cluster.discoverIngestEndpoints();
+    List<Endpoint> seeds = cluster.discoverSeeds().endpoints();
     RouteFeedUploader uploader = new RouteFeedUploader();
     try (SystemRuntime runtime = new SystemRuntime("routes", 1, cluster.getCredentials())) {
       EventLoop loop = runtime.getLoop();

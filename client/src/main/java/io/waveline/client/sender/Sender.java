@@ -2,6 +2,7 @@ package io.waveline.client.sender;
 
 import static io.waveline.client.protocol.Frame.NO_TIME;
 
+import io.waveline.client.ClusterSeeds;
 import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Frame.SenderState;
 import io.waveline.client.protocol.Placement;
@@ -32,6 +33,7 @@ public final class Sender {
   private static final int LOOKUP_RETRY_TICKS = 4;
   private static final int PLACEMENT_TIMEOUT_TICKS = 4;
   private static final int STALL_TICKS = 24;
+  private static final int HISTORY_TIMEOUT_TICKS = 40;
   private static final int STALL_WARNING_TICKS = 80;
   private static final int LEAVE_TIMEOUT_TICKS = 8;
   private static final int PREDECESSOR_HEARTBEAT_COUNT = 8;
@@ -43,11 +45,13 @@ public final class Sender {
   private final Backlog backlog = new Backlog();
   private final BatchBuilder builder = new BatchBuilder(null, this::submit);
   private final SiteLocator siteLocator = new SiteLocator();
-  private final LookupWatchdog lookupWatchdog = new LookupWatchdog();
+  private final ClusterBinding binding = new ClusterBinding();
   private final SessionPool sessions;
   private final Dispatcher dispatcher;
   private final RouteQueue routes;
   private final EventLoop.Timer ticker;
+  private LookupWatchdog lookupWatchdog = new LookupWatchdog();
+  private Frame.@Nullable ExportersRequest exportersRequest;
   private @Nullable Placement placement;
   private Frame.@Nullable Heartbeat lastHeartbeat;
   private @Nullable Runnable capacityCallback;
@@ -64,6 +68,7 @@ public final class Sender {
   private long predecessorId;
   private int remainingPredecessorHeartbeatCount;
   private boolean hasFlowInput;
+  private boolean isInputIdle;
   private boolean closed;
 
   /**
@@ -113,9 +118,46 @@ public final class Sender {
     advanceState();
   }
 
-  /** Adds endpoints through which the cluster may be found. */
-  public void addSeeds(List<Endpoint> seeds) {
-    sessions.addSeeds(seeds);
+  /** Replaces the seeds, and from now on delivers only to the cluster that they name. */
+  public void setCluster(ClusterSeeds seeds) {
+    sessions.setSeeds(seeds.endpoints());
+    bindHistory(
+        seeds.clusterId(),
+        binding.isOtherCluster(seeds.clusterId()) ? Frame.NO_HISTORY : getHistoryId());
+    if (!closed) {
+      sessions.maintainSpareSessions(false);
+    }
+  }
+
+  /**
+   * Unless a cluster is known, delivers to those of {@code nodes} that still have {@code
+   * historyId}.
+   */
+  public void resumeHistory(ClusterSeeds nodes, long historyId) {
+    if (!binding.hasClusterId()) {
+      bindHistory(nodes.clusterId(), historyId);
+      sessions.addEndpoints(nodes.endpoints());
+    }
+  }
+
+  /** Returns {@link Frame#NO_HISTORY} until a node has been accepted. */
+  public long getHistoryId() {
+    return binding.getHistoryId();
+  }
+
+  /** Returns the time by a node's clock; known once there is a placement. */
+  long getClusterTimeMs() {
+    return binding.getClusterTimeMs(loop.getMonotonicMs());
+  }
+
+  public void subscribeToExporters() {
+    exportersRequest = new Frame.ExportersRequest(Frame.Exporters.NONE.version());
+  }
+
+  /** While the input is idle and delivered, no window waits for this sender. */
+  public void setInputIdle(boolean isIdle) {
+    isInputIdle = isIdle;
+    advanceState();
   }
 
   /**
@@ -234,6 +276,10 @@ public final class Sender {
       NodeSession localizer = getLocalizer();
       sessions.maintainSpareSessions(
           localizer == null || !localizer.isResponsive() || tickCount - progressTick > STALL_TICKS);
+      NodeSession source = exportersRequest == null ? null : sessions.selectResponsive();
+      if (source != null && exportersRequest != null) {
+        source.send(exportersRequest);
+      }
     }
     if (placement != null && routes.isIdle() && getResolvedMs() == watermarkMs && isPublished()) {
       idleTick = tickCount;
@@ -300,7 +346,7 @@ public final class Sender {
   private void sendHeartbeat(Placement current, boolean isComplete) {
     long undeliveredMs = backlog.getOldestUndeliveredWindowMs(committedMs);
     long deliveredMs = Math.min(watermarkMs, undeliveredMs);
-    boolean isDrained = finishCallback != null && undeliveredMs == Long.MAX_VALUE;
+    boolean isDrained = (finishCallback != null || isInputIdle) && undeliveredMs == Long.MAX_VALUE;
     SenderState state =
         isComplete ? SenderState.LEAVING : isDrained ? SenderState.DRAINED : SenderState.ACTIVE;
     if (lastHeartbeat != null
@@ -363,6 +409,24 @@ public final class Sender {
     return placement == null ? 0 : placement.getAttempt();
   }
 
+  private void bindHistory(String clusterId, long historyId) {
+    long previousId = getHistoryId();
+    binding.bindHistory(clusterId, historyId);
+    if (previousId == historyId || previousId == Frame.NO_HISTORY) {
+      return;
+    }
+    LOGGER.warn(
+        "cluster {} was restored or replaced; sending all that is unacknowledged again", clusterId);
+    placement = null;
+    committedMs = NO_TIME;
+    firstWindowMs = backlog.getByteCount() == 0 ? NO_TIME : backlog.getOldestUnresolvedWindowMs();
+    progressTick = tickCount;
+    lookupWatchdog = new LookupWatchdog();
+    dispatcher.clearPlacement();
+    builder.setPlacement(null);
+    sessions.getSessions().forEach(NodeSession::revokeIdentity);
+  }
+
   private void recordStatus(NodeSession session, Frame.Status status) {
     if (status.attempt() > getAttempt() && tickCount >= nextPlacementRequestTick) {
       nextPlacementRequestTick = tickCount + PLACEMENT_TIMEOUT_TICKS;
@@ -394,6 +458,16 @@ public final class Sender {
 
   private final class SessionEvents implements NodeSession.Listener {
     @Override
+    public boolean acceptIdentity(NodeSession session, Frame.Identity identity) {
+      boolean isProgressing =
+          sessions.hasResponsiveSeed() && tickCount - progressTick < HISTORY_TIMEOUT_TICKS;
+      if (sessions.isSeed(session) && binding.isReplacedBy(identity, isProgressing)) {
+        bindHistory(identity.clusterId(), identity.historyId());
+      }
+      return binding.acceptIdentity(identity, loop.getMonotonicMs());
+    }
+
+    @Override
     public void onFrame(NodeSession session, Frame frame) {
       switch (frame) {
         case Frame.Status status -> recordStatus(session, status);
@@ -401,6 +475,10 @@ public final class Sender {
             siteLocator.recordRoundTrip(
                 session.getEndpoint(), loop.getMonotonicMs() - pong.token());
         case Frame.PlacementReply reply -> recordPlacement(reply.placement());
+        case Frame.Exporters exporters -> {
+          exportersRequest = new Frame.ExportersRequest(exporters.version());
+          listener.onExporters(exporters);
+        }
         case Frame.Receipt receipt -> session.getQueue().recordReceipt(receipt.requestId());
         case Frame.Retry retry when routes.isAwaiting(retry.requestId()) -> routes.recordRetry();
         case Frame.Retry retry ->

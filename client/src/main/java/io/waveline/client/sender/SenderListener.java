@@ -1,5 +1,6 @@
 package io.waveline.client.sender;
 
+import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.client.protocol.Placement;
 
@@ -22,6 +23,9 @@ public interface SenderListener {
 
   /** Reports the placement of each newer attempt. */
   default void onPlacement(Placement placement) {}
+
+  /** Reports each change of the switches after {@link Sender#subscribeToExporters}. */
+  default void onExporters(Frame.Exporters exporters) {}
 
   /** Reports that the windows up to {@code committedMs} are published. */
   default void onCommitted(long committedMs) {}

@@ -39,12 +39,26 @@ final class SessionPool {
 
     this.random = random;
     this.sessionFactory = sessionFactory;
-    addSeeds(seeds);
+    setSeeds(seeds);
   }
 
-  void addSeeds(List<Endpoint> newSeeds) {
+  void setSeeds(List<Endpoint> newSeeds) {
+    seeds.clear();
     seeds.addAll(newSeeds);
-    knownEndpoints = Stream.concat(seeds.stream(), knownEndpoints.stream()).distinct().toList();
+    addEndpoints(newSeeds);
+  }
+
+  void addEndpoints(List<Endpoint> endpoints) {
+    knownEndpoints = Stream.concat(endpoints.stream(), knownEndpoints.stream()).distinct().toList();
+  }
+
+  boolean isSeed(NodeSession session) {
+    return seeds.contains(session.getEndpoint());
+  }
+
+  boolean hasResponsiveSeed() {
+    return sessions.values().stream()
+        .anyMatch(session -> isSeed(session) && session.isResponsive());
   }
 
   /** Returns the session to {@code endpoint}, which stays open for the rest of the attempt. */

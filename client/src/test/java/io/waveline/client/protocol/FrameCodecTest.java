@@ -10,6 +10,7 @@ import io.waveline.runtime.Endpoint;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,12 @@ class FrameCodecTest {
     return Stream.of(
         arguments(new Frame.Ping(), "0101"),
         arguments(new Frame.PlacementRequest(), "0102"),
+        arguments(new Frame.Identify(), "0108"),
+        arguments(new Frame.Identity(1, 7, true, "a"), "0149" + ONE + SEVEN + "010161"),
+        arguments(new Frame.ExportersRequest(7), "0109" + SEVEN),
+        arguments(
+            new Frame.Exporters(7, Map.of(IpAddress.parse("10.0.0.1"), 1L)),
+            "014a" + SEVEN + "01 00000000000000000000ffff0a000001" + ONE),
         arguments(
             new Frame.Batch(1, 7, 1, 7, 2, new byte[] {9}),
             "0103" + ONE + SEVEN + ONE + SEVEN + "0200000009"),

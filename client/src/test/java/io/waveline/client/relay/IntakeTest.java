@@ -18,6 +18,7 @@ import io.waveline.runtime.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,7 @@ class IntakeTest {
   private final Spool spool = new Spool(new SimulatedDisk(new Random(1)), 1 << 20);
   private final OutcomeCounts counts = new OutcomeCounts();
   private final DatagramBlock block = new DatagramBlock();
+  private Frame.Exporters exporters = Frame.Exporters.NONE;
   private long monotonicUs;
   private long watermarkMs = Frame.NO_TIME;
   private long recordCount;
@@ -113,6 +115,16 @@ class IntakeTest {
   }
 
   @Test
+  void acceptsAScheduledSwitchFromItsFirstWindowWithItsEarlierTemplates() {
+    IpAddress added = IpAddress.parse("192.0.2.2");
+    exporters = new Frame.Exporters(1, Map.of(added, START_US / 1000 + 5_000));
+
+    exportRecords(createIntake(0, null), createExporter(added), 10, 0);
+
+    assertThat(recordCount).isEqualTo(6);
+  }
+
+  @Test
   void decodesWithTheTemplatesOfAnEarlierRun() {
     Intake first = createIntake(0, null);
     ExportEncoder exporter = createExporter(SWITCH);
@@ -157,7 +169,7 @@ class IntakeTest {
       exporter.addRecord(record, START_US + monotonicUs);
       exporter.flush(START_US + monotonicUs);
       block.seal(monotonicUs);
-      intake.processBlock(block, START_US + clockErrorUs, INVENTORY);
+      intake.processBlock(block, START_US + clockErrorUs, new Inventory(INVENTORY, exporters));
     }
     for (SpoolChunk chunk = spool.poll(); chunk != null; chunk = spool.poll()) {
       watermarkMs = Math.max(watermarkMs, chunk.getWatermarkMs());

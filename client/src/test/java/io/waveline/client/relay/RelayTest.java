@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.waveline.client.ClusterSeeds;
 import io.waveline.client.ModelCluster;
 import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.client.sender.OutcomeCounts.Count;
@@ -28,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,12 +187,46 @@ class RelayTest {
         .containsOnly(ModelCluster.LISTED_AGENT);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "urls, 1, true, true",
+    "urls, 2, true, false",
+    "other-urls, 1, true, false",
+    "urls, 1, false, false"
+  })
+  void usesSavedNodesOnlyWithTheSameConfigurationAndHistory(
+      String target, long historyId, boolean hasSavedHistory, boolean expectsDelivery)
+      throws Exception {
+    spoolRecords();
+    clusterRuntime.call(() -> cluster.historyId = historyId);
+    if (!hasSavedHistory) {
+      Files.delete(directory.resolve("relay/cluster"));
+    }
+    AtomicInteger failureCount = new AtomicInteger();
+    Relay.Discovery failing =
+        new Relay.Discovery(
+            target,
+            () -> {
+              throw new IOException("failure " + failureCount.incrementAndGet());
+            });
+
+    try (Relay _ = Relay.start(CONFIG, directory.resolve("relay"), null, failing)) {
+      waitUntil(
+          () ->
+              clusterRuntime.call(() -> cluster.receivedBatchCount > 0)
+                  || (!expectsDelivery && failureCount.get() > 3));
+    }
+
+    assertThat(clusterRuntime.call(() -> cluster.receivedBatchCount > 0))
+        .isEqualTo(expectsDelivery);
+  }
+
   @Test
   void secondRelayCannotShareAPort() throws IOException {
     try (Relay first = startRelay("first")) {
       RelayConfig samePort = new RelayConfig(first.getEndpoints(), null, null, null);
       assertThatThrownBy(
-              () -> Relay.start(samePort, directory.resolve("second"), null, () -> List.of(node)))
+              () -> Relay.start(samePort, directory.resolve("second"), null, createDiscovery()))
           .hasMessageContaining("cannot listen on UDP");
     }
   }
@@ -214,7 +250,29 @@ class RelayTest {
   }
 
   private Relay startRelay(String name) throws IOException {
-    return Relay.start(CONFIG, directory.resolve(name), null, () -> List.of(node));
+    return Relay.start(CONFIG, directory.resolve(name), null, createDiscovery());
+  }
+
+  private Relay.Discovery createDiscovery() {
+    return new Relay.Discovery("urls", () -> new ClusterSeeds("model", List.of(node)));
+  }
+
+  /** Leaves a data directory with a placement, a history and undelivered messages. */
+  private void spoolRecords() throws Exception {
+    List<Datagram> datagrams = new ArrayList<>();
+    ExportEncoder exporter = createExporter(datagrams);
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+        Relay relay = startRelay("relay")) {
+      waitUntil(
+          () ->
+              Files.exists(directory.resolve("relay/cluster"))
+                  && Files.exists(directory.resolve("relay/placement")));
+      stopCluster();
+      exporter.addTemplates(System.currentTimeMillis() * 1000);
+      exportRecords(exporter);
+      sendDatagrams(socket, datagrams, relay);
+    }
+    startCluster();
   }
 
   private int countCommittedRecords() throws IOException {

@@ -256,4 +256,38 @@ class SenderTest {
         .filteredOn(Outcome.ACKED::equals)
         .hasSize(10 * EXPORTER_COUNT);
   }
+
+  @Test
+  void replacesSilentConnectionsAsSoonAsNewOnesAreAnswered() {
+    Scenario scenario = new Scenario(1, 3);
+    Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
+    scenario.simulation.runFor(2_000);
+    scenario.cluster.silenceConnections();
+    long batchCount = scenario.cluster.receivedBatchCount;
+
+    scenario.simulation.runFor(3_500);
+
+    assertThat(scenario.cluster.receivedBatchCount).isGreaterThan(batchCount);
+    producer.assertAllAcknowledged();
+  }
+
+  @Test
+  void sendsNothingToAnotherClusterAtItsNodesAddresses() {
+    Scenario scenario = new Scenario(1, 3);
+    Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
+    scenario.simulation.runFor(2_500);
+    scenario.cluster.clusterId = "other";
+    scenario.cluster.historyId = 2;
+    scenario.simulation.getNetwork().resetConnections("sender");
+    long batchCount = scenario.cluster.receivedBatchCount;
+    long routeWatermarkMs = scenario.cluster.routeWatermarkMs;
+
+    scenario.simulation.runFor(30_000);
+
+    assertThat(scenario.cluster.receivedBatchCount).isEqualTo(batchCount);
+    assertThat(scenario.cluster.routeWatermarkMs).isEqualTo(routeWatermarkMs);
+    scenario.cluster.clusterId = "model";
+    scenario.cluster.historyId = 1;
+    producer.assertAllAcknowledged();
+  }
 }

@@ -13,6 +13,11 @@ import org.junit.jupiter.api.Test;
 class SessionPoolTest {
   private static final class IgnoringListener implements NodeSession.Listener {
     @Override
+    public boolean acceptIdentity(NodeSession session, Frame.Identity identity) {
+      return true;
+    }
+
+    @Override
     public void onFrame(NodeSession session, Frame frame) {}
 
     @Override

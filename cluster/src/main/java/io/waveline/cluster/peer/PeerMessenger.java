@@ -69,6 +69,10 @@ public final class PeerMessenger {
     loop.scheduleRepeating(TIMEOUT_CHECK_PERIOD_MS, this::checkTimeouts);
   }
 
+  public String getClusterId() {
+    return clusterId;
+  }
+
   public int getLocalId() {
     return localId;
   }

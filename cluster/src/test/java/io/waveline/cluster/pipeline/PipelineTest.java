@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -279,5 +280,29 @@ class PipelineTest {
     assertThat(slow.getOutcomeCounts()).isEqualTo(Map.of(ACKED, RACK_COUNT));
     assertThat(slow.ackedBatches.stream().mapToInt(batch -> batch.messages().length).sum())
         .isBetween(28_000, 36_000);
+  }
+
+  @Test
+  void tellsSendersOfTheSwitchesOfAScheduledTopology() {
+    PipelineCluster cluster = new PipelineCluster(1);
+    TestSender sender = cluster.startSender();
+    sender.sender.subscribeToExporters();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(
+        () -> sender.isResolved() && sender.exporters.fromMsByExporter().size() == RACK_COUNT);
+    long fromMs = PipelineCluster.getWindowStartMs(10);
+    EncodedTopology larger = EncodedTopology.of(TestFabric.buildTopology(RACK_COUNT + 1));
+    Analyzer node = cluster.getAnalyzer(0);
+
+    node.getBlobs()
+        .replicate(
+            List.of(larger.blob()),
+            lease ->
+                node.getStateLog()
+                    .propose(new Command.SetTopology(larger.blobHash(), fromMs), lease, _ -> {}),
+            Assertions::fail);
+    cluster.waitUntil(() -> sender.exporters.fromMsByExporter().size() > RACK_COUNT);
+
+    assertThat(sender.exporters.fromMsByExporter().values()).containsOnlyOnce(fromMs);
   }
 }

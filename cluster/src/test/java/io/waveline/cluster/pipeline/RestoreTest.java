@@ -69,6 +69,23 @@ class RestoreTest {
   }
 
   @Test
+  void countsMessagesOfWindowsThatOnlyTheLostHistoryHadCommitted() throws IOException {
+    sender.advanceWatermark(40);
+    cluster.waitUntil(() -> sender.sender.getCommittedMs() == PipelineCluster.getWindowStartMs(40));
+    for (int id : NODE_IDS) {
+      restoreDisk(id, archive.toByteArray());
+    }
+    sender.sendWindows(38, 40);
+
+    NODE_IDS.forEach(cluster::startNode);
+    cluster.waitUntil(sender::isResolved);
+
+    assertThat(sender.getOutcomeCounts())
+        .isEqualTo(Map.of(Outcome.ACKED, 4 * TestFabric.RACK_COUNT));
+    assertThat(cluster.getWindowLine(39).recordCount()).isEqualTo(4 * TestFabric.RACK_COUNT);
+  }
+
+  @Test
   void refusesATruncatedArchiveAndOtherFiles() {
     assertThatThrownBy(
             () -> restoreDisk(0, Arrays.copyOf(archive.toByteArray(), archive.size() / 2)))

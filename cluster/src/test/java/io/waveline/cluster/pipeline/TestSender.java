@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.client.sender.MessageBatch;
 import io.waveline.client.sender.Sender;
@@ -21,6 +22,7 @@ final class TestSender implements SenderListener {
   private final int firstRack;
   private final int endRack;
   private int pendingCount;
+  Frame.Exporters exporters = Frame.Exporters.NONE;
 
   TestSender(Environment environment, List<Endpoint> seeds, int firstRack, int endRack) {
     this.sender = new Sender(environment.loop(), environment.network(), seeds, 64 << 20, this);
@@ -68,6 +70,11 @@ final class TestSender implements SenderListener {
     if (outcome == Outcome.ACKED) {
       ackedBatches.add(batch);
     }
+  }
+
+  @Override
+  public void onExporters(Frame.Exporters newExporters) {
+    exporters = newExporters;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.waveline.server.node;
 
+import io.waveline.client.ClusterSeeds;
 import io.waveline.client.relay.Relay;
 import io.waveline.client.relay.RelayConfig;
 import io.waveline.cluster.Analyzer;
@@ -7,7 +8,6 @@ import io.waveline.cluster.control.Member;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.InvalidInputException;
-import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.security.Credentials;
 import io.waveline.runtime.system.FileDisk;
@@ -141,11 +141,16 @@ public final class NodeServer implements Closeable {
     }
     RelayConfig relayConfig = settings.config().relay();
     if (relayConfig != null) {
-      List<Endpoint> seeds =
-          settings.config().toMembers().stream().map(Member::ingestAddress).toList();
+      ClusterSeeds seeds =
+          new ClusterSeeds(
+              settings.config().clusterId(),
+              settings.config().toMembers().stream().map(Member::ingestAddress).toList());
       Relay relay =
           Relay.start(
-              relayConfig, dataDirectory.resolve(RELAY_DIRECTORY), credentials, () -> seeds);
+              relayConfig,
+              dataDirectory.resolve(RELAY_DIRECTORY),
+              credentials,
+              new Relay.Discovery(seeds.clusterId(), () -> seeds));
       resources.push(relay);
       embeddedRelay = relay;
       metrics.setRelay(relay);

@@ -33,6 +33,7 @@ public final class IngestServer implements Connection.Handler {
   private final ClusterState state;
   private final ShardOwner owner;
   private final CommitLookup lookup;
+  private final ExporterCatalog exporterCatalog;
   private final PipelineCounters counters;
   private final BiConsumer<Frame.Heartbeat, byte[]> onHeartbeat;
 
@@ -54,6 +55,7 @@ public final class IngestServer implements Connection.Handler {
     this.state = services.state();
     this.owner = owner;
     this.lookup = lookup;
+    this.exporterCatalog = new ExporterCatalog(services);
     this.counters = counters;
     this.onHeartbeat = onHeartbeat;
   }
@@ -98,6 +100,9 @@ public final class IngestServer implements Connection.Handler {
     switch (FrameCodec.decode(data)) {
       case Frame.Batch batch -> handleBatch(connection, batch);
       case Frame.Routes routes -> handleRoutes(connection, routes);
+      case Frame.Identify _ -> FrameCodec.send(connection, createIdentity());
+      case Frame.ExportersRequest request ->
+          sendChangedExporters(connection, request.knownVersion());
       case Frame.Ping _ -> FrameCodec.send(connection, createStatus());
       case Frame.TimedPing ping -> FrameCodec.send(connection, new Frame.Pong(ping.token()));
       case Frame.PlacementRequest _ ->
@@ -125,6 +130,24 @@ public final class IngestServer implements Connection.Handler {
   @Override
   public void onClosed(Connection connection, String reason) {
     idleTimesMs.remove(connection);
+  }
+
+  private Frame createIdentity() {
+    return new Frame.Identity(
+        services.membership().getHistoryId(),
+        services.loop().getWallClockMs(),
+        services.membership().isReady(),
+        services.messenger().getClusterId());
+  }
+
+  private void sendChangedExporters(Connection connection, long knownVersion) {
+    Frame.Exporters exporters =
+        services.membership().isReady() && state.hasTopology()
+            ? exporterCatalog.findExporters()
+            : null;
+    if (exporters != null && exporters.version() != knownVersion) {
+      FrameCodec.send(connection, exporters);
+    }
   }
 
   private Frame createStatus() {
@@ -158,7 +181,8 @@ public final class IngestServer implements Connection.Handler {
     } else if (placement != null) {
       owner.acceptBatch(connection, batch, messageCount);
       pushStatusIfChanged();
-    } else if (committed && lookup.submitBatch(held)) {
+    } else if (committed && services.membership().isReady() && lookup.submitBatch(held)) {
+      // A node without a majority may hold windows that a restore discards.
       held.sendReceipt();
     } else {
       held.sendRetry();

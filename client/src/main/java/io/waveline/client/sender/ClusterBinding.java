@@ -1,0 +1,54 @@
+package io.waveline.client.sender;
+
+import io.waveline.client.protocol.Frame;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history that a sender delivers to. Attempts, placements and commits mean nothing in another
+ * one, and any process may listen at an address that a node once had. So only a seed can introduce
+ * a history, and only of the same cluster name.
+ */
+final class ClusterBinding {
+  private @Nullable String clusterId;
+  private long historyId = Frame.NO_HISTORY;
+  private boolean hadReadyNode;
+  private long clockOffsetMs;
+
+  long getHistoryId() {
+    return historyId;
+  }
+
+  boolean hasClusterId() {
+    return clusterId != null;
+  }
+
+  boolean isOtherCluster(String otherId) {
+    return clusterId != null && !clusterId.equals(otherId);
+  }
+
+  void bindHistory(String newClusterId, long newHistoryId) {
+    hadReadyNode &= historyId == newHistoryId;
+    clusterId = newClusterId;
+    historyId = newHistoryId;
+  }
+
+  /** {@code isProgressing} is whether a seed of the present history answers and windows commit. */
+  boolean isReplacedBy(Frame.Identity seed, boolean isProgressing) {
+    return seed.historyId() != historyId
+        && !isOtherCluster(seed.clusterId())
+        && (historyId == Frame.NO_HISTORY || (seed.isReady() && !(hadReadyNode && isProgressing)));
+  }
+
+  boolean acceptIdentity(Frame.Identity identity, long monotonicMs) {
+    if (historyId == Frame.NO_HISTORY || identity.historyId() != historyId) {
+      return false;
+    }
+    hadReadyNode |= identity.isReady();
+    clockOffsetMs = identity.wallClockMs() - monotonicMs;
+    return true;
+  }
+
+  long getClusterTimeMs(long monotonicMs) {
+    return monotonicMs + clockOffsetMs;
+  }
+}
