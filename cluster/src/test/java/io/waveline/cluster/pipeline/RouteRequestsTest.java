@@ -72,6 +72,7 @@ class RouteRequestsTest {
     for (int rack = 0; rack < TestFabric.RACK_COUNT; rack++) {
       sender.addMessage(rack, 2, 4);
     }
+    sender.sender.advanceWatermark(getWindowStartMs(3) - 1);
     cluster.simulation.runFor(2_000);
 
     commit(new Command.RewindRoutes(getWindowStartMs(2) + 1_500));

@@ -4,12 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RouteLogTest {
   private final ClusterState state = new ClusterState();
+
+  @Test
+  void restoreMarksTheRoutesUnlessAnEarlierReleaseLoggedIt() {
+    byte[] entry = new Command.Restore(state.encodeSnapshot(), 1_000).encode();
+    ClusterState earlier = new ClusterState();
+
+    state.apply(CommandCodec.decode(entry));
+    earlier.apply(CommandCodec.decode(Arrays.copyOf(entry, entry.length - 1)));
+
+    assertThat(state.getRoutes().getEntries())
+        .extracting(RouteLog.Entry::payload)
+        .containsExactly(new RoutePayload.Restore());
+    assertThat(earlier.getRoutes().getEntries()).isEmpty();
+  }
 
   @Test
   void routingWatermarkFollowsTheFastestFeedOfTheSlowestRegion() {
