@@ -103,7 +103,7 @@ final class AlarmRules {
         history.advisories.getEntries().stream()
             .filter(
                 entry ->
-                    fault.kind() == FaultKind.CEILING
+                    history.workload.isAmbiguous(fault)
                         && isRaised(entry.line())
                         && isCausedBy(entry.line(), fault));
     return Stream.concat(Stream.ofNullable(findAlarm(fault)), advisories)

@@ -17,6 +17,7 @@ final class Workload {
   private static final long CEILING_DELAY_MS = 130_000;
   private static final long CEILING_INTERVAL_MS = 3 * FAULT_INTERVAL_MS;
   private static final double CEILING_OCTETS_PER_MS = 1000;
+  private static final long FACTOR_DELAY_MS = CEILING_DELAY_MS + FAULT_INTERVAL_MS;
   private static final double TIMEOUTS_PER_PACKET = 0.002;
   private static final int MIN_TIMEOUT_MS = 200;
   private static final int MAX_TIMEOUT_COUNT = 4;
@@ -26,7 +27,9 @@ final class Workload {
     /** Retransmission timeouts on about 70% of the flows. It must raise an alarm. */
     LOSS,
     /** A throughput ceiling on a host link. A shaper can cause it too, so an advisory suffices. */
-    CEILING
+    CEILING,
+    /** 70% of the flows take 20 times as long. On a host link, an advisory suffices. */
+    FACTOR
   }
 
   record LinkFault(FaultKind kind, int link, long startMs, long endMs) {
@@ -95,6 +98,23 @@ final class Workload {
       int link = ceilingRack * Fabric.HOSTS_PER_RACK + faults.size() % Fabric.HOSTS_PER_RACK;
       faults.add(createFault(FaultKind.CEILING, link, timeMs));
     }
+    int factorRack = (firstRack + 3) % fabric.rackCount();
+    boolean isHostLink = true;
+    for (long timeMs = startMs + firstFaultDelayMs + FACTOR_DELAY_MS;
+        timeMs < endMs;
+        timeMs += CEILING_INTERVAL_MS) {
+      int link = isHostLink ? factorRack * Fabric.HOSTS_PER_RACK : fabric.getUplink(factorRack, 1);
+      faults.add(createFault(FaultKind.FACTOR, link, timeMs));
+      isHostLink = !isHostLink;
+    }
+  }
+
+  /**
+   * Returns whether a host could cause the records of {@code fault}, so that an advisory names it.
+   */
+  boolean isAmbiguous(LinkFault fault) {
+    return fault.kind() != FaultKind.LOSS
+        && fault.link() < fabric.rackCount() * Fabric.HOSTS_PER_RACK;
   }
 
   private LinkFault createFault(FaultKind kind, int link, long timeMs) {
@@ -151,7 +171,8 @@ final class Workload {
     int sourcePort = random.nextInt(32768, 61000);
     int port = random.nextBoolean() ? 443 : 9000;
     int octets = random.nextInt(300_000, 1_500_000);
-    double durationMs = octets / (10_000 * Math.exp(0.35 * random.nextGaussian()));
+    double healthyMs = octets / (10_000 * Math.exp(0.35 * random.nextGaussian()));
+    double durationMs = healthyMs;
     long flowEndMs = timeMs - random.nextInt(1000);
     int spine = fabric.selectSpine(source, destination, sourcePort, port, flowEndMs - startMs);
     for (LinkFault fault : activeFaults) {
@@ -166,6 +187,7 @@ final class Workload {
             switch (fault.kind()) {
               case LOSS -> durationMs + drawTimeoutsMs(octets / 1450, random);
               case CEILING -> Math.max(durationMs, octets / CEILING_OCTETS_PER_MS);
+              case FACTOR -> Math.max(durationMs, sourcePort % 10 < 7 ? 20 * healthyMs : 0);
             };
       }
     }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -80,8 +81,14 @@ final class EvaluateCommand implements Callable<Integer> {
   @Option(
       names = "--check",
       description =
-          "Exits with status 1 if a run has an error that its scenario lists in forbidden_errors.")
+          "Exits with status 1 if a run has an error that its scenario lists in forbidden_errors; by default, a false alarm.")
   private boolean isCheck;
+
+  @Option(
+      names = "--expected-failure",
+      paramLabel = "CASE:SEED=KIND",
+      description = "With --check, this run must have that forbidden error, and no other.")
+  private Map<String, ErrorKind> expectedFailures = new LinkedHashMap<>();
 
   @Option(
       names = "--set",
@@ -121,6 +128,11 @@ final class EvaluateCommand implements Callable<Integer> {
     List<RunResult> earlierRuns =
         earlierDirectory == null ? List.of() : Evaluation.readResults(earlierDirectory);
     List<RunSpec> specs = isMerge ? List.of() : selectRuns(earlierRuns);
+    for (String id : expectedFailures.keySet()) {
+      if (!isCheck || specs.stream().noneMatch(run -> run.getId().equals(id))) {
+        throw new InvalidInputException("--expected-failure " + id + " needs --check and that run");
+      }
+    }
     List<RunResult> runs =
         isMerge
             ? Evaluation.mergeResults(selectors.stream().map(Path::of).toList())
@@ -139,10 +151,12 @@ final class EvaluateCommand implements Callable<Integer> {
     int status = 0;
     for (int index = 0; index < runs.size(); index++) {
       List<ErrorKind> errors = specs.get(index).findForbiddenErrors(runs.get(index));
-      if (!errors.isEmpty()) {
+      String id = runs.get(index).getId();
+      List<ErrorKind> expected = Stream.ofNullable(expectedFailures.get(id)).toList();
+      if (!errors.equals(expected)) {
         spec.commandLine()
             .getErr()
-            .println(runs.get(index).getId() + " has forbidden errors " + errors);
+            .println(id + " has forbidden errors " + errors + ", expected " + expected);
         status = 1;
       }
     }

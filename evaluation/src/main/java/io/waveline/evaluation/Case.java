@@ -1,8 +1,6 @@
 package io.waveline.evaluation;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.simulator.scenario.ScenarioLoader;
@@ -14,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,7 +28,7 @@ public record Case(String suite, String name, byte[] content) {
   private static final Map<String, String> CONTROL_CASES = Map.of("mixed-vendors", "one-vendor");
 
   @JsonIgnoreProperties(ignoreUnknown = true)
-  record Expectations(@JsonSetter(nulls = Nulls.AS_EMPTY) List<ErrorKind> forbiddenErrors) {}
+  record Expectations(@Nullable List<ErrorKind> forbiddenErrors) {}
 
   /** Returns the cases of a suite, one built-in case, a built-in scenario or a scenario file. */
   public static List<Case> resolve(String selector) throws IOException {
@@ -57,9 +56,14 @@ public record Case(String suite, String name, byte[] content) {
     return List.of(new Case(CUSTOM_SUITE, name, content));
   }
 
-  /** Returns the kinds of error that the scenario's key {@code forbidden_errors} lists. */
+  /**
+   * Returns the kinds of error that the scenario's key {@code forbidden_errors} lists. Without the
+   * key, those are false alarms.
+   */
   public List<ErrorKind> readForbiddenErrors() {
-    return Yaml.parse(name, content, Expectations.class).forbiddenErrors();
+    return Objects.requireNonNullElse(
+        Yaml.parse(name, content, Expectations.class).forbiddenErrors(),
+        List.of(ErrorKind.FALSE_ALARM));
   }
 
   /**

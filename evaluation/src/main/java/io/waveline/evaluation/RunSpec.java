@@ -38,6 +38,11 @@ public record RunSpec(Case source, long seed) {
     return specs;
   }
 
+  /** Returns what {@link RunResult#getId} will be. */
+  public String getId() {
+    return source.name() + ":" + seed;
+  }
+
   /** Returns the errors in {@code result}, this run's result, that its scenario forbids. */
   public List<ErrorKind> findForbiddenErrors(RunResult result) {
     return source.readForbiddenErrors().stream().filter(kind -> kind.occursIn(result)).toList();
