@@ -27,12 +27,14 @@ class OtherEventsTest {
 
   @ParameterizedTest
   @CsvSource({"20", "600"})
-  void attributesOneWaitOfAllFlowsToTheHost(double waitMs) {
+  void raisesOnlyAnAdvisoryForOneWaitOfAllFlows(double waitMs) {
     fabric.runWindows(8, flow -> flow.durationMs += flow.hasHost(HOST) ? waitMs : 0);
 
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(fabric.verdicts.getLast().details().links().getFirst().status())
-        .isEqualTo(LinkExplanation.Status.EXPLAINED);
+        .isEqualTo(LinkExplanation.Status.SUSPECT);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .containsExactly("HOST_OR_LINK [" + HOST_LINK + "] raised");
   }
 
   @Test

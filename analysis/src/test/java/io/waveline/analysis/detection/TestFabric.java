@@ -48,6 +48,7 @@ final class TestFabric {
 
   int statedSeedOffset;
   int[] destinationPorts = SERVICE_PORTS;
+  Predicate<Flow> isGenerated = _ -> true;
   boolean reportsInterfaces = true;
   boolean spinesExport;
   SamplingMode samplingMode = SamplingMode.FLOW;
@@ -149,7 +150,7 @@ final class TestFabric {
     return "rack" + rack + "-spine" + spine;
   }
 
-  /** Returns a fault of {@code link}. One factor on all flows of a host would be a slow host. */
+  /** Returns a fault of {@code link}. One factor on all flows of a host gets only an advisory. */
   static Consumer<Flow> slowLink(String link) {
     return link.startsWith("host")
         ? delayFlows(flow -> flow.crosses(link))
@@ -234,6 +235,7 @@ final class TestFabric {
       int source = random.nextInt(hostCount);
       flows.add(new Flow(source, (source + 1 + random.nextInt(hostCount - 1)) % hostCount));
     }
+    flows.removeIf(isGenerated.negate());
     flows.forEach(impairment);
     return flows;
   }

@@ -18,9 +18,11 @@ import io.waveline.analysis.detection.attribution.causes.PausingProcess;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
+import io.waveline.analysis.detection.attribution.causes.SlowPort;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
+import io.waveline.analysis.detection.attribution.causes.UniformSlowdown;
 import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
 import io.waveline.analysis.detection.attribution.causes.WideService;
@@ -41,8 +43,10 @@ import java.util.stream.Stream;
  * The comparison of a link's most probable fault with every other cause in whose scope it is.
  *
  * @param alternatives the most probable first
+ * @param extent on a host link whose fault does not win: one slow port, or a uniform slowdown
  */
-public record Attribution(LinkFault fault, List<Alternative> alternatives) {
+public record Attribution(
+    LinkFault fault, List<Alternative> alternatives, Optional<Alternative> extent) {
   private static final List<Cause> CAUSES =
       Stream.concat(
               Stream.of(CountCause.values()),
@@ -75,6 +79,9 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
 
   /** Packet sampling gives a slow flow less evidence, of which another cause needs this share. */
   private static final double MIN_DECISIVE_SAMPLED_SHARE = 0.03;
+
+  /** A selective cause displaces a uniform slowdown only by this many nats more. */
+  private static final double MIN_SELECTION_EVIDENCE = 6;
 
   /** One cause and how it compares with the fault. */
   public record Alternative(Cause cause, Comparison comparison) {
@@ -109,7 +116,56 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
                 .orElse(flows));
     return interruption.filter(Interruption::isOngoing).isPresent() && !attribution.isLinkFault()
         ? compareCauses(suspect, flows, new SilentHost())
-        : attribution;
+        : attribution.addExtent(suspect);
+  }
+
+  /**
+   * If no fault wins on a host link, an advisory depends less on how its flows are slow than on
+   * which of them are.
+   */
+  private Attribution addExtent(Suspect suspect) {
+    if (isLinkFault() || !isImpairmentCertain() || findPossible(Category.CONGESTION).isPresent()) {
+      return this;
+    }
+    return new Attribution(
+        fault,
+        alternatives,
+        compareCause(new SlowPort(), suspect, fault).or(() -> findUniformSlowdown(suspect)));
+  }
+
+  /** A cause that selects ports, peers or connections displaces it by a decisively better fit. */
+  private Optional<Alternative> findUniformSlowdown(Suspect suspect) {
+    if (findOtherCause().comparison.category() == Category.CONGESTION
+        || findUnsettledCeiling().isPresent()
+        || findFirst(other -> other.cause instanceof CpuQuota).isPresent()) {
+      return Optional.empty();
+    }
+    double selectiveEvidence =
+        findMinEvidence(
+            cause ->
+                cause instanceof SlowServices
+                    || cause instanceof AddressFilter
+                    || cause instanceof ConnectionOverhead);
+    double margin = MIN_SELECTION_EVIDENCE + computeTolerance();
+    return compareCause(new UniformSlowdown(), suspect, fault)
+        .filter(
+            uniform ->
+                Math.min(uniform.comparison.evidence(), findMinEvidence(SlowHost.class::isInstance))
+                    <= selectiveEvidence + margin);
+  }
+
+  private double findMinEvidence(Predicate<Cause> isIncluded) {
+    return alternatives.stream()
+        .filter(other -> isIncluded.test(other.cause))
+        .mapToDouble(other -> other.comparison.evidence())
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
+  private static Optional<Alternative> compareCause(Cause cause, Suspect suspect, LinkFault fault) {
+    return cause
+        .compareWithFault(suspect, fault)
+        .map(comparison -> new Alternative(cause, comparison));
   }
 
   /**
@@ -148,12 +204,10 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
     return new Attribution(
         fault,
         Stream.concat(CAUSES.stream(), Stream.of(furtherCauses))
-            .flatMap(
-                cause ->
-                    cause.compareWithFault(suspect, fault).stream()
-                        .map(comparison -> new Alternative(cause, comparison)))
+            .flatMap(cause -> compareCause(cause, suspect, fault).stream())
             .sorted(Comparator.comparingDouble(Alternative::computeLogOdds))
-            .toList());
+            .toList(),
+        Optional.empty());
   }
 
   /**
@@ -191,6 +245,7 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
   public Alternative findLeadingAlternative() {
     return findPossible(Category.CONGESTION)
         .or(() -> findPossible(Category.SWITCH))
+        .or(() -> extent)
         .or(this::findAmbiguousCause)
         .orElseGet(this::findOtherCause);
   }
@@ -199,15 +254,23 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
    * An ambiguous cause leads to an advisory, so the counts must leave no doubt of the impairment.
    */
   private Optional<Alternative> findAmbiguousCause() {
-    if (alternatives.stream()
-        .anyMatch(other -> other.cause instanceof CountCause && !other.isRuledOut())) {
-      return Optional.empty();
-    }
-    return findPossible(Category.SILENT_HOST)
-        .or(
-            () ->
-                findFirst(other -> other.comparison.category() == Category.HOST_CEILING)
-                    .filter(this::isUnsettledCeiling));
+    return isImpairmentCertain()
+        ? findPossible(Category.SILENT_HOST).or(this::findUnsettledCeiling)
+        : Optional.empty();
+  }
+
+  private boolean isImpairmentCertain() {
+    return findFirst(other -> other.cause instanceof CountCause && !other.isRuledOut()).isEmpty();
+  }
+
+  private boolean isWaitingForLoad() {
+    return findFirst(other -> other.cause instanceof UnexportedLoad && !other.isRuledOut())
+        .isPresent();
+  }
+
+  private Optional<Alternative> findUnsettledCeiling() {
+    return findFirst(other -> other.comparison.category() == Category.HOST_CEILING)
+        .filter(this::isUnsettledCeiling);
   }
 
   /** Returns whether no load accounts for a ceiling, and no other cause fits decisively better. */
@@ -224,11 +287,11 @@ public record Attribution(LinkFault fault, List<Alternative> alternatives) {
         && fault.fit().harm().getValue(Parameter.MS_PER_MEGABYTE)
                 + fault.fit().harm().getValue(Parameter.DELAY_MS)
             > 0
+        && !isWaitingForLoad()
         && findFirst(
                 other ->
-                    (other.cause instanceof UnexportedLoad && !other.isRuledOut())
-                        || (other.comparison.category() == Category.CONGESTION
-                            && other.computeLogOdds() <= tolerance))
+                    other.comparison.category() == Category.CONGESTION
+                        && other.computeLogOdds() <= tolerance)
             .isEmpty();
   }
 

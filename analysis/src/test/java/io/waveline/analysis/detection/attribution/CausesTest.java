@@ -19,6 +19,7 @@ import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
 import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.detection.attribution.sample.Interruption;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.List;
 import java.util.Optional;
@@ -193,8 +194,28 @@ class CausesTest {
   }
 
   @Test
-  void attributesOneFactorOnAllFlowsToTheHost() {
-    assertLeadingCause(link.impairFlows(flow -> flow.durationMs *= 8), Category.HOST);
+  void cannotTellOneFactorOnAllFlowsFromASlowHost() {
+    assertLeadingCause(link.impairFlows(flow -> flow.durationMs *= 8), Category.UNIFORM_SLOWDOWN);
+  }
+
+  @Test
+  void stopsWaitingForMissingLoadOnceASlowdownHasLasted() {
+    link.isLoadComplete = false;
+    link.impairFlows(flow -> flow.durationMs *= 8);
+    assertLeadingCause(link, Category.UNIFORM_SLOWDOWN);
+
+    link.onsetMs = NOW_MS - 25_000;
+    assertLeadingCause(link, Category.HOST);
+  }
+
+  @Test
+  void takesSlowTransfersThatAHostCompletesForNoInterruption() {
+    link.impairFlows(flow -> flow.durationMs = flow.drawFraction() < 0.35 ? 1200 : 500);
+    link.impairFlows(
+        flow -> flow.isUpward && flow.drawFraction() < 0.6, flow -> flow.isExported = false);
+    link.impairFlows(flow -> flow.startMs > NOW_MS - 1000, flow -> flow.durationMs = 0.3);
+
+    assertThat(Interruption.findLongest(link.selectFlows().listFlows())).isEmpty();
   }
 
   @Test
@@ -204,9 +225,9 @@ class CausesTest {
   }
 
   @Test
-  void attributesAnIntermittentFactorToTheHost() {
+  void cannotTellAnIntermittentFactorFromASlowHost() {
     link.impairFlows(flow -> flow.startMs / 2000 % 2 == 0, flow -> flow.durationMs *= 30);
-    assertLeadingCause(link, Category.HOST);
+    assertLeadingCause(link, Category.UNIFORM_SLOWDOWN);
   }
 
   @Test
@@ -219,8 +240,9 @@ class CausesTest {
   @Test
   void attributesSlowdownsWithoutAMechanismToAnUnknownCause() {
     link.impairFlows(flow -> flow.durationMs *= Math.pow(10_000, flow.drawFraction()));
-    assertThat(link.attributeCause().findLeadingAlternative().cause())
+    assertThat(link.attributeCause().alternatives().getFirst().cause())
         .isInstanceOf(UnknownCause.class);
+    assertLeadingCause(link, Category.UNIFORM_SLOWDOWN);
     assertThat(link.attributeCause().computeLogOdds()).isNegative();
   }
 

@@ -71,8 +71,8 @@ class PacketSamplingTest {
   }
 
   @Test
-  void attributesOneFactorInBothDirectionsToTheHost() {
-    assertLeadingCause(attributeCause(flow -> 10 * flow.healthyMs), Category.HOST);
+  void cannotTellOneFactorInBothDirectionsFromASlowHost() {
+    assertLeadingCause(attributeCause(flow -> 10 * flow.healthyMs), Category.UNIFORM_SLOWDOWN);
   }
 
   private static void assertFault(Attribution attribution, Symptom expected) {

@@ -20,11 +20,12 @@ public interface Cause {
 
     SILENT_HOST,
     HOST_CEILING,
+    UNIFORM_SLOWDOWN,
     UNSPECIFIC;
 
     /** Returns whether flow records cannot tell the cause from a fault of the host's link. */
     public boolean isAmbiguous() {
-      return this == SILENT_HOST || this == HOST_CEILING;
+      return this == SILENT_HOST || this == HOST_CEILING || this == UNIFORM_SLOWDOWN;
     }
   }
 

@@ -13,7 +13,10 @@ import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
+import java.util.Collections;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -114,19 +117,14 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return OptionalLong.empty();
   }
 
-  /** Returns the time of the flow with which the evidence for the fault reaches its maximum. */
-  long findLatestHarmMs() {
-    long latestMs = 0;
-    double sum = 0;
-    double maxSum = Double.NEGATIVE_INFINITY;
+  /** Returns the service port with most evidence for the fault. There must be a flow. */
+  int findSlowestPort() {
+    Map<Integer, Double> evidenceByPort = new TreeMap<>();
     for (int index : flows.indexes()) {
-      sum += fit.logRatios()[index];
-      if (sum > maxSum) {
-        maxSum = sum;
-        latestMs = flows.model().getFlows().get(index).getExposureMs();
-      }
+      evidenceByPort.merge(
+          flows.model().getFlows().get(index).servicePort(), fit.logRatios()[index], Double::sum);
     }
-    return latestMs;
+    return Collections.max(evidenceByPort.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
   /** Returns what the flows show, as a lowercase sentence for the operator. */

@@ -127,7 +127,9 @@ public final class UnsampledLoad implements Cause {
             && Latency.isDistinct(fault)
             && !hasStarvedDirection(suspect);
     double steadySeconds =
-        isSteady ? Math.max(0, fault.findLatestHarmMs() - suspect.onsetMs()) / 1e3 : 0;
+        isSteady
+            ? Math.max(0, fault.flows().findLatestHarmMs(fault.fit()) - suspect.onsetMs()) / 1e3
+            : 0;
     double evidence =
         Latency.compareWithQueue(suspect, fault) + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
     return Math.max(

@@ -2,10 +2,7 @@ package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.fabric.Topology;
-import java.util.Collections;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 
 /**
  * A service that is slow on many hosts. An even hash spreads its flows over all parallel links, but
@@ -30,14 +27,7 @@ public final class WideService implements Cause {
         || suspect.siblings().stream().noneMatch(group -> group.device() == Topology.NONE)) {
       return Optional.empty();
     }
-    Map<Integer, Double> evidenceByPort = new TreeMap<>();
-    for (int index : flows.indexes()) {
-      evidenceByPort.merge(
-          flows.model().getFlows().get(index).servicePort(),
-          fault.fit().logRatios()[index],
-          Double::sum);
-    }
-    int port = Collections.max(evidenceByPort.entrySet(), Map.Entry.comparingByValue()).getKey();
+    int port = fault.findSlowestPort();
     double evidence =
         PathHarms.compareWithQueue(
             fault,

@@ -35,6 +35,11 @@ public record Fit(Harm harm, double[] logRatios, double logPrior) {
         harm, Arrays.stream(logRatios).map(logRatio -> power * logRatio).toArray(), logPrior);
   }
 
+  /** Returns a fit whose harm has {@code scope}, for {@link FlowSelection#applyHarm}. */
+  public Fit withScope(Scope scope) {
+    return new Fit(harm.withScope(scope), logRatios, logPrior);
+  }
+
   public Fit addLogPrior(double increment) {
     return new Fit(harm, logRatios, logPrior + increment);
   }

@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -123,16 +124,47 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
         - rival.logPrior();
   }
 
-  private double sumGroups(Fit fit, Fit rival, ToLongFunction<LinkFlow> group, int incidentCount) {
+  /** Returns the time of the flow with which the evidence for {@code fit} reaches its maximum. */
+  public long findLatestHarmMs(Fit fit) {
+    long latestMs = 0;
+    double sum = 0;
+    double maxSum = Double.NEGATIVE_INFINITY;
+    for (int index : indexes) {
+      sum += fit.logRatios()[index];
+      if (sum > maxSum) {
+        maxSum = sum;
+        latestMs = model.getFlows().get(index).getExposureMs();
+      }
+    }
+    return latestMs;
+  }
+
+  /** Returns the evidence that these flows contribute to {@code fit}. */
+  public double sumLogRatios(Fit fit) {
+    return Arrays.stream(indexes)
+        .mapToDouble(index -> fit.logRatios()[index])
+        .reduce(0, Double::sum);
+  }
+
+  /** Returns each group's sum of {@code term}, a function of a flow's index, in ascending order. */
+  public double[] sumByGroup(ToLongFunction<LinkFlow> group, IntToDoubleFunction term) {
     Long2DoubleOpenHashMap sums = new Long2DoubleOpenHashMap();
     for (int index : indexes) {
-      double difference = fit.logRatios()[index] - rival.logRatios()[index];
-      sums.addTo(
-          group.applyAsLong(model.getFlows().get(index)),
-          difference - MODEL_ERROR * Math.abs(difference));
+      sums.addTo(group.applyAsLong(model.getFlows().get(index)), term.applyAsDouble(index));
     }
     double[] sorted = sums.values().toDoubleArray();
     Arrays.sort(sorted);
+    return sorted;
+  }
+
+  private double sumGroups(Fit fit, Fit rival, ToLongFunction<LinkFlow> group, int incidentCount) {
+    double[] sorted =
+        sumByGroup(
+            group,
+            index -> {
+              double difference = fit.logRatios()[index] - rival.logRatios()[index];
+              return difference - MODEL_ERROR * Math.abs(difference);
+            });
     double total = 0;
     for (int rank = 0; rank < sorted.length; rank++) {
       total +=

@@ -20,6 +20,9 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
   /** A flow that the host sends or answers in time outweighs this many stalled flows. */
   private static final int SENT_FLOW_WEIGHT = 3;
 
+  /** A host has not stopped if it began and ended this share of a run's flows within the run. */
+  private static final double MAX_COMPLETED_SHARE = 0.1;
+
   /** Returns the run of a host link's {@code flows} with most stalled and fewest sent flows. */
   public static Optional<Interruption> findLongest(List<LinkFlow> flows) {
     List<LinkFlow> longest = List.of();
@@ -55,6 +58,12 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
     }
     long fromMs = longest.getFirst().getExposureMs();
     long toMs = longest.getLast().getExposureMs();
+    long completedCount =
+        longest.stream().filter(flow -> isSlowTransferWithin(flow, fromMs, toMs)).count();
+    if ((double) completedCount > SENT_FLOW_WEIGHT + MAX_COMPLETED_SHARE * longest.size()) {
+      // The host has kept sending, however slowly.
+      return Optional.empty();
+    }
     boolean isSpanned =
         longest.stream()
                 .filter(flow -> Stalls.isStartedWithHost(flow) && Stalls.isBlocked(flow))
@@ -69,6 +78,14 @@ public record Interruption(long fromMs, long toMs, boolean isOngoing) {
     }
     return Optional.of(
         new Interruption(fromMs, toMs, isSilent && toMs - fromMs > 2 * BOUNDARY_ERROR_MS));
+  }
+
+  private static boolean isSlowTransferWithin(LinkFlow flow, long fromMs, long toMs) {
+    return Stalls.isStartedWithHost(flow)
+        && Stalls.isStalled(flow)
+        && !flow.hasTrait(LinkFlow.UNANSWERED | LinkFlow.CENSORED)
+        && flow.startMs() > fromMs + BOUNDARY_ERROR_MS
+        && flow.getEndMs() < toMs - BOUNDARY_ERROR_MS;
   }
 
   /** Returns whether a host that stopped for this interval accounts for the flow's being slow. */
