@@ -117,7 +117,7 @@ public final class Analyzer {
     if (!controlLog.isReady()) {
       return Optional.of("this node has not caught up with a majority of the analyzers");
     }
-    if (!blobs.isCaughtUp()) {
+    if (!blobs.isCaughtUp() || controlLog.areCopiesMissing()) {
       return Optional.of("this node is still fetching checkpoints and history from its peers");
     }
     if (topologyConfigured && !state.hasTopology()) {

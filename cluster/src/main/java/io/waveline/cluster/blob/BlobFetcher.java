@@ -42,6 +42,9 @@ final class BlobFetcher {
   private static final long NEXT_PEER_DELAY_MS = 1_000;
   private static final long RESPONSE_TIMEOUT_MS = 20_000;
 
+  /** {@code unansweredCount} is the number of peers that were asked and failed to answer. */
+  record Result(Optional<byte[]> content, int unansweredCount) {}
+
   private final EventLoop loop;
   private final PeerMessenger messenger;
   private final Membership membership;
@@ -65,7 +68,7 @@ final class BlobFetcher {
     this.leaseSource = leaseSource;
   }
 
-  void fetch(ContentHash hash, Consumer<Optional<byte[]>> onFinished) {
+  void fetch(ContentHash hash, Consumer<Result> onFinished) {
     Fetch running = fetches.get(hash);
     if (running != null) {
       running.callbacks.add(onFinished);
@@ -122,12 +125,13 @@ final class BlobFetcher {
 
   private final class Fetch {
     private final ContentHash hash;
-    private final List<Consumer<Optional<byte[]>>> callbacks = new ArrayList<>();
+    private final List<Consumer<Result>> callbacks = new ArrayList<>();
     private final Map<ErasureCode, SortedMap<Integer, byte[]>> fragmentsByCode = new HashMap<>();
     private Iterator<Integer> remainingPeerIds = Collections.emptyIterator();
     private EventLoop.Timer nextPeerTimer = () -> {};
     private int openRequestCount;
     private int requestCount;
+    private int unansweredCount;
     private boolean decoding;
     private boolean finished;
 
@@ -173,6 +177,7 @@ final class BlobFetcher {
     }
 
     private void handleMiss() {
+      unansweredCount++;
       openRequestCount--;
       addFragments(List.of());
     }
@@ -214,7 +219,7 @@ final class BlobFetcher {
       finished = true;
       nextPeerTimer.cancel();
       fetches.remove(hash);
-      callbacks.forEach(callback -> callback.accept(content));
+      callbacks.forEach(callback -> callback.accept(new Result(content, unansweredCount)));
     }
   }
 }

@@ -7,9 +7,11 @@ import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * Blocking access to the blob files. Each is named by its hash and holds a version byte and the
@@ -18,6 +20,7 @@ import java.util.TreeMap;
 public final class BlobFiles {
 
   private static final int VERSION = 1;
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}");
 
   private final Disk disk;
   private final String directory;
@@ -34,13 +37,17 @@ public final class BlobFiles {
   /** Returns the size of each file, valid or not. */
   Map<ContentHash, Long> listSizes() throws IOException {
     Map<ContentHash, Long> sizes = new TreeMap<>();
-    for (String name : disk.list(directory)) {
-      if (name.matches("[0-9a-f]{32}")) {
-        ContentHash hash = ContentHash.parse(name);
-        sizes.put(hash, disk.getSize(getPath(hash)));
-      }
+    for (ContentHash hash : listHashes()) {
+      sizes.put(hash, disk.getSize(getPath(hash)));
     }
     return sizes;
+  }
+
+  List<ContentHash> listHashes() throws IOException {
+    return disk.list(directory).stream()
+        .filter(FILE_NAME.asMatchPredicate())
+        .map(ContentHash::parse)
+        .toList();
   }
 
   /** Returns the content, unless the file is missing, damaged or of an unknown version. */

@@ -42,8 +42,7 @@ public interface BlobStore {
   void setRetainedBlobs(Supplier<? extends Collection<ContentHash>> retainedBlobs);
 
   /**
-   * Returns whether this process has fetched, as far as peers have them, the retained blobs that it
-   * lacked when it first became ready. Until then, a replaced disk does not count as a copy.
+   * Returns whether this process has, at some time, held every retained blob that the cluster has.
    */
   boolean isCaughtUp();
 

@@ -5,6 +5,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,8 @@ final class LocalBlobs {
     /** Found at start-up, and not read since. */
     UNVERIFIED,
     VALID,
+    /** The last read failed, and the next may succeed. */
+    UNREADABLE,
     /** Not written yet, or found damaged. */
     INVALID
   }
@@ -74,7 +77,9 @@ final class LocalBlobs {
 
   boolean hasFile(ContentHash hash) {
     Entry entry = entries.get(hash);
-    return entry != null && entry.condition != Condition.INVALID;
+    return entry != null
+        && entry.condition != Condition.INVALID
+        && entry.condition != Condition.UNREADABLE;
   }
 
   boolean hasEntry(ContentHash hash) {
@@ -123,7 +128,38 @@ final class LocalBlobs {
           entry.condition = content.isPresent() ? Condition.VALID : Condition.INVALID;
           onFinished.accept(content);
         };
-    loop.offloadIo(() -> files.read(hash), onRead, _ -> onRead.accept(Optional.empty()));
+    loop.offloadIo(
+        () -> files.read(hash),
+        onRead,
+        _ -> {
+          entry.condition = Condition.UNREADABLE;
+          onFinished.accept(Optional.empty());
+        });
+  }
+
+  /** Lists the directory, and passes whether it lacks a file that this store has not deleted. */
+  void detectLostFiles(Consumer<Boolean> onResult) {
+    Map<ContentHash, Entry> lost = new HashMap<>(entries);
+    lost.keySet().removeIf(hash -> !hasFile(hash));
+    if (lost.isEmpty()) {
+      onResult.accept(false);
+      return;
+    }
+    loop.offloadIo(
+        files::listHashes,
+        hashes -> {
+          hashes.forEach(lost::remove);
+          lost.entrySet().retainAll(entries.entrySet());
+          if (!lost.isEmpty()) {
+            LOGGER.error("{} blob files have vanished; fetching them from peers", lost.size());
+            lost.values().forEach(entry -> entry.condition = Condition.UNREADABLE);
+          }
+          onResult.accept(!lost.isEmpty());
+        },
+        failure -> {
+          LOGGER.warn("cannot list the blob files: {}", failure.toString());
+          onResult.accept(false);
+        });
   }
 
   /** Verifies the next file in turn, so that damage is found and repaired before it is read. */

@@ -62,6 +62,10 @@ final class LocalFragments {
     readNext(listFragments(Set.of(blobHash)).iterator(), new ArrayList<>(), onFinished);
   }
 
+  void detectLostFiles(Consumer<Boolean> onResult) {
+    store.detectLostFiles(onResult);
+  }
+
   void maintainFiles(Set<ContentHash> retainedBlobs, long logTimeMs, Lease longestLease) {
     store.collectGarbage(listFragments(retainedBlobs), logTimeMs, longestLease);
     entries.keySet().removeIf(hash -> !store.hasEntry(hash));

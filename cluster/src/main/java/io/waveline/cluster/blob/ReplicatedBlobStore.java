@@ -18,12 +18,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The blob store on local files and a tree of peers, with repair and garbage collection. */
 public final class ReplicatedBlobStore implements BlobStore {
-  private static final long LEASE_DURATION_MS = 60_000;
   private static final long MAINTENANCE_PERIOD_MS = 3_000;
   private static final int MAX_CONCURRENT_REPAIRS = 4;
 
@@ -38,7 +38,8 @@ public final class ReplicatedBlobStore implements BlobStore {
   private Set<ContentHash> previouslyMissing = Set.of();
   private int activeRepairCount;
   private boolean complete;
-  private boolean firstRepairStarted;
+
+  private boolean firstPassEnded;
   private boolean caughtUp;
 
   private ReplicatedBlobStore(
@@ -64,7 +65,8 @@ public final class ReplicatedBlobStore implements BlobStore {
     ReplicatedBlobStore store = new ReplicatedBlobStore(environment, messenger, membership);
     messenger.setHandler(Channel.BLOB, store::handleMessage);
     environment.loop().scheduleRepeating(MAINTENANCE_PERIOD_MS, store::runMaintenance);
-    membership.addListener(store::startFirstRepair);
+    membership.addCopyStore(
+        onFinished -> store.reportLostFiles(() -> store.fetchMissingCopies(onFinished)));
     return store;
   }
 
@@ -75,7 +77,7 @@ public final class ReplicatedBlobStore implements BlobStore {
       throw new IllegalArgumentException(
           "blobs of " + size + " bytes exceed the limit of " + MAX_BYTES);
     }
-    Lease lease = new Lease(membership.getLogTimeMs() + LEASE_DURATION_MS);
+    Lease lease = new Lease(membership.getLogTimeMs() + Lease.DURATION_MS);
     tree.replicate(blobs, lease, () -> onSuccess.accept(lease), onFailure);
   }
 
@@ -85,7 +87,7 @@ public final class ReplicatedBlobStore implements BlobStore {
       replicate(List.of(blob), onSuccess, onFailure);
       return;
     }
-    Lease lease = new Lease(membership.getLogTimeMs() + LEASE_DURATION_MS);
+    Lease lease = new Lease(membership.getLogTimeMs() + Lease.DURATION_MS);
     disperser.disperseBlob(
         blob,
         lease,
@@ -102,9 +104,11 @@ public final class ReplicatedBlobStore implements BlobStore {
   public void fetch(ContentHash hash, Consumer<byte[]> onSuccess, Consumer<String> onFailure) {
     fetcher.fetch(
         hash,
-        content ->
-            content.ifPresentOrElse(
-                onSuccess, () -> onFailure.accept("no reachable node has blob " + hash)));
+        result ->
+            result
+                .content()
+                .ifPresentOrElse(
+                    onSuccess, () -> onFailure.accept("no reachable node has blob " + hash)));
   }
 
   @Override
@@ -138,29 +142,51 @@ public final class ReplicatedBlobStore implements BlobStore {
     }
   }
 
-  /** Fetches what has no file. Verifying the other files is left to maintenance, as it is slow. */
-  private void startFirstRepair() {
-    if (!firstRepairStarted && retainedBlobs != null && membership.isReady()) {
-      firstRepairStarted = true;
-      Set<ContentHash> dispersed = listDispersedBlobs();
-      remainingRepairs =
-          retainedBlobs.get().stream()
-              .filter(hash -> !localBlobs.hasFile(hash) && !dispersed.contains(hash))
-              .toList()
-              .iterator();
-      startRepairs();
-    }
+  /** On an intact disk, verifying the existing files is left to maintenance, as it is slow. */
+  private void fetchMissingCopies(Consumer<Boolean> onFinished) {
+    Set<ContentHash> dispersed = listDispersedBlobs();
+    Predicate<ContentHash> isPresent =
+        membership.areCopiesMissing() ? localBlobs::isValid : localBlobs::hasFile;
+    List<ContentHash> missing =
+        retainedBlobs == null
+            ? List.of()
+            : retainedBlobs.get().stream()
+                .filter(hash -> !isPresent.test(hash) && !dispersed.contains(hash))
+                .toList();
+    new BlobCatchUp(
+            membership,
+            fetcher,
+            localBlobs,
+            missing,
+            succeeded -> {
+              firstPassEnded = true;
+              caughtUp |= succeeded;
+              onFinished.accept(succeeded);
+            })
+        .startFetches();
+  }
+
+  private void reportLostFiles(Runnable onFinished) {
+    localBlobs.detectLostFiles(
+        blobsLost ->
+            localFragments.detectLostFiles(
+                fragmentsLost -> {
+                  if (blobsLost || fragmentsLost) {
+                    membership.reportLostCopies();
+                  }
+                  onFinished.run();
+                }));
   }
 
   private void runMaintenance() {
-    startFirstRepair();
-    if (retainedBlobs == null || !caughtUp || !membership.isReady()) {
+    reportLostFiles(() -> {});
+    if (retainedBlobs == null || !firstPassEnded || !membership.isReady()) {
       return;
     }
     Set<ContentHash> retained = new LinkedHashSet<>(retainedBlobs.get());
     long logTimeMs = membership.getLogTimeMs();
     // A ready node's log time lags the leader's by seconds; the second duration covers that.
-    Lease longestLease = new Lease(logTimeMs + 2 * LEASE_DURATION_MS);
+    Lease longestLease = new Lease(logTimeMs + 2 * Lease.DURATION_MS);
     localBlobs.collectGarbage(retained, logTimeMs, longestLease);
     localBlobs.scrubNextFile();
     localFragments.maintainFiles(retained, logTimeMs, longestLease);
@@ -194,9 +220,6 @@ public final class ReplicatedBlobStore implements BlobStore {
             activeRepairCount--;
             startRepairs();
           });
-    }
-    if (activeRepairCount == 0 && !caughtUp) {
-      localBlobs.runAfterWrites(() -> caughtUp = true);
     }
   }
 }

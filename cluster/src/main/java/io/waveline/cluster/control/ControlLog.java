@@ -28,10 +28,10 @@ public interface ControlLog<R> extends Membership {
    * Adds a member, which starts to vote once it has caught up, or changes the zone and addresses of
    * an existing one.
    */
-  void addMember(Member member, Runnable onSuccess, Consumer<String> onFailure);
+  void addMember(Member member, Runnable onSuccess, Consumer<ChangeFailure> onFailure);
 
-  /** Removes a member for good. */
-  void removeMember(int memberId, Runnable onSuccess, Consumer<String> onFailure);
+  /** Removes a member for good. It succeeds once the member no longer votes. */
+  void removeMember(int memberId, Runnable onSuccess, Consumer<ChangeFailure> onFailure);
 
   /** Returns the index of the last applied entry. */
   long getAppliedIndex();

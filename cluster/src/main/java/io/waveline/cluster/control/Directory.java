@@ -42,6 +42,10 @@ final class Directory {
     return !membersById.isEmpty();
   }
 
+  boolean isRemoved(int memberId) {
+    return removedIds.get(memberId);
+  }
+
   Optional<Member> findMember(int memberId) {
     return Optional.ofNullable((isFounded() ? membersById : configuredMembers).get(memberId));
   }

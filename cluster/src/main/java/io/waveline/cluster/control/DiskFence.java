@@ -233,12 +233,18 @@ final class DiskFence {
     }
   }
 
-  /** Answers at once if there are two voters; returns false if a barrier is required. */
+  /**
+   * Answers at once if there are two voters, and no third can have committed entries without this
+   * node. Returns false if a barrier is required.
+   */
   boolean admitOtherOfTwoVoters(PeerMessage request) {
     RaftState state = raft.getState();
     boolean admitted =
         isIntact()
-            && raft.isGroupStable()
+            && (store.getCommittedGroupIndex() == state.effectiveGroupMembers().getLogIndex()
+                || state
+                    .votingMembers()
+                    .containsAll(state.committedGroupMembers().getVotingMembers()))
             && state.votingMemberCount() == 2
             && state.isVotingMember(state.localEndpoint())
             && state.isVotingMember(new NodeId(request.senderId()));

@@ -109,7 +109,31 @@ final class DurableStore implements RaftStore {
 
   void setDiskState(DiskState diskState) {
     state.diskState = diskState;
+    state.copiesMissing |= diskState == DiskState.RECOVERING;
     requestWrite();
+  }
+
+  boolean areCopiesMissing() {
+    return state.copiesMissing;
+  }
+
+  void setCopiesMissing(boolean copiesMissing) {
+    if (state.copiesMissing != copiesMissing) {
+      state.copiesMissing = copiesMissing;
+      requestWrite();
+    }
+  }
+
+  /** Returns the log index of the latest committed group, which MicroRaft forgets in a restart. */
+  long getCommittedGroupIndex() {
+    return state.committedGroupIndex;
+  }
+
+  void recordCommittedGroup(long groupIndex) {
+    if (groupIndex > state.committedGroupIndex) {
+      state.committedGroupIndex = groupIndex;
+      requestWrite();
+    }
   }
 
   /** Returns the disk id with which a member founded the cluster, or 0 if unknown. */

@@ -12,6 +12,7 @@ import io.waveline.common.BinaryWriter;
  * @param ready whether the sender is ready; a leader is so only with a majority
  * @param lastIndex the end of the sender's log
  * @param witnessedIndex the index that the sender knows the receiver to have synced
+ * @param completeGroupIndex the sender's {@link CopyTracker#getCompleteGroupIndex}
  */
 record Envelope(
     Stamp stamp,
@@ -21,7 +22,8 @@ record Envelope(
     boolean slow,
     boolean ready,
     long lastIndex,
-    long witnessedIndex) {
+    long witnessedIndex,
+    long completeGroupIndex) {
   /** A process and a reading of its monotonic clock. */
   record Stamp(long incarnation, long timeMs) {
     static final Stamp NONE = new Stamp(0, 0);
@@ -44,7 +46,8 @@ record Envelope(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readSignedVarLong());
   }
 
   void writeTo(BinaryWriter writer) {
@@ -56,6 +59,7 @@ record Envelope(
         .writeBoolean(slow)
         .writeBoolean(ready)
         .writeVarLong(lastIndex)
-        .writeVarLong(witnessedIndex);
+        .writeVarLong(witnessedIndex)
+        .writeSignedVarLong(completeGroupIndex);
   }
 }

@@ -20,6 +20,7 @@ final class FollowerTracker {
   private final EventLoop loop;
   private final RaftState state;
   private final Directory directory;
+  private final CopyTracker copies;
   private final int leaderId;
   private final Supplier<LiveMember> leader;
   private final long timeoutMs;
@@ -31,10 +32,16 @@ final class FollowerTracker {
   private long majorityContactMs;
   private long majorityReachedMs = NEVER;
 
-  FollowerTracker(EventLoop loop, RaftHost raft, Directory directory, Supplier<LiveMember> leader) {
+  FollowerTracker(
+      EventLoop loop,
+      RaftHost raft,
+      Directory directory,
+      CopyTracker copies,
+      Supplier<LiveMember> leader) {
     this.loop = loop;
     this.state = raft.getState();
     this.directory = directory;
+    this.copies = copies;
     this.leader = leader;
     this.leaderId = leader.get().member().id();
     this.timeoutMs = raft.getHeartbeatTimeoutMs();
@@ -72,6 +79,15 @@ final class FollowerTracker {
   boolean isCaughtUp(int memberId) {
     Contact contact = contacts.get(memberId);
     return isResponsive(memberId) && (contact == null || contact.envelope().ready());
+  }
+
+  /** See {@link CopyTracker#getCompleteGroupIndex}. */
+  long getCompleteGroupIndex(int memberId) {
+    if (memberId == leaderId) {
+      return copies.getCompleteGroupIndex();
+    }
+    Contact contact = contacts.get(memberId);
+    return contact == null ? CopyTracker.INCOMPLETE : contact.envelope().completeGroupIndex();
   }
 
   Envelope.Stamp getLatestStamp(int memberId) {

@@ -1,18 +1,13 @@
 package io.waveline.cluster.control;
 
-import io.microraft.MembershipChangeMode;
-import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** A leader's duties in one term: batching proposals, and making the group match the directory. */
@@ -28,6 +23,7 @@ final class Leadership {
   private final DurableStore store;
   private final Directory directory;
   private final FollowerTracker followers;
+  private final GroupReconciler reconciler;
   private final int term;
   private final Queue<Proposal> queue = new ArrayDeque<>();
   private int queuedBytes;
@@ -39,13 +35,15 @@ final class Leadership {
       RaftHost raft,
       DurableStore store,
       Directory directory,
+      CopyTracker copies,
       Supplier<LiveMember> leader) {
     this.loop = loop;
     this.raft = raft;
     this.state = raft.getState();
     this.store = store;
     this.directory = directory;
-    this.followers = new FollowerTracker(loop, raft, directory, leader);
+    this.followers = new FollowerTracker(loop, raft, directory, copies, leader);
+    this.reconciler = new GroupReconciler(loop, raft, directory, followers);
     this.term = state.term();
     this.lastBatchMs = loop.getMonotonicMs();
   }
@@ -64,7 +62,9 @@ final class Leadership {
 
   /** Queues a proposal, or drops it if the queue is full. */
   void enqueue(Proposal proposal) {
-    if (queuedBytes < MAX_QUEUED_BYTES) {
+    if (proposal.kind() == Proposal.PUT_MEMBER || proposal.kind() == Proposal.REMOVE_MEMBER) {
+      reconciler.enqueueChange(proposal);
+    } else if (queuedBytes < MAX_QUEUED_BYTES) {
       queue.add(proposal);
       queuedBytes += getSize(proposal);
     }
@@ -72,8 +72,9 @@ final class Leadership {
 
   /** Appends the queued proposals as one entry, so that all that arrive during a sync share one. */
   void appendBatch() {
-    if (queue.isEmpty()
+    if ((queue.isEmpty() && !reconciler.hasChanges())
         || !isEstablished()
+        || !raft.mayAppend()
         || raft.getLastEntry().getIndex() - state.commitIndex() >= MAX_UNCOMMITTED_ENTRIES) {
       return;
     }
@@ -85,12 +86,16 @@ final class Leadership {
       return;
     }
     List<Proposal> proposals = new ArrayList<>();
+    reconciler.pollChange().ifPresent(proposals::add);
     int remainingBytes = ControlLog.MAX_COMMAND_BYTES;
     while (!queue.isEmpty() && remainingBytes > 0) {
       Proposal proposal = queue.remove();
       queuedBytes -= getSize(proposal);
       remainingBytes -= getSize(proposal);
-      proposals.add(refuseUnsafeRemoval(proposal));
+      proposals.add(proposal);
+    }
+    if (proposals.isEmpty()) {
+      return;
     }
     long nowMs = loop.getMonotonicMs();
     int elapsedMs = (int) Math.min(nowMs - lastBatchMs, MAX_LOG_TIME_STEP_MS);
@@ -105,71 +110,10 @@ final class Leadership {
             proposals));
   }
 
-  /** Makes at most one change: adds a learner, promotes one that caught up, or removes a node. */
   void reconcileGroup() {
-    if (!isEstablished() || !raft.isGroupStable()) {
-      return;
+    if (isEstablished()) {
+      reconciler.reconcileGroup();
     }
-    for (Member member : directory.getMembers()) {
-      NodeId id = new NodeId(member.id());
-      if (!state.isKnownMember(id)) {
-        changeGroup(id, MembershipChangeMode.ADD_LEARNER);
-        return;
-      }
-      if (!state.isVotingMember(id) && followers.isCaughtUp(id.id())) {
-        changeGroup(id, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
-        return;
-      }
-    }
-    for (RaftEndpoint id : state.members()) {
-      int memberId = NodeId.getMemberId(id);
-      if (directory.findMember(memberId).isEmpty() && hasMajorityWithout(memberId)) {
-        changeGroup(id, MembershipChangeMode.REMOVE_MEMBER);
-        return;
-      }
-    }
-  }
-
-  private void changeGroup(RaftEndpoint id, MembershipChangeMode mode) {
-    Set<RaftEndpoint> members = new LinkedHashSet<>(state.members());
-    Set<RaftEndpoint> voters = new LinkedHashSet<>(state.votingMembers());
-    switch (mode) {
-      case ADD_LEARNER -> members.add(id);
-      case ADD_OR_PROMOTE_TO_FOLLOWER -> voters.add(id);
-      case REMOVE_MEMBER -> {
-        members.remove(id);
-        voters.remove(id);
-      }
-    }
-    raft.replicate(
-        LogCodec.MODELS
-            .createUpdateRaftGroupMembersOpBuilder()
-            .setEndpoint(id)
-            .setMode(mode)
-            .setMembers(members)
-            .setVotingMembers(voters)
-            .build());
-  }
-
-  private Proposal refuseUnsafeRemoval(Proposal proposal) {
-    if (proposal.kind() != Proposal.REMOVE_MEMBER) {
-      return proposal;
-    }
-    int memberId = proposal.createPayloadReader().readVarInt();
-    return hasMajorityWithout(memberId)
-        ? proposal
-        : proposal.toRefusal(
-            "without member " + memberId + ", no majority of the voters would be reachable");
-  }
-
-  private boolean hasMajorityWithout(int memberId) {
-    int[] remainingIds =
-        state.votingMembers().stream()
-            .mapToInt(NodeId::getMemberId)
-            .filter(id -> id != memberId)
-            .toArray();
-    return Arrays.stream(remainingIds).filter(followers::isCaughtUp).count()
-        > remainingIds.length / 2;
   }
 
   private BitSet findMembersAtCommitIndex() {

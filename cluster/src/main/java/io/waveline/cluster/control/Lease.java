@@ -5,6 +5,9 @@ package io.waveline.cluster.control;
  * before a lease's expiry, however long any of them was paused.
  */
 public record Lease(long expiryLogTimeMs) {
+  /** The duration of the lease on a replicated blob. */
+  public static final long DURATION_MS = 60_000;
+
   public static final Lease UNLIMITED = new Lease(Long.MAX_VALUE);
 
   /** Returns the part of time that both leases cover. */

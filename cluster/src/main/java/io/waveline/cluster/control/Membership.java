@@ -52,6 +52,15 @@ public interface Membership {
   /** Returns the time of the last applied entry: it advances with the log, by 1 s at most. */
   long getLogTimeMs();
 
+  /** Registers a store that must be complete before this node is promoted or another is removed. */
+  void addCopyStore(CopyStore copyStore);
+
+  /** Returns whether this node has yet to complete its {@link CopyStore}s on a new or lost disk. */
+  boolean areCopiesMissing();
+
+  /** Reports that files of a {@link CopyStore} have vanished while this node ran. */
+  void reportLostCopies();
+
   /** Adds a listener for changes of leader, readiness, members and live members. */
   void addListener(Runnable listener);
 }

@@ -14,5 +14,8 @@ final class MessageType {
   /** A request of a node that lost state, answered with the term and index that it must reach. */
   static final int ADMISSION = 3;
 
+  /** A request that is answered with whether the sender has left the directory and the voters. */
+  static final int REMOVAL_QUERY = 4;
+
   private MessageType() {}
 }

@@ -24,7 +24,7 @@ final class PendingProposals<R> {
     final long deadlineMs;
     final Consumer<R> onResult;
     final Runnable onApplied;
-    final Consumer<String> onFailure;
+    final Consumer<ChangeFailure> onFailure;
     int sentInTerm = NOT_SENT;
 
     Pending(
@@ -32,7 +32,7 @@ final class PendingProposals<R> {
         long deadlineMs,
         Consumer<R> onResult,
         Runnable onApplied,
-        Consumer<String> onFailure) {
+        Consumer<ChangeFailure> onFailure) {
       this.proposal = proposal;
       this.deadlineMs = deadlineMs;
       this.onResult = onResult;
@@ -55,10 +55,17 @@ final class PendingProposals<R> {
   }
 
   void addCommand(byte[] command, Lease lease, Consumer<R> onResult, Consumer<String> onFailure) {
-    add(Proposal.COMMAND, command, lease, onResult, () -> {}, onFailure);
+    add(
+        Proposal.COMMAND,
+        command,
+        lease,
+        onResult,
+        () -> {},
+        failure -> onFailure.accept(failure.reason()));
   }
 
-  void addInternal(int kind, byte[] payload, Runnable onApplied, Consumer<String> onFailure) {
+  void addInternal(
+      int kind, byte[] payload, Runnable onApplied, Consumer<ChangeFailure> onFailure) {
     add(kind, payload, Lease.UNLIMITED, _ -> {}, onApplied, onFailure);
   }
 
@@ -83,7 +90,11 @@ final class PendingProposals<R> {
   void finishWithoutResult(Proposal proposal, Optional<String> refusal) {
     Pending<R> pending = remove(proposal);
     if (pending != null) {
-      loop.execute(() -> refusal.ifPresentOrElse(pending.onFailure, pending.onApplied));
+      loop.execute(
+          () ->
+              refusal.ifPresentOrElse(
+                  reason -> pending.onFailure.accept(new ChangeFailure(reason, true)),
+                  pending.onApplied));
     }
   }
 
@@ -104,9 +115,12 @@ final class PendingProposals<R> {
       Lease lease,
       Consumer<R> onResult,
       Runnable onApplied,
-      Consumer<String> onFailure) {
+      Consumer<ChangeFailure> onFailure) {
     if (pendingBySequence.size() >= MAX_PENDING_COUNT) {
-      loop.execute(() -> onFailure.accept(MAX_PENDING_COUNT + " proposals are already pending"));
+      loop.execute(
+          () ->
+              onFailure.accept(
+                  new ChangeFailure(MAX_PENDING_COUNT + " proposals are already pending", false)));
       return;
     }
     Proposal proposal = new Proposal(kind, incarnation, ++lastSequence, lease, payload);
@@ -124,7 +138,7 @@ final class PendingProposals<R> {
   private void failIf(Predicate<Pending<R>> condition, String reason) {
     for (Pending<R> pending : pendingBySequence.values().stream().filter(condition).toList()) {
       pendingBySequence.remove(pending.proposal.sequence());
-      loop.execute(() -> pending.onFailure.accept(reason));
+      loop.execute(() -> pending.onFailure.accept(new ChangeFailure(reason, false)));
     }
   }
 }

@@ -61,6 +61,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final RaftHost raft;
   private final ElectionScheduler elections;
   private final DiskFence fence;
+  private final CopyTracker copies;
+  private final PendingRemovals pendingRemovals;
   private @Nullable Leadership leadership;
   private View view;
   private int settledTerm;
@@ -104,6 +106,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             witnesses,
             elections::campaignNow,
             refusal::complete);
+    copies = new CopyTracker(loop, store);
+    pendingRemovals = new PendingRemovals(loop, messenger, raft, directory);
     view = createView();
   }
 
@@ -137,20 +141,23 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
-  public void addMember(Member member, Runnable onSuccess, Consumer<String> onFailure) {
+  public void addMember(Member member, Runnable onSuccess, Consumer<ChangeFailure> onFailure) {
     BinaryWriter writer = new BinaryWriter();
     member.writeTo(writer);
     proposeInternal(Proposal.PUT_MEMBER, writer, onSuccess, onFailure);
   }
 
   @Override
-  public void removeMember(int memberId, Runnable onSuccess, Consumer<String> onFailure) {
+  public void removeMember(int memberId, Runnable onSuccess, Consumer<ChangeFailure> onFailure) {
     if (memberId < 0 || memberId > Member.MAX_ID) {
-      loop.execute(() -> onFailure.accept("no member has id " + memberId));
+      loop.execute(() -> onFailure.accept(new ChangeFailure("no member has id " + memberId, true)));
       return;
     }
     proposeInternal(
-        Proposal.REMOVE_MEMBER, new BinaryWriter().writeVarLong(memberId), onSuccess, onFailure);
+        Proposal.REMOVE_MEMBER,
+        new BinaryWriter().writeVarLong(memberId),
+        () -> {},
+        pendingRemovals.addRemoval(memberId, onSuccess, onFailure));
   }
 
   @Override
@@ -250,6 +257,21 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
+  public void addCopyStore(CopyStore copyStore) {
+    copies.addCopyStore(copyStore);
+  }
+
+  @Override
+  public boolean areCopiesMissing() {
+    return store.areCopiesMissing();
+  }
+
+  @Override
+  public void reportLostCopies() {
+    copies.recordLoss();
+  }
+
+  @Override
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -259,7 +281,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   private void proposeInternal(
-      int kind, BinaryWriter payload, Runnable onSuccess, Consumer<String> onFailure) {
+      int kind, BinaryWriter payload, Runnable onSuccess, Consumer<ChangeFailure> onFailure) {
     pendingProposals.addInternal(kind, payload.toByteArray(), onSuccess, onFailure);
     scheduleUpdate();
   }
@@ -291,6 +313,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
         raft.runTask(() -> enqueueProposal(proposal));
       }
       case MessageType.DISK_REPORT -> fence.handleReport(message, reader);
+      case MessageType.REMOVAL_QUERY -> pendingRemovals.handleQuery(message);
       case MessageType.ADMISSION -> handleAdmissionRequest(message);
       default -> throw new InvalidInputException("unknown control message type " + type);
     }
@@ -357,6 +380,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
 
   private void tick() {
     pendingProposals.failExpired();
+    pendingRemovals.queryLocalRemoval();
     if (!raft.isActive()) {
       return;
     }
@@ -400,6 +424,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
               raft,
               store,
               directory,
+              copies,
               () ->
                   new LiveMember(
                       localMember,
@@ -448,6 +473,12 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       updateLeadership();
       elections.update();
       forwardProposals();
+      long groupIndex = raft.getState().committedGroupMembers().getLogIndex();
+      store.recordCommittedGroup(groupIndex);
+      if (isReady()) {
+        copies.fetchMissingCopies(groupIndex);
+      }
+      pendingRemovals.finishRemovals();
       publishView();
     }
 
@@ -464,7 +495,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
               computeMonitor.isSlow(),
               raft.isLeader() ? isLeader() : isReady(),
               raft.getLastEntry().getIndex(),
-              witnesses.getIndex(receiverId));
+              witnesses.getIndex(receiverId),
+              copies.getCompleteGroupIndex());
       transport.sendMessage(receiverId, envelope, message);
     }
   }

@@ -13,6 +13,7 @@ import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
@@ -31,8 +32,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Runs MicroRaft on the event loop, and corrects it where it must differ: it campaigns only when
- * told to, counts the leader's own log only when synced, and rewinds followers that lost entries.
- * journal/microraft.md gives the reasons.
+ * told to, counts the leader's own log only when synced, commits only with a majority, and rewinds
+ * followers that lost entries. journal/microraft.md gives the reasons.
  */
 final class RaftHost {
   /** Before {@link PeerMessenger#scaleTimeout}. */
@@ -133,6 +134,11 @@ final class RaftHost {
         == getState().effectiveGroupMembers().getLogIndex();
   }
 
+  /** No entry may follow an uncommitted change to an even group: see {@link #commitsWithHalf}. */
+  boolean mayAppend() {
+    return isGroupStable() || !isGroupEven();
+  }
+
   void start() {
     var _ = node.start();
   }
@@ -177,6 +183,10 @@ final class RaftHost {
         && isLeader()
         && failure.getTerm() == getState().term()) {
       runTask(() -> rewindFollower(failure, senderLastIndex));
+    } else if (message instanceof AppendEntriesSuccessResponse success
+        && commitsWithHalf()
+        && success.getLastLogIndex() > getState().commitIndex()) {
+      store.runWhenSynced(() -> node.handle(message));
     } else {
       node.handle(message);
     }
@@ -209,6 +219,19 @@ final class RaftHost {
       return;
     }
     running = false;
+  }
+
+  private boolean isGroupEven() {
+    return getState().votingMemberCount() > 2 && getState().votingMemberCount() % 2 == 0;
+  }
+
+  /**
+   * MicroRaft commits with half of an even group. The leader's log is then not counted, and the
+   * followers' logs only once the leader's is synced, so that half of the voters stand for a
+   * majority.
+   */
+  private boolean commitsWithHalf() {
+    return isLeader() && isGroupEven() && isGroupStable();
   }
 
   private void rewindFollower(AppendEntriesFailureResponse failure, long followerLastIndex) {
@@ -269,7 +292,9 @@ final class RaftHost {
 
     /** A flush task takes the whole log as durable. */
     private void runWhenLogIsSynced(Runnable flushTask) {
-      if (store.isSynced()) {
+      if (commitsWithHalf()) {
+        getState().leaderState().flushTaskSubmitted(false);
+      } else if (store.isSynced()) {
         flushTask.run();
       } else {
         store.runWhenSynced(() -> submit(flushTask));

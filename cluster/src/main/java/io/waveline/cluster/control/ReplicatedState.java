@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import io.microraft.impl.statemachine.InternalCommitAware;
 import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -12,7 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** MicroRaft's state machine: the directory and log time, around the application's state. */
-final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine {
+final class ReplicatedState<R>
+    implements io.microraft.statemachine.StateMachine, InternalCommitAware {
   private static final int SNAPSHOT_VERSION = 2;
 
   private final StateMachine<R> application;
@@ -23,6 +25,7 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
   private final long incarnation;
   private long historyId = HistoryIds.NONE;
   private long logTimeMs;
+  private long minLeaseExpiryMs;
   private BitSet silentIds = new BitSet();
   private @Nullable Throwable failure;
 
@@ -72,10 +75,22 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
         });
   }
 
+  /**
+   * A change of the group ends all leases: their blobs are on a majority of the former voters only.
+   * Entries from before the history id keep their former effect.
+   */
+  @Override
+  public void onInternalCommit(long index) {
+    if (historyId != HistoryIds.NONE) {
+      logTimeMs++;
+      minLeaseExpiryMs = logTimeMs + Lease.DURATION_MS;
+    }
+  }
+
   @Override
   public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
     BinaryWriter writer = new BinaryWriter().writeByte(SNAPSHOT_VERSION).writeVarLong(logTimeMs);
-    directory.writeTo(writer.writeLong(historyId));
+    directory.writeTo(writer.writeLong(historyId).writeVarLong(minLeaseExpiryMs));
     witnesses.writeTo(writer);
     chunkConsumer.accept(writer.writeBytes(recordFailure(application::takeSnapshot)).toByteArray());
   }
@@ -89,6 +104,7 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
           logTimeMs = reader.readVarLong();
           if (version > 1) {
             historyId = reader.readLong();
+            minLeaseExpiryMs = reader.readVarLong();
           }
           directory.restoreFrom(reader);
           witnesses.mergeFrom(reader);
@@ -114,7 +130,7 @@ final class ReplicatedState<R> implements io.microraft.statemachine.StateMachine
   }
 
   private void applyProposal(long index, Proposal proposal) {
-    if (logTimeMs > proposal.lease().expiryLogTimeMs()) {
+    if (Math.max(logTimeMs, minLeaseExpiryMs) > proposal.lease().expiryLogTimeMs()) {
       pendingProposals.finishWithoutResult(proposal, Optional.of("the command's lease expired"));
     } else if (proposal.kind() == Proposal.COMMAND) {
       pendingProposals.finishCommand(proposal, application.apply(proposal.payload()));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides where copies belong: on the origin and its successors in a ring that interleaves zones.
@@ -51,6 +52,18 @@ final class HolderRing {
             .sorted(Comparator.comparingLong(member -> getCost.applyAsLong(member.id())))
             .toList();
     return selectByZone(byCost, limit).stream().map(Member::id).toList();
+  }
+
+  /**
+   * Returns the eligible members that can be candidates for the same origin as {@code memberId}.
+   */
+  List<Integer> listNeighbours(int memberId, IntPredicate isEligible) {
+    List<Member> others = listSuccessors(memberId, isEligible.and(id -> id != memberId));
+    return Stream.of(others, others.reversed())
+        .flatMap(members -> selectByZone(members, CANDIDATE_COUNT).stream())
+        .map(Member::id)
+        .distinct()
+        .toList();
   }
 
   private List<Member> listSuccessors(int originId, IntPredicate isEligible) {

@@ -92,6 +92,20 @@ final class HolderSelector {
     return getRing().selectHolders(originId, isEligible, limit);
   }
 
+  List<Integer> listAliveNeighbours() {
+    return getRing().listNeighbours(membership.getLocalMember().id(), membership::isProbablyAlive);
+  }
+
+  /** Selects among the members that answer the leader, which the attempt may not include yet. */
+  List<Integer> selectAliveHolders(int originId) {
+    int localId = membership.getLocalMember().id();
+    return selectHolders(
+        originId,
+        id ->
+            (id == localId || membership.isProbablyAlive(id)) && (id != sparedId || id == originId),
+        SegmentFragment.HOLDER_COUNT);
+  }
+
   /** Returns the live members that an origin's writes or a repair may have chosen. */
   List<Integer> listPossibleHolders(SegmentId id) {
     return selectHolders(id.originId(), this::isLive, 2 * id.kind().getHolderCount());

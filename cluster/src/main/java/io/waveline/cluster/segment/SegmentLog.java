@@ -7,13 +7,16 @@ import io.waveline.runtime.Disk;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.EventLoop;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,7 @@ final class SegmentLog {
   private final LongSupplier nextWindowMs;
   private final Deque<FileState> files = new ArrayDeque<>();
   private final Map<SegmentId, Entry> entries = new LinkedHashMap<>();
+  private final Set<SegmentId> unreadableIds = new HashSet<>();
   private final Deque<Append> queue = new ArrayDeque<>();
   private @Nullable FileState openFile;
   private long attemptCount;
@@ -106,7 +110,10 @@ final class SegmentLog {
     writeQueue();
   }
 
-  /** Reads a segment. A corrupt one is forgotten, so that repair replaces it. */
+  /**
+   * Reads a segment. After a failure it counts as missing, so that repair replaces it, until a read
+   * succeeds.
+   */
   void read(SegmentId id, Consumer<Optional<byte[]>> onResult) {
     Entry entry = entries.get(id);
     if (entry == null) {
@@ -115,10 +122,14 @@ final class SegmentLog {
     }
     loop.offloadIo(
         () -> Optional.of(entry.file().readContent(entry)),
-        onResult,
+        content -> {
+          unreadableIds.remove(id);
+          onResult.accept(content);
+        },
         failure -> {
-          if (entries.remove(id, entry)) {
-            LOG.warn("dropping a segment of window {}: {}", id.windowStartMs(), failure.toString());
+          if (entry.equals(entries.get(id)) && unreadableIds.add(id)) {
+            LOG.warn(
+                "cannot read a segment of window {}: {}", id.windowStartMs(), failure.toString());
           }
           onResult.accept(Optional.empty());
         });
@@ -136,7 +147,7 @@ final class SegmentLog {
   }
 
   List<SegmentId> listSegments() {
-    return List.copyOf(entries.keySet());
+    return entries.keySet().stream().filter(id -> !unreadableIds.contains(id)).toList();
   }
 
   long getStoredBytes() {
@@ -151,7 +162,7 @@ final class SegmentLog {
         storedBytes > maxBytes - maxBytes / 4
             || freeBytes < retention.minFreeBytes() + 2 * getFileSizeLimit();
     FileState oldest = files.peekFirst();
-    return !entries.containsKey(id)
+    return (!entries.containsKey(id) || unreadableIds.contains(id))
         && !isTooOld(id.windowStartMs())
         && (!nearLimit || (oldest != null && id.windowStartMs() > oldest.lastWindowMs));
   }
@@ -171,6 +182,38 @@ final class SegmentLog {
           () -> {},
           failure -> LOG.warn("cannot delete {}: {}", path, failure.toString()));
     }
+  }
+
+  /** Lists the directory, and passes whether it lacks a file that this log has not deleted. */
+  void detectLostFiles(Consumer<Boolean> onResult) {
+    List<FileState> lost = new ArrayList<>(files);
+    lost.removeIf(file -> file.entries.isEmpty());
+    if (lost.isEmpty()) {
+      onResult.accept(false);
+      return;
+    }
+    loop.offloadIo(
+        () -> Set.copyOf(SegmentFile.listFiles(disk, directory)),
+        present -> {
+          lost.removeIf(
+              file ->
+                  present.contains(file.file)
+                      || !files.contains(file)
+                      || (writing && file.equals(openFile)));
+          if (!lost.isEmpty()) {
+            LOG.error(
+                "{} files in {} have vanished; fetching them from peers", lost.size(), directory);
+            lost.forEach(this::removeFile);
+            if (lost.contains(openFile)) {
+              openFile = null;
+            }
+          }
+          onResult.accept(!lost.isEmpty());
+        },
+        failure -> {
+          LOG.warn("cannot list {}: {}", directory, failure.toString());
+          onResult.accept(false);
+        });
   }
 
   /** Picks up space that other processes took or released while nothing was written. */
@@ -205,6 +248,8 @@ final class SegmentLog {
             target.file.recycle(recycled.file);
           } else if (startsFile) {
             target.file.create();
+          } else if (!disk.exists(target.file.getPath())) {
+            throw new NoSuchFileException(target.file.getPath());
           }
           return new Written(target.file.writeEntries(offset, contents), disk.getFreeBytes());
         },
@@ -251,6 +296,7 @@ final class SegmentLog {
     file.attemptCountAtWrite = attemptCount;
     for (Entry entry : added) {
       entries.put(entry.id(), entry);
+      unreadableIds.remove(entry.id());
       file.entries.add(entry);
       file.lastWindowMs = Math.max(file.lastWindowMs, entry.id().windowStartMs());
       file.size += SegmentFile.HEADER_BYTES + entry.length();
@@ -269,14 +315,19 @@ final class SegmentLog {
           && (file.entries.isEmpty()
               || isTooOld(file.lastWindowMs)
               || (overLimit && !isAwaitingCommit(file)))) {
-        files.remove(file);
-        file.entries.forEach(entry -> entries.remove(entry.id(), entry));
+        removeFile(file);
         lastDeletedWindowMs = Math.max(lastDeletedWindowMs, file.lastWindowMs);
-        storedBytes -= file.size;
         return file;
       }
     }
     return null;
+  }
+
+  private void removeFile(FileState file) {
+    files.remove(file);
+    file.entries.forEach(entry -> entries.remove(entry.id(), entry));
+    unreadableIds.retainAll(entries.keySet());
+    storedBytes -= file.size;
   }
 
   private boolean isAwaitingCommit(FileState file) {

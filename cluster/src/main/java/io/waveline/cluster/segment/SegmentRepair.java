@@ -4,12 +4,14 @@ import io.waveline.cluster.segment.SegmentFile.Content;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -39,6 +41,7 @@ final class SegmentRepair {
   /** For each peer, what remains of its latest offer. */
   private final NavigableMap<Integer, List<SegmentId>> offers = new TreeMap<>();
 
+  private final Set<SegmentId> activeIds = new HashSet<>();
   private boolean fetching;
   private boolean throttled;
   private long busyUntilMs = Long.MIN_VALUE;
@@ -64,6 +67,15 @@ final class SegmentRepair {
 
   void setThrottled(boolean throttled) {
     this.throttled = throttled;
+  }
+
+  boolean isThrottled() {
+    return throttled;
+  }
+
+  /** Returns the delay between the fetches of a {@link SegmentCatchUp}. */
+  long getCatchUpDelayMs() {
+    return throttled && loop.getMonotonicMs() < busyUntilMs ? THROTTLE_DELAY_MS : 0;
   }
 
   void recordBusyPeriod() {
@@ -119,45 +131,58 @@ final class SegmentRepair {
       SegmentId id = ids.removeLast();
       boolean isDue =
           id.windowStartMs() < memberChangeWindowMs || loop.getMonotonicMs() >= busyUntilMs;
-      if (isDue && logs.apply(id.kind()).needsCopy(id)) {
+      if (isDue && needsCopy(id) && !activeIds.contains(id)) {
         fetching = true;
         fetchStartMs = loop.getMonotonicMs();
-        if (id.kind() == SegmentKind.CODED_DATA) {
-          FragmentReader reader = new FragmentReader(loop, id);
-          Set<Integer> sourceIds = new TreeSet<>(selector.listPossibleHolders(id));
-          sourceIds.add(peerId);
-          reader.readSegment(
-              transport,
-              sourceIds,
-              result ->
-                  storeCopy(
-                      peerId,
-                      id,
-                      result,
-                      segment ->
-                          SegmentFragment.encodeFragments(
-                                  List.of(segment), reader.selectUnusedIndex())
-                              .getFirst()
-                              .parts()));
-        } else {
-          transport.readCopy(peerId, id, result -> storeCopy(peerId, id, result, List::of));
-        }
+        fetchCopy(peerId, id, succeeded -> finishFetch(peerId, succeeded));
       }
     }
   }
 
+  boolean needsCopy(SegmentId id) {
+    return logs.apply(id.kind()).needsCopy(id);
+  }
+
+  /**
+   * Passes true to {@code onFinished} if the copy is synced here, or its sources no longer have it.
+   */
+  void fetchCopy(int peerId, SegmentId id, Consumer<Boolean> onFinished) {
+    activeIds.add(id);
+    Consumer<Boolean> onStored =
+        succeeded -> {
+          activeIds.remove(id);
+          onFinished.accept(succeeded);
+        };
+    if (id.kind() != SegmentKind.CODED_DATA) {
+      transport.readCopy(peerId, id, result -> storeCopy(id, result, List::of, onStored));
+      return;
+    }
+    FragmentReader reader = new FragmentReader(loop, id);
+    Set<Integer> sourceIds = new TreeSet<>(selector.listPossibleHolders(id));
+    sourceIds.add(peerId);
+    Function<byte[], List<byte[]>> encoder =
+        segment ->
+            SegmentFragment.encodeFragments(List.of(segment), reader.selectUnusedIndex())
+                .getFirst()
+                .parts();
+    reader.readSegment(transport, sourceIds, result -> storeCopy(id, result, encoder, onStored));
+  }
+
   private void storeCopy(
-      int peerId, SegmentId id, FetchResult result, Function<byte[], List<byte[]>> encoder) {
+      SegmentId id,
+      FetchResult result,
+      Function<byte[], List<byte[]>> encoder,
+      Consumer<Boolean> onFinished) {
     if (result instanceof FetchResult.Found(byte[] content)) {
       logs.apply(id.kind())
           .append(
               new Content(id, encoder.apply(content), 0),
               synced -> {
                 repairedCount += synced ? 1 : 0;
-                finishFetch(peerId, synced);
+                onFinished.accept(synced);
               });
     } else {
-      finishFetch(peerId, result instanceof FetchResult.Expired);
+      onFinished.accept(result instanceof FetchResult.Expired);
     }
   }
 

@@ -59,6 +59,16 @@ public final class SegmentStore {
     transport = new SegmentTransport(loop, messenger, this::getLog, selector::recordWorkBacklog);
     repair = new SegmentRepair(loop, localId, transport, selector, this::getLog);
     transport.start(repair::acceptOffer);
+    membership.addCopyStore(
+        onFinished -> {
+          if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
+            onFinished.accept(true);
+          } else {
+            reportLostFiles(
+                membership,
+                new SegmentCatchUp(loop, localId, transport, selector, repair, onFinished)::start);
+          }
+        });
     loop.scheduleRepeating(
         RETENTION_PERIOD_MS,
         () -> {
@@ -67,6 +77,7 @@ public final class SegmentStore {
           }
           dataLog.refreshFreeBytes();
           indexLog.refreshFreeBytes();
+          reportLostFiles(membership, () -> {});
         });
     loop.scheduleRepeating(
         REPAIR_PERIOD_MS,
@@ -204,6 +215,18 @@ public final class SegmentStore {
           ids.forEach(id -> holderIds.computeIfAbsent(id, _ -> new ArrayList<>()).add(memberId));
           listFromNext(windowStartMs, memberIds, holderIds, onResult);
         });
+  }
+
+  private void reportLostFiles(Membership membership, Runnable onFinished) {
+    dataLog.detectLostFiles(
+        dataLost ->
+            indexLog.detectLostFiles(
+                indexesLost -> {
+                  if (dataLost || indexesLost) {
+                    membership.reportLostCopies();
+                  }
+                  onFinished.run();
+                }));
   }
 
   private SegmentLog getLog(SegmentKind kind) {

@@ -23,6 +23,7 @@ final class SegmentTransport {
   private static final int READ = 2;
   private static final int OFFER = 3;
   private static final int LIST = 4;
+  private static final int LIST_ALL = 5;
   private static final long WRITE_TIMEOUT_MS = 20_000;
   private static final long READ_TIMEOUT_MS = 10_000;
   private static final byte[] SUCCESS = {1};
@@ -94,13 +95,27 @@ final class SegmentTransport {
 
   /** Passes the data segments that a peer has of a window, or none if it does not answer. */
   void listCopies(int peerId, long windowStartMs, Consumer<List<SegmentId>> onResult) {
+    requestList(
+        peerId,
+        createHeader(LIST).writeLong(windowStartMs),
+        onResult,
+        () -> onResult.accept(List.of()));
+  }
+
+  /** Passes all data and index segments that a peer has to {@code onResult}. */
+  void listAllCopies(int peerId, Consumer<List<SegmentId>> onResult, Runnable onFailure) {
+    requestList(peerId, createHeader(LIST_ALL), onResult, onFailure);
+  }
+
+  private void requestList(
+      int peerId, BinaryWriter request, Consumer<List<SegmentId>> onResult, Runnable onFailure) {
     messenger.sendRequest(
         peerId,
         Channel.SEGMENT,
         READ_TIMEOUT_MS,
         response -> onResult.accept(response.createReader().readList(SegmentId::readFrom)),
-        () -> onResult.accept(List.of()),
-        createHeader(LIST).writeLong(windowStartMs).toByteArray());
+        onFailure,
+        request.toByteArray());
   }
 
   void offerCopies(int peerId, List<SegmentId> ids) {
@@ -118,6 +133,12 @@ final class SegmentTransport {
       case READ -> handleRead(message, SegmentId.readFrom(reader));
       case OFFER -> onOffer.accept(message.senderId(), reader.readList(SegmentId::readFrom));
       case LIST -> handleList(message, reader.readLong());
+      case LIST_ALL ->
+          respondWithList(
+              message,
+              Stream.of(SegmentKind.DATA, SegmentKind.INDEX)
+                  .flatMap(kind -> logs.apply(kind).listSegments().stream())
+                  .toList());
       default -> throw new InvalidInputException("unknown segment message type " + type);
     }
   }
@@ -150,6 +171,10 @@ final class SegmentTransport {
         logs.apply(SegmentKind.DATA).listSegments().stream()
             .filter(id -> id.windowStartMs() == windowStartMs)
             .toList();
+    respondWithList(message, ids);
+  }
+
+  private static void respondWithList(PeerMessage message, List<SegmentId> ids) {
     message.respond(new BinaryWriter().writeList(ids, SegmentId::writeTo).toByteArray());
   }
 

@@ -2,8 +2,13 @@ package io.waveline.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipChangeTest {
   @Test
@@ -21,5 +26,76 @@ class MembershipChangeTest {
     cluster.commitValues(cluster.getLeaderId(), 1);
     cluster.waitUntilReady();
     assertThat(cluster.getNode(4).values()).hasSize(251);
+  }
+
+  @Test
+  void continuesAloneAfterTwoConcurrentRemovals() {
+    ControlCluster cluster = ControlCluster.startReady(2, 3);
+    List.of(1, 2).forEach(id -> removeAndStop(cluster, 0, id));
+    cluster.waitUntil(() -> cluster.getRunningNodes().size() == 1);
+    cluster.commitValues(0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "1, 0", "1, 1"})
+  void confirmsRemovalOnlyWhenTheMemberMayStop(int proposerId, int removedId) {
+    ControlCluster cluster = ControlCluster.startReady(3, 2);
+    removeAndStop(cluster, proposerId, removedId);
+    cluster.waitUntil(() -> cluster.getRunningNodes().size() == 1);
+    cluster.getMachine(1 - removedId).cutPower();
+    cluster.startNode(1 - removedId);
+    cluster.commitValues(cluster.getLeaderId(), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recoversOneOfTwoDisksAfterAChangeAndARestart(int founderCount) {
+    ControlCluster cluster = ControlCluster.startReady(4, founderCount);
+    if (founderCount == 1) {
+      cluster.addVoter(1);
+    } else {
+      removeAndStop(cluster, 0, 2);
+      cluster.simulation.runFor(5_000);
+    }
+    cluster.commitValues(0, 3);
+    List<Integer> ids = List.of(0, 1);
+    ids.forEach(id -> cluster.getMachine(id).cutPower());
+    cluster.getMachine(0).getDisk().wipe();
+    ids.forEach(id -> cluster.startNode(id, ids));
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(0).values()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 6})
+  void commitsNothingWithHalfOfTheVoters(int nodeCount) {
+    ControlCluster cluster = ControlCluster.startReady(5, nodeCount);
+    assertThat(cluster.getLeaderId()).isZero();
+    IntStream.range(1, nodeCount / 2).forEach(id -> cluster.getMachine(id).kill());
+    cluster.commitValues(0, 1);
+    cluster.getMachine(nodeCount - 1).kill();
+    assertThat(cluster.commitValue(0)).isFalse();
+  }
+
+  @Test
+  void distinguishesRefusalFromUnknownOutcome() {
+    ControlCluster cluster = ControlCluster.startReady(6, 3);
+    List<ChangeFailure> failures = new ArrayList<>();
+    cluster.getNode(0).log().removeMember(7, () -> {}, failures::add);
+    cluster.waitUntil(() -> failures.size() == 1);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).pause());
+    cluster.getNode(0).log().removeMember(1, () -> {}, failures::add);
+    cluster.waitUntil(() -> failures.size() == 2);
+    assertThat(failures).map(ChangeFailure::refused).containsExactly(true, false);
+  }
+
+  private static void removeAndStop(ControlCluster cluster, int proposerId, int removedId) {
+    cluster
+        .getNode(proposerId)
+        .log()
+        .removeMember(
+            removedId,
+            () -> cluster.simulation.schedule(0, cluster.getMachine(removedId)::cutPower),
+            _ -> {});
   }
 }

@@ -64,7 +64,8 @@ final class PipelineCluster {
   /** Creates a cluster without routes. */
   PipelineCluster(int nodeCount, int zoneCount, long maxBufferedBytes, Retention retention) {
     this.members =
-        IntStream.range(0, nodeCount).mapToObj(id -> createMember(id, zoneCount)).toList();
+        new ArrayList<>(
+            IntStream.range(0, nodeCount).mapToObj(id -> createMember(id, zoneCount)).toList());
     this.maxBufferedBytes = maxBufferedBytes;
     this.retention = retention;
     IntStream.range(0, nodeCount).forEach(this::startNode);
@@ -94,6 +95,14 @@ final class PipelineCluster {
 
   static String getHost(int id) {
     return "node" + id;
+  }
+
+  /** Starts a node with the next id, and asks node 0 to add it. */
+  void addMember() {
+    Member member = createMember(members.size(), 3);
+    members.add(member);
+    startNode(member.id());
+    getAnalyzer(0).getControlLog().addMember(member, () -> {}, _ -> {});
   }
 
   void startNode(int id) {

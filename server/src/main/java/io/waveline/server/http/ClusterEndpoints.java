@@ -3,9 +3,11 @@ package io.waveline.server.http;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
+import io.waveline.cluster.control.ChangeFailure;
 import io.waveline.cluster.control.Member;
 import io.waveline.common.InvalidInputException;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.UnavailableException;
 import io.waveline.server.config.MemberConfig;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.Monitoring;
@@ -66,7 +68,7 @@ final class ClusterEndpoints {
                     .addMember(
                         member,
                         () -> callback.accept(Optional.empty()),
-                        reason -> callback.accept(Optional.of(reason)))));
+                        failure -> callback.accept(Optional.of(failure)))));
   }
 
   private void removeMember(Context context) {
@@ -80,12 +82,16 @@ final class ClusterEndpoints {
                     .removeMember(
                         memberId,
                         () -> callback.accept(Optional.empty()),
-                        reason -> callback.accept(Optional.of(reason)))));
+                        failure -> callback.accept(Optional.of(failure)))));
   }
 
-  private void finishChange(Context context, Optional<String> failure) {
+  private void finishChange(Context context, Optional<ChangeFailure> failure) {
     if (failure.isPresent()) {
-      throw new ConflictResponse("the membership change was not confirmed: " + failure.get());
+      String reason = failure.get().reason();
+      throw failure.get().refused()
+          ? new ConflictResponse("the membership change was refused: " + reason)
+          : new UnavailableException(
+              "the membership change may still take effect: " + reason + "; repeat the request");
     }
     sendStatus(context);
   }

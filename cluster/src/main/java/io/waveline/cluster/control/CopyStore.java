@@ -1,0 +1,12 @@
+package io.waveline.cluster.control;
+
+import java.util.function.Consumer;
+
+/** A node's copies of data that the log refers to but does not contain. */
+public interface CopyStore {
+  /**
+   * Fetches the copies that belong on this node under the present membership. Passes true to {@code
+   * onFinished} if all that the cluster still has are synced here.
+   */
+  void fetchMissingCopies(Consumer<Boolean> onFinished);
+}

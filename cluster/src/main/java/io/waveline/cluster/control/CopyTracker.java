@@ -1,0 +1,81 @@
+package io.waveline.cluster.control;
+
+import io.waveline.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Completes this node's {@link CopyStore}s after a start, a change of the Raft group or a loss of
+ * files. The leader promotes and removes members according to the result.
+ */
+final class CopyTracker {
+  static final long INCOMPLETE = -1;
+
+  private static final long RETRY_DELAY_MS = 1_000;
+
+  private final EventLoop loop;
+  private final DurableStore store;
+  private final List<Progress> copyStores = new ArrayList<>();
+  private long lossCount;
+
+  CopyTracker(EventLoop loop, DurableStore store) {
+    this.loop = loop;
+    this.store = store;
+  }
+
+  void addCopyStore(CopyStore copyStore) {
+    copyStores.add(new Progress(copyStore));
+  }
+
+  /**
+   * Returns the log index of the latest group for which all stores were complete, or {@link
+   * #INCOMPLETE}.
+   */
+  long getCompleteGroupIndex() {
+    return copyStores.stream().mapToLong(progress -> progress.groupIndex).min().orElse(INCOMPLETE);
+  }
+
+  void recordLoss() {
+    lossCount++;
+    copyStores.forEach(progress -> progress.groupIndex = INCOMPLETE);
+    store.setCopiesMissing(true);
+  }
+
+  /** Requires that this node is ready, and has applied the group at {@code groupIndex}. */
+  void fetchMissingCopies(long groupIndex) {
+    copyStores.forEach(progress -> progress.startIfDue(groupIndex));
+  }
+
+  private final class Progress {
+    private final CopyStore copyStore;
+    private long groupIndex = INCOMPLETE;
+    private long nextStartMs = Long.MIN_VALUE;
+
+    Progress(CopyStore copyStore) {
+      this.copyStore = copyStore;
+    }
+
+    void startIfDue(long targetGroupIndex) {
+      if (groupIndex == targetGroupIndex || loop.getMonotonicMs() < nextStartMs) {
+        return;
+      }
+      nextStartMs = Long.MAX_VALUE;
+      long initialLossCount = lossCount;
+      loop.execute(
+          () ->
+              copyStore.fetchMissingCopies(
+                  complete ->
+                      recordResult(targetGroupIndex, complete && lossCount == initialLossCount)));
+    }
+
+    private void recordResult(long targetGroupIndex, boolean complete) {
+      nextStartMs = loop.getMonotonicMs() + (complete ? 0 : RETRY_DELAY_MS);
+      if (complete) {
+        groupIndex = targetGroupIndex;
+      }
+      if (getCompleteGroupIndex() != INCOMPLETE) {
+        store.setCopiesMissing(false);
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.waveline.cluster.control;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.state.RaftState;
+import io.waveline.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Admits a leader's changes of the directory one at a time, and makes the Raft group follow them.
+ */
+final class GroupReconciler {
+  /** Shorter than {@link PendingProposals#TIMEOUT_MS}, so that the proposer gets the refusal. */
+  private static final long MAX_REMOVAL_DELAY_MS = 5_000;
+
+  private record QueuedChange(Proposal proposal, long deadlineMs) {}
+
+  private final EventLoop loop;
+  private final RaftHost raft;
+  private final RaftState state;
+  private final Directory directory;
+  private final FollowerTracker followers;
+  private final Queue<QueuedChange> changes = new ArrayDeque<>();
+  private long lastChangeIndex;
+
+  GroupReconciler(EventLoop loop, RaftHost raft, Directory directory, FollowerTracker followers) {
+    this.loop = loop;
+    this.raft = raft;
+    this.state = raft.getState();
+    this.directory = directory;
+    this.followers = followers;
+  }
+
+  void enqueueChange(Proposal proposal) {
+    changes.add(new QueuedChange(proposal, loop.getMonotonicMs() + MAX_REMOVAL_DELAY_MS));
+  }
+
+  boolean hasChanges() {
+    return !changes.isEmpty();
+  }
+
+  /** Returns the change, or its refusal, that the caller must append in the next entry. */
+  Optional<Proposal> pollChange() {
+    QueuedChange change = changes.peek();
+    if (change == null || state.lastApplied() < lastChangeIndex) {
+      return Optional.empty();
+    }
+    Optional<Proposal> proposal =
+        change.proposal().kind() == Proposal.REMOVE_MEMBER
+            ? checkRemoval(change)
+            : Optional.of(change.proposal());
+    if (proposal.isPresent()) {
+      changes.remove();
+      lastChangeIndex = raft.getLastEntry().getIndex() + 1;
+    }
+    return proposal;
+  }
+
+  /**
+   * Makes at most one change: removes a node, adds a learner, or promotes one that has its copies.
+   */
+  void reconcileGroup() {
+    if (!raft.isGroupStable() || state.lastApplied() < lastChangeIndex) {
+      return;
+    }
+    for (int memberId : listLeavingIds()) {
+      if (hasMajorityWithout(memberId)) {
+        changeGroup(new NodeId(memberId), MembershipChangeMode.REMOVE_MEMBER);
+        return;
+      }
+    }
+    for (Member member : directory.getMembers()) {
+      NodeId id = new NodeId(member.id());
+      if (!state.isKnownMember(id)) {
+        changeGroup(id, MembershipChangeMode.ADD_LEARNER);
+        return;
+      }
+      if (!state.isVotingMember(id)
+          && followers.isCaughtUp(id.id())
+          && followers.getCompleteGroupIndex(id.id()) != CopyTracker.INCOMPLETE) {
+        changeGroup(id, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+        return;
+      }
+    }
+  }
+
+  /** Returns the proposal, its refusal, or empty while it waits. */
+  private Optional<Proposal> checkRemoval(QueuedChange change) {
+    Proposal proposal = change.proposal();
+    int memberId = proposal.createPayloadReader().readVarInt();
+    if (directory.findMember(memberId).isEmpty()) {
+      return Optional.of(proposal);
+    }
+    String obstacle;
+    if (!raft.isGroupStable() || !listLeavingIds().isEmpty()) {
+      obstacle = "another change of the members is in progress";
+    } else if (!hasMajorityWithout(memberId)) {
+      return Optional.of(
+          proposal.toRefusal(
+              "without member " + memberId + ", no majority of the voters would be reachable"));
+    } else {
+      List<Integer> copyingIds = listMembersThatNeedCopiesOf(memberId);
+      if (copyingIds.isEmpty()) {
+        return Optional.of(proposal);
+      }
+      obstacle = "members " + copyingIds + " are still copying the history";
+    }
+    return loop.getMonotonicMs() < change.deadlineMs()
+        ? Optional.empty()
+        : Optional.of(proposal.toRefusal(obstacle + "; repeat the request later"));
+  }
+
+  /** An unreachable member can supply no copies, and a learner was never counted as one. */
+  private List<Integer> listMembersThatNeedCopiesOf(int memberId) {
+    if (followers.getSilentIds().get(memberId) || !state.isVotingMember(new NodeId(memberId))) {
+      return List.of();
+    }
+    long groupIndex = state.committedGroupMembers().getLogIndex();
+    return directory.getMembers().stream()
+        .map(Member::id)
+        .filter(
+            id ->
+                id != memberId
+                    && !followers.getSilentIds().get(id)
+                    && followers.getCompleteGroupIndex(id) < groupIndex)
+        .toList();
+  }
+
+  private List<Integer> listLeavingIds() {
+    return state.members().stream()
+        .map(NodeId::getMemberId)
+        .filter(id -> directory.findMember(id).isEmpty())
+        .toList();
+  }
+
+  private void changeGroup(RaftEndpoint id, MembershipChangeMode mode) {
+    Set<RaftEndpoint> members = new LinkedHashSet<>(state.members());
+    Set<RaftEndpoint> voters = new LinkedHashSet<>(state.votingMembers());
+    switch (mode) {
+      case ADD_LEARNER -> members.add(id);
+      case ADD_OR_PROMOTE_TO_FOLLOWER -> voters.add(id);
+      case REMOVE_MEMBER -> {
+        members.remove(id);
+        voters.remove(id);
+      }
+    }
+    raft.replicate(
+        LogCodec.MODELS
+            .createUpdateRaftGroupMembersOpBuilder()
+            .setEndpoint(id)
+            .setMode(mode)
+            .setMembers(members)
+            .setVotingMembers(voters)
+            .build());
+  }
+
+  private boolean hasMajorityWithout(int memberId) {
+    int[] remainingIds =
+        state.votingMembers().stream()
+            .mapToInt(NodeId::getMemberId)
+            .filter(id -> id != memberId)
+            .toArray();
+    return Arrays.stream(remainingIds).filter(followers::isCaughtUp).count()
+        > remainingIds.length / 2;
+  }
+}

@@ -1,0 +1,118 @@
+package io.waveline.cluster.segment;
+
+import io.waveline.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * One pass that asks the live neighbours for their segments, and fetches those that belong here.
+ */
+final class SegmentCatchUp {
+  private static final int MAX_CONCURRENT_FETCHES = 8;
+
+  private final EventLoop loop;
+  private final int localId;
+  private final SegmentTransport transport;
+  private final HolderSelector selector;
+  private final SegmentRepair repair;
+  private final Consumer<Boolean> onFinished;
+  private final Map<Integer, List<Integer>> holderIdsByOrigin = new HashMap<>();
+  private final Map<SegmentId, Deque<Integer>> sourceIds = new LinkedHashMap<>();
+  private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
+  private int openRequestCount;
+  private boolean complete = true;
+
+  SegmentCatchUp(
+      EventLoop loop,
+      int localId,
+      SegmentTransport transport,
+      HolderSelector selector,
+      SegmentRepair repair,
+      Consumer<Boolean> onFinished) {
+    this.loop = loop;
+    this.localId = localId;
+    this.transport = transport;
+    this.selector = selector;
+    this.repair = repair;
+    this.onFinished = onFinished;
+  }
+
+  void start() {
+    List<Integer> peerIds = selector.listAliveNeighbours();
+    openRequestCount = peerIds.size() + 1;
+    for (int peerId : peerIds) {
+      transport.listAllCopies(
+          peerId,
+          ids -> {
+            ids.stream()
+                .filter(id -> repair.needsCopy(id) && belongsHere(id))
+                .forEach(id -> sourceIds.computeIfAbsent(id, _ -> new ArrayDeque<>()).add(peerId));
+            finishListing();
+          },
+          () -> {
+            complete = false;
+            finishListing();
+          });
+    }
+    finishListing();
+  }
+
+  private boolean belongsHere(SegmentId id) {
+    int rank =
+        holderIdsByOrigin
+            .computeIfAbsent(id.originId(), selector::selectAliveHolders)
+            .indexOf(localId);
+    return rank >= 0 && rank < id.kind().getHolderCount();
+  }
+
+  /** Fetches the oldest first, which is the order in which retention deletes files. */
+  private void finishListing() {
+    if (--openRequestCount == 0) {
+      sourceIds.entrySet().stream()
+          .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(SegmentId::windowStartMs)))
+          .forEach(queue::add);
+      startFetches();
+    }
+  }
+
+  private void startFetches() {
+    while (!queue.isEmpty()
+        && openRequestCount < (repair.isThrottled() ? 1 : MAX_CONCURRENT_FETCHES)) {
+      Map.Entry<SegmentId, Deque<Integer>> next = queue.remove();
+      if (repair.needsCopy(next.getKey())) {
+        openRequestCount++;
+        fetchFromNextSource(next.getKey(), next.getValue(), true);
+      }
+    }
+    if (openRequestCount == 0) {
+      onFinished.accept(complete);
+    }
+  }
+
+  private void fetchFromNextSource(SegmentId id, Deque<Integer> peerIds, boolean allExpired) {
+    repair.fetchCopy(
+        peerIds.remove(),
+        id,
+        succeeded -> {
+          if (repair.needsCopy(id)) {
+            if (!peerIds.isEmpty()) {
+              fetchFromNextSource(id, peerIds, allExpired && succeeded);
+              return;
+            }
+            complete &= allExpired && succeeded;
+          }
+          loop.schedule(
+              repair.getCatchUpDelayMs(),
+              () -> {
+                openRequestCount--;
+                startFetches();
+              });
+        });
+  }
+}

@@ -1,0 +1,75 @@
+package io.waveline.cluster.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.cluster.control.ControlLog;
+import io.waveline.cluster.pipeline.verify.Verification;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CopyRecoveryTest {
+  private static final int WINDOW_COUNT = 30;
+
+  @Test
+  void keepsHistoryWhenTheOnlyMemberIsReplaced() {
+    PipelineCluster cluster = new PipelineCluster(1);
+    publishWindows(cluster);
+    cluster.simulation.getNetwork().setLatencyMs(100, 100);
+    cluster.addMember();
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).getControlLog().isVoter(1));
+    removeAndStop(cluster, 1, 0);
+    assertWindowsVerify(cluster, 1);
+  }
+
+  @Test
+  void keepsSegmentsWhenEachDiskIsLostAsSoonAsThePreviousNodeIsReady() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    for (int id : List.of(0, 1, 2)) {
+      cluster.getMachine(id).kill();
+      cluster.getMachine(id).getDisk().wipe();
+      cluster.startNode(id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void refillsDisksThatAreEmptiedWhileTheirNodesRun() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    for (int id : List.of(0, 1, 2)) {
+      cluster.getMachine(id).getDisk().wipe();
+      assertThat(cluster.simulation.runUntil(() -> !cluster.getAnalyzer(id).isReady(), 4_000))
+          .isTrue();
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+    assertWindowsVerify(cluster, 0);
+  }
+
+  private static void publishWindows(PipelineCluster cluster) {
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, WINDOW_COUNT);
+    cluster.waitUntil(sender::isResolved);
+  }
+
+  private static void removeAndStop(PipelineCluster cluster, int proposerId, int removedId) {
+    ControlLog<?> log = cluster.getAnalyzer(proposerId).getControlLog();
+    List<String> outcomes = new ArrayList<>();
+    log.removeMember(
+        removedId, () -> outcomes.add("removed"), failure -> outcomes.add(failure.reason()));
+    cluster.waitUntil(() -> !outcomes.isEmpty());
+    assertThat(outcomes).containsExactly("removed");
+    cluster.getMachine(removedId).cutPower();
+  }
+
+  private static void assertWindowsVerify(PipelineCluster cluster, int id) {
+    cluster.simulation.runFor(10_000);
+    for (int window = 0; window < WINDOW_COUNT; window++) {
+      assertThat(cluster.verifyWindow(id, window).status())
+          .as("window %d", window)
+          .isEqualTo(Verification.Status.MATCH);
+    }
+  }
+}
