@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Instant;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -41,7 +42,9 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Path partialFile = Path.of(file + ".partial");
+    // Runs can overlap, so each writes a file of its own.
+    Path partialFile = Path.of(file + "." + UUID.randomUUID() + ".partial");
+    partialFile.toFile().deleteOnExit();
     try (ClusterClient client = cluster.openClient(Permission.READ);
         OutputStream output = new BufferedOutputStream(Files.newOutputStream(partialFile))) {
       ClusterState state =
@@ -49,14 +52,19 @@ final class BackupCommand implements Callable<Integer> {
               client.get("/api/v1/backup/state"),
               hash -> client.get("/api/v1/backup/blobs/" + hash),
               output);
-      try (FileChannel channel = FileChannel.open(partialFile)) {
-        channel.force(true);
-      }
+      syncPath(partialFile);
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(file.toAbsolutePath().resolveSibling("."));
       spec.commandLine().getOut().println("Saved " + describeState(state));
     } finally {
       Files.deleteIfExists(partialFile);
     }
     return ExitCode.OK;
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 }

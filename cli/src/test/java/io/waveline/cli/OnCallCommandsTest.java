@@ -3,10 +3,13 @@ package io.waveline.cli;
 import static io.waveline.cli.Commands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import io.waveline.client.ClusterClient;
 import io.waveline.client.relay.RelayStatus;
 import io.waveline.common.Json;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,11 +70,37 @@ class OnCallCommandsTest {
     }
   }
 
+  /** Runs a whole backup while a proxy holds the first request of another to the same file. */
+  private static void runOverlappingBackups(Path directory, Path backup) throws IOException {
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    try (ClusterClient client = ClusterClient.open(directory.toString(), null)) {
+      proxy.setExecutor(Thread::startVirtualThread);
+      proxy.createContext(
+          "/",
+          exchange -> {
+            try (exchange) {
+              String path = exchange.getRequestURI().getPath();
+              if (path.endsWith("/state")) {
+                runCommand(0, "backup", backup, "--cluster", directory);
+              }
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(client.get(path));
+            }
+          });
+      proxy.start();
+      runCommand(
+          0, "backup", backup, "--cluster", "http://127.0.0.1:" + proxy.getAddress().getPort());
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
   private static void assertRestoresABackup(Path directory, Path dataset) throws IOException {
     String target = "--cluster=" + directory;
     String alarms = runCommand(0, "alarms", "--json", target);
     Path backup = directory.resolve("backup.zip");
     assertThat(runCommand(0, "backup", backup, target)).contains("alarm events: 2");
+    runOverlappingBackups(directory, backup);
     runCommand(0, "cluster", "stop", "--directory", directory);
     Path config = directory.resolve("node-0/node.yaml");
     assertThat(runCommand(2, "restore", "--config", config, backup))
