@@ -194,6 +194,11 @@ final class DurableStore implements RaftStore {
   @Override
   public void persistLogEntries(List<LogEntry> entries) {
     state.entries.addAll(entries);
+    if (entries.getFirst().getIndex() == 1
+        && entries.getFirst().getOperation() instanceof Batch batch
+        && state.setFounders(batch.founders())) {
+      requestRewrite();
+    }
     entries.forEach(entryObserver);
     firstChangedIndex = Math.min(firstChangedIndex, entries.getFirst().getIndex());
     requestWrite();

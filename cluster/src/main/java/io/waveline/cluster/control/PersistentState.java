@@ -58,10 +58,17 @@ final class PersistentState {
     this.clusterId = config.clusterId();
     this.localId = new NodeId(config.localMember().id());
     this.diskId = diskId;
-    this.configuredMembers =
-        config.members().stream().<RaftEndpoint>map(member -> new NodeId(member.id())).toList();
+    this.configuredMembers = toEndpoints(config.members());
     this.initialMembers = LogCodec.createView(0, configuredMembers, configuredMembers);
     this.voting = configuredMembers.contains(localId);
+  }
+
+  /** Replaces the configured members as the initial group, and returns whether they differed. */
+  boolean setFounders(List<Member> founders) {
+    List<RaftEndpoint> members = toEndpoints(founders);
+    boolean changed = !members.equals(List.copyOf(initialMembers.getMembers()));
+    initialMembers = LogCodec.createView(0, members, members);
+    return changed;
   }
 
   /** Returns the last Raft group in the log, committed or not. */
@@ -183,6 +190,10 @@ final class PersistentState {
     votedFor = votedForId < 0 ? null : new NodeId(votedForId);
     truncateEntriesFrom(reader.readVarLong());
     entries.addAll(reader.readList(LogCodec::readEntry));
+  }
+
+  private static List<RaftEndpoint> toEndpoints(List<Member> members) {
+    return members.stream().<RaftEndpoint>map(member -> new NodeId(member.id())).toList();
   }
 
   private static SnapshotEntry createSnapshotEntry(SnapshotChunk chunk) {

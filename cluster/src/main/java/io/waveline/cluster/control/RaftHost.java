@@ -13,6 +13,7 @@ import io.microraft.impl.task.HeartbeatTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
@@ -190,6 +191,9 @@ final class RaftHost {
     } else {
       node.handle(message);
     }
+    if (message instanceof AppendEntriesRequest request && request.getPreviousLogIndex() == 0) {
+      runTask(this::adoptInitialGroup);
+    }
   }
 
   /** Runs {@code task} after the queued ones, and at once unless called from one of them. */
@@ -219,6 +223,13 @@ final class RaftHost {
       return;
     }
     running = false;
+  }
+
+  /** The first entry names the founders, which the configuration of an empty disk may not list. */
+  private void adoptInitialGroup() {
+    if (!isLeader() && getState().effectiveGroupMembers().getLogIndex() == 0) {
+      getState().installGroupMembers(store.findLatestGroup());
+    }
   }
 
   private boolean isGroupEven() {

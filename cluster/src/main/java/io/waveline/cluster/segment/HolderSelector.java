@@ -61,6 +61,17 @@ final class HolderSelector {
     return isLive(memberId) && (memberId != sparedId || memberId == originId);
   }
 
+  /**
+   * With fewer members than fragments, further removals would leave too few, so repair makes
+   * copies.
+   */
+  SegmentId selectRepairedId(SegmentId id) {
+    return id.kind() == SegmentKind.CODED_DATA
+            && membership.getMembers().size() < SegmentFragment.HOLDER_COUNT
+        ? id.withKind(SegmentKind.DATA)
+        : id;
+  }
+
   boolean isMember(int memberId) {
     return membership.findMember(memberId).isPresent();
   }

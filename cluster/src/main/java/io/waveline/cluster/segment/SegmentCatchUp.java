@@ -68,7 +68,7 @@ final class SegmentCatchUp {
         holderIdsByOrigin
             .computeIfAbsent(id.originId(), selector::selectAliveHolders)
             .indexOf(localId);
-    return rank >= 0 && rank < id.kind().getHolderCount();
+    return rank >= 0 && rank < selector.selectRepairedId(id).kind().getHolderCount();
   }
 
   /** Fetches the oldest first, which is the order in which retention deletes files. */

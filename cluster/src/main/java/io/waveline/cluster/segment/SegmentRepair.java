@@ -100,7 +100,10 @@ final class SegmentRepair {
           List<Integer> holderIds =
               holdersByOrigin.computeIfAbsent(id.originId(), this::selectHolders);
           for (int holderId :
-              holderIds.subList(0, Math.min(holderIds.size(), id.kind().getHolderCount()))) {
+              holderIds.subList(
+                  0,
+                  Math.min(
+                      holderIds.size(), selector.selectRepairedId(id).kind().getHolderCount()))) {
             idsByPeer.computeIfAbsent(holderId, _ -> new ArrayList<>()).add(id);
           }
         }
@@ -140,7 +143,7 @@ final class SegmentRepair {
   }
 
   boolean needsCopy(SegmentId id) {
-    return logs.apply(id.kind()).needsCopy(id);
+    return logs.apply(id.kind()).needsCopy(selector.selectRepairedId(id));
   }
 
   /**
@@ -165,7 +168,12 @@ final class SegmentRepair {
             SegmentFragment.encodeFragments(List.of(segment), reader.selectUnusedIndex())
                 .getFirst()
                 .parts();
-    reader.readSegment(transport, sourceIds, result -> storeCopy(id, result, encoder, onStored));
+    SegmentId repairedId = selector.selectRepairedId(id);
+    reader.readSegment(
+        transport,
+        sourceIds,
+        result ->
+            storeCopy(repairedId, result, repairedId.equals(id) ? encoder : List::of, onStored));
   }
 
   private void storeCopy(

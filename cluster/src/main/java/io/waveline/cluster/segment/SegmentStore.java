@@ -137,7 +137,13 @@ public final class SegmentStore {
         .sorted(Comparator.comparingInt(id -> id == localId ? 0 : selector.isLive(id) ? 1 : 2))
         .forEach(sourceIds::add);
     if (segment.id().kind() == SegmentKind.CODED_DATA && !sourceIds.isEmpty()) {
-      new FragmentReader(loop, segment.id()).readSegment(transport, sourceIds, onResult);
+      new FragmentReader(loop, segment.id())
+          .readSegment(
+              transport,
+              sourceIds,
+              result ->
+                  fetchFromNext(
+                      segment.id().withKind(SegmentKind.DATA), sourceIds, result, onResult));
     } else {
       loop.execute(
           () -> fetchFromNext(segment.id(), sourceIds, new FetchResult.Expired(), onResult));

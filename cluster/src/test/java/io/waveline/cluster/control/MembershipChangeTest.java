@@ -89,6 +89,19 @@ class MembershipChangeTest {
     assertThat(failures).map(ChangeFailure::refused).containsExactly(true, false);
   }
 
+  @Test
+  void takesTheVotersFromTheLogWhenAnEmptyDiskIsConfiguredWithFewer() {
+    ControlCluster cluster = ControlCluster.startReady(7, 5);
+    cluster.getMachine(2).kill();
+    cluster.getMachine(2).getDisk().wipe();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.startNode(2, List.of(0, 1, 2));
+      cluster.waitUntilReady();
+      assertThat(cluster.getNode(2).log().getMajoritySize()).isEqualTo(3);
+      cluster.getMachine(2).cutPower();
+    }
+  }
+
   private static void removeAndStop(ControlCluster cluster, int proposerId, int removedId) {
     cluster
         .getNode(proposerId)

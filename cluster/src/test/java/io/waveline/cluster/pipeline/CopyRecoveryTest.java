@@ -48,6 +48,25 @@ class CopyRecoveryTest {
     assertWindowsVerify(cluster, 0);
   }
 
+  @Test
+  void keepsErasureCodedSegmentsWhenSixMembersShrinkToTwo() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    cluster.erasureCoding = true;
+    for (int id = 0; id < 6; id++) {
+      cluster.getMachine(id).kill();
+      cluster.startNode(id);
+    }
+    cluster.simulation.runFor(20_000);
+    publishWindows(cluster);
+    List.of(5, 4, 3, 2)
+        .forEach(
+            id -> {
+              removeAndStop(cluster, 0, id);
+              cluster.simulation.runFor(5_000);
+            });
+    assertWindowsVerify(cluster, 0);
+  }
+
   private static void publishWindows(PipelineCluster cluster) {
     TestSender sender = cluster.startSender();
     sender.sendWindows(0, WINDOW_COUNT);
