@@ -43,6 +43,13 @@ final class TopologyCommand {
     String toQuery() {
       return fromMs == null ? "" : "?from_ms=" + fromMs;
     }
+
+    /** Names the present revision, so that a node that handles the request late refuses it. */
+    String toChangeQuery(ClusterClient client) throws IOException {
+      return (fromMs == null ? "?" : toQuery() + "&")
+          + "revision="
+          + client.getJson(TOPOLOGY_PATH, TopologyEndpoints.Versions.class).revision();
+    }
   }
 
   @Command(name = "show", description = "Shows the topology in effect and any that is scheduled.")
@@ -76,7 +83,7 @@ final class TopologyCommand {
       printVersions(
           client.send(
               "PUT",
-              TOPOLOGY_PATH + effectiveTime.toQuery(),
+              TOPOLOGY_PATH + effectiveTime.toChangeQuery(client),
               "multipart/form-data; boundary=" + boundary,
               body.toByteArray()),
           output);
@@ -96,17 +103,17 @@ final class TopologyCommand {
       @Mixin EffectiveTime effectiveTime,
       @Mixin ClusterOptions cluster)
       throws IOException {
-    String path = SETTINGS_PATH + effectiveTime.toQuery();
+    AnalysisSettings settings = file == null ? null : Yaml.readFile(file, AnalysisSettings.class);
     try (ClusterClient client =
         cluster.openClient(file == null ? Permission.READ : Permission.WRITE)) {
       byte[] response =
           file == null
-              ? client.get(path)
+              ? client.get(SETTINGS_PATH + effectiveTime.toQuery())
               : client.send(
                   "PUT",
-                  path,
+                  SETTINGS_PATH + effectiveTime.toChangeQuery(client),
                   "application/json",
-                  Json.MAPPER.writeValueAsBytes(Yaml.readFile(file, AnalysisSettings.class)));
+                  Json.MAPPER.writeValueAsBytes(settings));
       spec.commandLine()
           .getOut()
           .println(Yaml.MAPPER.writeValueAsString(Json.MAPPER.readTree(response)).strip());

@@ -130,12 +130,14 @@ public final class Analyzer {
     return findUnreadyReason().isEmpty();
   }
 
-  /** Sets the first topology, or a later one as {@link Command.SetTopology} describes. */
-  public void setTopology(EncodedTopology topology, long fromMs, Consumer<CommandResult> callback) {
+  /** Sets the first topology, or a later one as {@link Command.ChangeAtRevision} describes. */
+  public void setTopology(
+      EncodedTopology topology, long fromMs, long revision, Consumer<CommandResult> callback) {
     routing.cacheTopology(topology);
     stateLog.proposeWithBlob(
         state.hasTopology()
-            ? new Command.SetTopology(topology.blobHash(), fromMs)
+            ? new Command.ChangeAtRevision(
+                revision, new Command.SetTopology(topology.blobHash(), fromMs))
             : new Command.Initialize(topology.blobHash(), initialSettings),
         topology.blob(),
         callback);

@@ -36,7 +36,7 @@ public final class ClusterState {
   private static final int MAX_WINDOW_PAGE_COUNT = 90 * 72;
 
   private static final int RETAINED_CHECKPOINT_COUNT = 3;
-  private static final int SNAPSHOT_FORMAT_VERSION = 2;
+  private static final int SNAPSHOT_FORMAT_VERSION = 3;
 
   /** Applies until the first {@link Command.ActivateAnalysis}; its release logged no version. */
   private static final int INITIAL_ANALYSIS_VERSION = 2;
@@ -64,6 +64,7 @@ public final class ClusterState {
   private long attempt;
   private byte @Nullable [] assignment;
   private boolean attemptFenced;
+  private long changeCount;
 
   /** The time of the latest {@link Command.Restore}, or 0. */
   private long restoreMs;
@@ -101,6 +102,11 @@ public final class ClusterState {
 
   public SortedSet<String> getSenders() {
     return Collections.unmodifiableSortedSet(senders);
+  }
+
+  /** Returns the revision of the topology and settings together, which is 0 without a topology. */
+  public long getRevision() {
+    return hasTopology() ? 1 + changeCount : 0;
   }
 
   public boolean hasTopology() {
@@ -288,6 +294,7 @@ public final class ClusterState {
       case Command.SetTopology change ->
           setVersion(topologies, change.fromMs(), change.topologyHash());
       case Command.SetSettings change -> setVersion(settings, change.fromMs(), change.settings());
+      case Command.ChangeAtRevision conditional -> applyAtRevision(conditional);
       case Command.AppendRoutes append -> {
         routes.append(append);
         yield true;
@@ -353,7 +360,7 @@ public final class ClusterState {
     alarms.writeMutedAlarms(writer);
     alarms.getOffsets().writeTo(writer);
     advisories.getOffsets().writeTo(writer);
-    writer.writeVarLong(restoreMs);
+    writer.writeVarLong(restoreMs).writeVarLong(changeCount);
     return new BinaryWriter()
         .writeByte(SNAPSHOT_FORMAT_VERSION)
         .writeBytes(Compression.compress(writer.toByteArray()))
@@ -392,6 +399,7 @@ public final class ClusterState {
       advisories.getOffsets().restoreFrom(reader);
       setRestoreMs(reader.readVarLong());
     }
+    changeCount = version > 2 ? reader.readVarLong() : 0;
   }
 
   long getWindowStartMs(long windowIndex) {
@@ -408,14 +416,33 @@ public final class ClusterState {
     return idleLine == null ? entry : entry.withLine(idleLine);
   }
 
+  private boolean applyAtRevision(Command.ChangeAtRevision conditional) {
+    boolean accepted =
+        (conditional.revision() == getRevision() || isInEffect(conditional.change()))
+            && apply(conditional.change());
+    changeCount += accepted ? 1 : 0;
+    return accepted;
+  }
+
+  private boolean isInEffect(Command command) {
+    return switch (command) {
+      case Command.SetTopology change ->
+          topologies.hasOnlyValue(getEffectiveMs(change.fromMs()), change.topologyHash());
+      case Command.SetSettings change ->
+          settings.hasOnlyValue(getEffectiveMs(change.fromMs()), change.settings());
+      default -> false;
+    };
+  }
+
+  private long getEffectiveMs(long fromMs) {
+    return fromMs <= getNextWindowStartMs() ? getNextWindowStartMs() : Windows.getStartMs(fromMs);
+  }
+
   private <T> boolean setVersion(Timeline<T> timeline, long fromMs, T value) {
     if (!hasTopology()) {
       return false;
     }
-    long nextWindowStartMs = getNextWindowStartMs();
-    attemptFenced |=
-        timeline.setValue(
-            fromMs <= nextWindowStartMs ? nextWindowStartMs : Windows.getStartMs(fromMs), value);
+    attemptFenced |= timeline.setValue(getEffectiveMs(fromMs), value);
     return true;
   }
 

@@ -29,6 +29,13 @@ public sealed interface Command {
   record SetSettings(AnalysisSettings settings, long fromMs) implements Command {}
 
   /**
+   * Applies a {@link SetTopology} or {@link SetSettings}, and advances {@link
+   * ClusterState#getRevision}. Refused if {@code revision} is not the present one, unless the
+   * change is already in effect. A delayed request therefore cannot revert a later one.
+   */
+  record ChangeAtRevision(long revision, Command change) implements Command {}
+
+  /**
    * Applies an analysis version from the next window to commit, and fences the current attempt.
    * Refused unless it is newer than the active one.
    */

@@ -32,6 +32,7 @@ final class CommandCodec {
   private static final int SEAL_ADVISORY_PAGE = 15;
   private static final int ACTIVATE_ANALYSIS = 20;
   private static final int RESTORE = 21;
+  private static final int CHANGE_AT_REVISION = 22;
   private static final int COMMIT_GAP = 30;
   private static final int FRAGMENT = 31;
 
@@ -55,6 +56,11 @@ final class CommandCodec {
         change.settings().writeTo(writer.writeByte(SET_SETTINGS));
         writer.writeLong(change.fromMs());
       }
+      case Command.ChangeAtRevision conditional ->
+          writer
+              .writeByte(CHANGE_AT_REVISION)
+              .writeVarLong(conditional.revision())
+              .writeBytes(encode(conditional.change()));
       case Command.AppendRoutesV1 append ->
           append
               .payload()
@@ -146,6 +152,8 @@ final class CommandCodec {
       case SET_TOPOLOGY -> new Command.SetTopology(ContentHash.readFrom(reader), reader.readLong());
       case SET_SETTINGS ->
           new Command.SetSettings(AnalysisSettings.readFrom(reader), reader.readLong());
+      case CHANGE_AT_REVISION ->
+          new Command.ChangeAtRevision(reader.readVarLong(), decode(reader.readBytes()));
       case REWIND_ROUTES -> new Command.RewindRoutes(reader.readLong());
       case APPEND_ROUTES_V1 ->
           new Command.AppendRoutesV1(reader.readLong(), RoutePayload.readFrom(reader));

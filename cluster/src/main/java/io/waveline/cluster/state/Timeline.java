@@ -29,12 +29,17 @@ final class Timeline<T> {
         isEmpty() ? valueByFromMs : valueByFromMs.tailMap(getFromMs(timeMs), true));
   }
 
+  /** Returns whether {@code value} is the only version from {@code fromMs} on. */
+  boolean hasOnlyValue(long fromMs, T value) {
+    return !isEmpty() && getVersionsFrom(fromMs).values().stream().allMatch(value::equals);
+  }
+
   /**
    * Makes {@code value} the only version from {@code fromMs} on, and returns whether that changed
    * anything. The first version is in effect for all time.
    */
   boolean setValue(long fromMs, T value) {
-    if (!isEmpty() && getVersionsFrom(fromMs).values().stream().allMatch(value::equals)) {
+    if (hasOnlyValue(fromMs, value)) {
       return false;
     }
     valueByFromMs.tailMap(fromMs, true).clear();

@@ -356,7 +356,12 @@ final class FaultInjector {
     cluster.trace(
         "operator reconfigures from " + SimulatedCluster.toRunTimeMs(fromMs) + " on " + host);
     if (random.nextBoolean()) {
-      host.getAnalyzer().setTopology(shuffle(cluster.topologies).getFirst(), fromMs, _ -> {});
+      host.getAnalyzer()
+          .setTopology(
+              shuffle(cluster.topologies).getFirst(),
+              fromMs,
+              host.getAnalyzer().getState().getRevision(),
+              _ -> {});
     } else {
       AnalysisSettings settings =
           AnalysisSettings.withDefaults(random.nextLong(500, 1_500), null, null, null, null);

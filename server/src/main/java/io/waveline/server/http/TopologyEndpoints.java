@@ -41,7 +41,7 @@ public final class TopologyEndpoints {
       int linkCount,
       int regionCount) {}
 
-  public record Versions(List<Version> versions) {}
+  public record Versions(List<Version> versions, long revision) {}
 
   TopologyEndpoints(NodeAccess node) {
     this.node = node;
@@ -62,6 +62,7 @@ public final class TopologyEndpoints {
   }
 
   private void sendVersions(Context context) {
+    long revision = getRevision();
     List<Map.Entry<Long, ContentHash>> upcoming =
         node.query(
             analyzer ->
@@ -71,9 +72,8 @@ public final class TopologyEndpoints {
     Responses.sendJson(
         context,
         new Versions(
-            upcoming.stream()
-                .map(entry -> loadVersion(entry.getKey(), entry.getValue()))
-                .toList()));
+            upcoming.stream().map(entry -> loadVersion(entry.getKey(), entry.getValue())).toList(),
+            revision));
   }
 
   private Version loadVersion(long fromMs, ContentHash blobHash) {
@@ -90,6 +90,7 @@ public final class TopologyEndpoints {
 
   private void setTopology(Context context) throws IOException {
     long fromMs = getFromMs(context);
+    long revision = getExpectedRevision(context);
     if (context.req().getContentLengthLong() < 0) {
       throw new HttpResponseException(
           HttpStatus.LENGTH_REQUIRED.getCode(), "the header Content-Length is required");
@@ -104,9 +105,9 @@ public final class TopologyEndpoints {
       synchronized (parserLock) {
         topology = EncodedTopology.of(Topology.parse(devices, links));
       }
-      if (!node.commit((analyzer, callback) -> analyzer.setTopology(topology, fromMs, callback))) {
-        throw new UnavailableException(
-            "another first topology was committed meanwhile; repeat the request");
+      if (!node.commit(
+          (analyzer, callback) -> analyzer.setTopology(topology, fromMs, revision, callback))) {
+        throw createRevisionError(context, revision);
       }
     }
     sendVersions(context);
@@ -137,11 +138,34 @@ public final class TopologyEndpoints {
 
   private void setSettings(Context context) throws IOException {
     long fromMs = getFromMs(context);
-    if (!node.commit(
-        new Command.SetSettings(Requests.readBody(context, AnalysisSettings.class), fromMs))) {
-      throw new ConflictResponse("settings can be changed once the cluster has a topology");
+    long revision = getExpectedRevision(context);
+    Command change =
+        new Command.SetSettings(Requests.readBody(context, AnalysisSettings.class), fromMs);
+    if (!node.commit(new Command.ChangeAtRevision(revision, change))) {
+      throw getRevision() == 0
+          ? new ConflictResponse("settings can be changed once the cluster has a topology")
+          : createRevisionError(context, revision);
     }
     sendSettings(context);
+  }
+
+  private long getRevision() {
+    return node.query(analyzer -> analyzer.getState().getRevision());
+  }
+
+  private long getExpectedRevision(Context context) {
+    return Requests.getLong(context, "revision", getRevision(), 0, Long.MAX_VALUE);
+  }
+
+  /** A request without the parameter {@code revision} can succeed when it is repeated unchanged. */
+  private static RuntimeException createRevisionError(Context context, long revision) {
+    String message =
+        "the topology or the settings were changed after revision "
+            + revision
+            + "; repeat the change if it still applies";
+    return context.queryParam("revision") == null
+        ? new UnavailableException(message)
+        : new ConflictResponse(message);
   }
 
   private static long getFromMs(Context context) {

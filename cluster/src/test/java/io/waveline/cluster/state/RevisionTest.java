@@ -1,0 +1,30 @@
+package io.waveline.cluster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.AnalysisSettings;
+import io.waveline.common.ContentHash;
+import org.junit.jupiter.api.Test;
+
+class RevisionTest {
+  @Test
+  void refusesDelayedChangeAndAcceptsRepeatedOne() {
+    ClusterState state = new ClusterState();
+    state.apply(new Command.Initialize(new ContentHash(0, 1), AnalysisSettings.DEFAULT));
+    Command delayed = createChange(state, 2);
+    assertThat(state.apply(delayed)).isTrue();
+    assertThat(state.apply(delayed)).isTrue();
+    assertThat(state.apply(createChange(state, 3))).isTrue();
+
+    ClusterState restarted = new ClusterState();
+    restarted.restoreSnapshot(state.encodeSnapshot());
+    assertThat(restarted.apply(delayed)).isFalse();
+    assertThat(restarted.getTopologyHash(Long.MAX_VALUE)).isEqualTo(new ContentHash(0, 3));
+  }
+
+  private static Command createChange(ClusterState state, long topologyNumber) {
+    Command change =
+        new Command.SetTopology(new ContentHash(0, topologyNumber), Command.NEXT_WINDOW);
+    return CommandCodec.decode(new Command.ChangeAtRevision(state.getRevision(), change).encode());
+  }
+}
