@@ -72,7 +72,8 @@ class OnCallCommandsTest {
 
   /** Runs a whole backup while a proxy holds the first request of another to the same file. */
   private static void runOverlappingBackups(Path directory, Path backup) throws IOException {
-    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     try (ClusterClient client = ClusterClient.open(directory.toString(), null)) {
       proxy.setExecutor(Thread::startVirtualThread);
       proxy.createContext(

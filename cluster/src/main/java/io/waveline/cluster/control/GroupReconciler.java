@@ -9,8 +9,10 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntConsumer;
 
 /**
  * Admits a leader's changes of the directory one at a time, and makes the Raft group follow them.
@@ -41,6 +43,12 @@ final class GroupReconciler {
     changes.add(new QueuedChange(proposal, loop.getMonotonicMs() + MAX_REMOVAL_DELAY_MS));
   }
 
+  /** Returns whether the leader has left the directory, and the other voters can do without it. */
+  boolean isLeaderLeaving() {
+    int leaderId = NodeId.getMemberId(state.localEndpoint());
+    return directory.isRemoved(leaderId) && hasMajorityWithout(leaderId);
+  }
+
   boolean hasChanges() {
     return !changes.isEmpty();
   }
@@ -64,9 +72,15 @@ final class GroupReconciler {
 
   /**
    * Makes at most one change: removes a node, adds a learner, or promotes one that has its copies.
+   * A leader that is leaving passes its successor to {@code onHandover} instead. If it appended its
+   * own removal and then failed, it could have the best log and be unable to campaign.
    */
-  void reconcileGroup() {
+  void reconcileGroup(IntConsumer onHandover) {
     if (!raft.isGroupStable() || state.lastApplied() < lastChangeIndex) {
+      return;
+    }
+    if (isLeaderLeaving()) {
+      findSuccessor().ifPresent(onHandover);
       return;
     }
     for (int memberId : listLeavingIds()) {
@@ -130,6 +144,17 @@ final class GroupReconciler {
                     && !followers.getSilentIds().get(id)
                     && followers.getCompleteGroupIndex(id) < groupIndex)
         .toList();
+  }
+
+  private OptionalInt findSuccessor() {
+    return state.remoteVotingMembers().stream()
+        .filter(
+            id ->
+                state.leaderState().getFollowerState(id).matchIndex()
+                    == raft.getLastEntry().getIndex())
+        .mapToInt(NodeId::getMemberId)
+        .filter(followers::isCaughtUp)
+        .findFirst();
   }
 
   private List<Integer> listLeavingIds() {

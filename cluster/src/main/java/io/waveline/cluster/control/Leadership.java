@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** A leader's duties in one term: batching proposals, and making the group match the directory. */
@@ -21,7 +22,7 @@ final class Leadership {
   private final RaftHost raft;
   private final RaftState state;
   private final DurableStore store;
-  private final Directory directory;
+
   private final FollowerTracker followers;
   private final GroupReconciler reconciler;
   private final int term;
@@ -41,7 +42,7 @@ final class Leadership {
     this.raft = raft;
     this.state = raft.getState();
     this.store = store;
-    this.directory = directory;
+
     this.followers = new FollowerTracker(loop, raft, directory, copies, leader);
     this.reconciler = new GroupReconciler(loop, raft, directory, followers);
     this.term = state.term();
@@ -75,6 +76,7 @@ final class Leadership {
     if ((queue.isEmpty() && !reconciler.hasChanges())
         || !isEstablished()
         || !raft.mayAppend()
+        || reconciler.isLeaderLeaving()
         || raft.getLastEntry().getIndex() - state.commitIndex() >= MAX_UNCOMMITTED_ENTRIES) {
       return;
     }
@@ -110,9 +112,9 @@ final class Leadership {
             proposals));
   }
 
-  void reconcileGroup() {
+  void reconcileGroup(IntConsumer onHandover) {
     if (isEstablished()) {
-      reconciler.reconcileGroup();
+      reconciler.reconcileGroup(onHandover);
     }
   }
 

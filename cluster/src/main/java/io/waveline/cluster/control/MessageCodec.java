@@ -85,7 +85,8 @@ final class MessageCodec {
           writer
               .writeByte(VOTE_REQUEST)
               .writeVarLong(request.getLastLogTerm())
-              .writeVarLong(request.getLastLogIndex());
+              .writeVarLong(request.getLastLogIndex())
+              .writeBoolean(request.isSticky());
       case VoteResponse response ->
           writer.writeByte(VOTE_RESPONSE).writeBoolean(response.isGranted());
       default -> throw new IllegalArgumentException("unsupported Raft message " + message);
@@ -175,7 +176,7 @@ final class MessageCodec {
               .setTerm(term)
               .setLastLogTerm(reader.readVarInt())
               .setLastLogIndex(reader.readVarLong())
-              .setSticky(true)
+              .setSticky(reader.readBoolean())
               .build();
       case VOTE_RESPONSE ->
           MODELS

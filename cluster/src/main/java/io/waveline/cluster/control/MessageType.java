@@ -17,5 +17,8 @@ final class MessageType {
   /** A request that is answered with whether the sender has left the directory and the voters. */
   static final int REMOVAL_QUERY = 4;
 
+  /** The term of a leader that has stepped down, and asks the receiver to succeed it. */
+  static final int HANDOVER = 5;
+
   private MessageType() {}
 }

@@ -314,6 +314,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       }
       case MessageType.DISK_REPORT -> fence.handleReport(message, reader);
       case MessageType.REMOVAL_QUERY -> pendingRemovals.handleQuery(message);
+      case MessageType.HANDOVER -> raft.succeedLeader(reader.readVarInt());
       case MessageType.ADMISSION -> handleAdmissionRequest(message);
       default -> throw new InvalidInputException("unknown control message type " + type);
     }
@@ -390,7 +391,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       if (leadership.getFollowers().isMajorityLost()) {
         raft.stepDown(getTerm());
       } else {
-        leadership.reconcileGroup();
+        leadership.reconcileGroup(this::transferLeadership);
       }
     }
     if (!updatingLocalMember
@@ -399,6 +400,11 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       updatingLocalMember = true;
       addMember(localMember, () -> updatingLocalMember = false, _ -> updatingLocalMember = false);
     }
+  }
+
+  private void transferLeadership(int successorId) {
+    raft.stepDown(getTerm());
+    transport.sendHandover(successorId, getTerm());
   }
 
   private View createView() {

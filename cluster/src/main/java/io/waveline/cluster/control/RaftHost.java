@@ -4,6 +4,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -172,6 +173,19 @@ final class RaftHost {
           campaigning = true;
           node.preCandidate();
           campaigning = false;
+        });
+  }
+
+  /** Asks for votes at once, since the leader of {@code term} has stepped down. */
+  void succeedLeader(int term) {
+    runTask(
+        () -> {
+          if (isActive()
+              && driver.mayCampaign()
+              && term == getState().term()
+              && getState().role() == RaftRole.FOLLOWER) {
+            node.toCandidate(/* sticky= */ false);
+          }
         });
   }
 

@@ -51,6 +51,13 @@ final class RaftTransport {
     messenger.send(leaderId, Channel.CONTROL, writer.toByteArray());
   }
 
+  void sendHandover(int successorId, int term) {
+    messenger.send(
+        successorId,
+        Channel.CONTROL,
+        new BinaryWriter().writeByte(MessageType.HANDOVER).writeVarLong(term).toByteArray());
+  }
+
   private void transmit(int receiverId, Envelope envelope, RaftMessage message) {
     BinaryWriter writer = new BinaryWriter().writeByte(MessageType.RAFT);
     envelope.writeTo(writer);
