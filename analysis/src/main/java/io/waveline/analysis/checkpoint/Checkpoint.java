@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -86,6 +87,18 @@ public final class Checkpoint {
             content ->
                 decoder.apply(
                     new BinaryReader(content.array(), content.position(), content.remaining())));
+  }
+
+  /**
+   * Decodes {@code section} or an earlier version of it. {@code decoder} gets the stored version.
+   */
+  public <T> Optional<T> readAnyVersion(
+      Section section, BiFunction<BinaryReader, Integer, T> decoder) {
+    return contents.keySet().stream()
+        .filter(
+            stored -> stored.name().equals(section.name()) && stored.version() <= section.version())
+        .findFirst()
+        .flatMap(stored -> readSection(stored, reader -> decoder.apply(reader, stored.version())));
   }
 
   public void writeSection(Section section, Consumer<BinaryWriter> encoder) {

@@ -242,11 +242,13 @@ public final class Detector {
                   exporters.sliceLatencies,
                   isWarmingUp(),
                   parallelism);
+          List<Screen.Hit> hits = new ArrayList<>(screened.hits);
+          hits.addAll(state.watchlist().switches.listHits(observation));
           return new CountedWindow(
               observation,
               statistics,
               histograms,
-              state.watchlist().selectCandidates(screened.hits, observation));
+              state.watchlist().selectCandidates(hits, observation));
         });
   }
 
@@ -255,11 +257,8 @@ public final class Detector {
     LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample().stride());
     model.adaptToWindow(
         counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
-    List<Screen.Hit> hits =
-        new ArrayList<>(
-            Screen.screenLinks(topology, counts, model, state.baselines(), parallelism));
-    hits.addAll(state.watchlist().switches.listHits(topology));
-    return new ScreenedCounts(counts, hits);
+    return new ScreenedCounts(
+        counts, Screen.screenLinks(topology, counts, model, state.baselines(), parallelism));
   }
 
   private ExporterEstimates learnExporters(CounterMap statistics, WindowCoverage coverage) {

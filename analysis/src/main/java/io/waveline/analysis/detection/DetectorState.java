@@ -14,6 +14,7 @@ import io.waveline.analysis.detection.baseline.RemovedBaselines;
 import io.waveline.analysis.detection.inference.SwitchEvidence;
 import io.waveline.analysis.detection.inference.Watchlist;
 import io.waveline.analysis.detection.lifecycle.Advisories;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.scoring.PeerModel;
 import io.waveline.analysis.detection.scoring.ServicePorts;
 import io.waveline.common.BinaryWriter;
@@ -39,7 +40,8 @@ record DetectorState(
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
   private static final Section RATES = new Section("fabric_rates", 1);
   private static final Section EXPORTS = new Section("export_profile", 2);
-  private static final Section WATCHLIST = new Section("watchlist", 1);
+  private static final Section WATCHLIST = new Section("watchlist", 2);
+
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 1);
@@ -65,7 +67,7 @@ record DetectorState(
             checkpoint.readSection(RATES, FabricRates::readFrom).orElseGet(FabricRates::new),
             checkpoint.readSection(EXPORTS, ExportProfile::readFrom).orElseGet(ExportProfile::new),
             checkpoint
-                .readSection(WATCHLIST, Watchlist::readFrom)
+                .readAnyVersion(WATCHLIST, Watchlist::readFrom)
                 .or(
                     () ->
                         checkpoint
@@ -117,12 +119,9 @@ record DetectorState(
     RemovedBaselines.Tables moved =
         removed.changeTopology(
             new RemovedBaselines.Tables(baselines, hosts), previous, current, timeMs);
-    exports.renumberSwitches(
-        device -> {
-          int index = current.findDevice(previous.getDeviceName(device));
-          return index < current.getSwitchCount() ? index : Topology.NONE;
-        });
-    watchlist.changeTopology(previous, current);
+    TopologyChange change = new TopologyChange(previous, current);
+    exports.renumberSwitches(change::mapSwitch);
+    watchlist.changeTopology(change);
     return new DetectorState(
         traffic,
         ports,

@@ -166,7 +166,9 @@ class DetectorTest {
   @Test
   void supersedesTheAlarmOfADrainedLink() {
     warmUp().runWindows(2, slowLink(UPLINK)).drainUplink(2, 1);
-    assertThat(fabric.runWindows(2, HEALTHY).listAlarmChanges())
+    assertThat(fabric.runWindows(5, HEALTHY).listAlarmChanges())
+        .containsExactly(UPLINK + " raised");
+    assertThat(fabric.runWindows(1, HEALTHY).listAlarmChanges())
         .containsExactly(UPLINK + " raised", UPLINK + " DRAINED");
   }
 

@@ -264,6 +264,13 @@ class ExporterBehaviorTest {
         .contains(new InputProblem.Subject("host0", 10 * factor));
   }
 
+  @Test
+  void oneUnderstatedSpeedDoesNotHideCongestionElsewhere() {
+    fabric.understatedLink = TestFabric.getUplinkId(5, 3);
+    fabric.samplingInterval = 100;
+    assertCongestionRaisesNoAlarm();
+  }
+
   private void changeRecords(BiConsumer<Integer, FlowRecord> change) {
     fabric.rackExport =
         (rack, record, writer) -> {
@@ -280,7 +287,7 @@ class ExporterBehaviorTest {
               .filter(flow -> flow.sendsDataOver(UPLINK))
               .findFirst()
               .orElseThrow();
-      elephant.octets = 44_000_000_000L;
+      elephant.octets = 44_000_000_000L / fabric.samplingInterval;
       elephant.durationMs = 10_000;
       fabric.extraFlows.add(elephant);
       fabric.runWindows(2, SLOW_UPLINK);

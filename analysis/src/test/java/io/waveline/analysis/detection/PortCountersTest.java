@@ -61,8 +61,8 @@ class PortCountersTest {
     BinaryReader reader = new BinaryReader(writer.toByteArray());
     PortSummary summary = new PortSummary();
     summary.addFrom(reader);
-    monitor = PortMonitor.readFrom(reader);
-    monitor.advanceWindow(summary, topology, _ -> isCandidate, timeMs);
+    monitor = PortMonitor.readFrom(reader, 2);
+    monitor.advanceWindow(summary, topology, _ -> isCandidate, _ -> true, timeMs);
     return monitor.describeLink(LINK, topology);
   }
 
@@ -119,7 +119,7 @@ class PortCountersTest {
     isCandidate = true;
     status = 0;
     pollPort();
-    monitor.advanceWindow(new PortSummary(), topology, _ -> true, timeMs + 70_000);
+    monitor.advanceWindow(new PortSummary(), topology, _ -> true, _ -> true, timeMs + 70_000);
     assertThat(monitor.describeLink(LINK, topology)).isEqualTo(LinkPorts.UNKNOWN);
   }
 

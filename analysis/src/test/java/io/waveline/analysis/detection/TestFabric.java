@@ -34,6 +34,7 @@ final class TestFabric {
   static final int RACK_COUNT = 6;
   static final int HOSTS_PER_RACK = 6;
   static final int SPINE_COUNT = 4;
+  static final int FIRST_IDLE_IFINDEX = 200;
   static final int[] SERVICE_PORTS = {61_000, 2049, 80};
   static final Consumer<Flow> HEALTHY = _ -> {};
 
@@ -52,11 +53,15 @@ final class TestFabric {
   boolean reportsInterfaces = true;
   boolean spinesExport;
   SamplingMode samplingMode = SamplingMode.FLOW;
+  int samplingInterval = 1;
   int workerCount = 1;
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
 
   /** Multiplies the speeds in the inventory. */
   double speedFactor = 1;
+
+  /** An uplink whose speed the inventory divides by 900. */
+  String understatedLink = "";
 
   /** How the racks export a record. */
   RecordExport rackExport = (_, record, writer) -> writer.addRecord(record);
@@ -189,10 +194,8 @@ final class TestFabric {
 
   /** Routes a rack around one spine, or over all for -1, from the middle of the next window. */
   void drainUplink(int rack, int spine) {
-    long timeMs = getWindowStartMs() + 2500;
-    routeRack(rack, spine, timeMs);
-    Prefix prefix = Prefix.containing(getHostAddress(rack * HOSTS_PER_RACK), 24);
-    pendingRoutes.add(new RouteUpdate(timeMs, "spine" + spine, prefix, new int[0]));
+    routeRack(rack, spine, getWindowStartMs() + 2500);
+    setSpineRouteStated(spine, rack, false);
   }
 
   /**
@@ -205,12 +208,26 @@ final class TestFabric {
             .map(spine -> FIRST_UPLINK_IFINDEX + spine)
             .toArray();
     pendingRoutes.add(new RouteUpdate(timeMs, "rack" + rack, Prefix.parse("0.0.0.0/0"), uplinks));
-    Prefix prefix = Prefix.containing(getHostAddress(rack * HOSTS_PER_RACK), 24);
     for (int spine = 0; spine < SPINE_COUNT; spine++) {
-      pendingRoutes.add(
-          new RouteUpdate(
-              timeMs, "spine" + spine, prefix, isStated ? new int[] {rack + 1} : new int[0]));
+      setSpineRouteStated(spine, rack, isStated);
     }
+  }
+
+  /** Reverts {@link #drainUplink} from the middle of the next window. */
+  void undrainUplink(int rack, int spine) {
+    routeRack(rack, -1, getWindowStartMs() + 2500);
+    setSpineRouteStated(spine, rack, true);
+  }
+
+  /** Withdraws or restores a spine's route to a rack in the feed, but not in the fabric. */
+  void setSpineRouteStated(int spine, int rack, boolean isStated) {
+    Prefix prefix = Prefix.containing(getHostAddress(rack * HOSTS_PER_RACK), 24);
+    pendingRoutes.add(
+        new RouteUpdate(
+            getWindowStartMs() + 2500,
+            "spine" + spine,
+            prefix,
+            isStated ? new int[] {rack + 1} : new int[0]));
   }
 
   /** Routes all racks around a spine, which keeps its own routes. */
@@ -376,7 +393,7 @@ final class TestFabric {
               statedHash,
               rack + statedSeedOffset,
               samplingMode,
-              1));
+              samplingInterval));
       for (int spine = 0; spine < SPINE_COUNT; spine++) {
         if (!getUplinkId(rack, spine).equals(removedLink)) {
           builder.addLink(
@@ -386,7 +403,7 @@ final class TestFabric {
                   FIRST_UPLINK_IFINDEX + spine,
                   "spine" + spine,
                   rack + 1,
-                  40 * speedFactor));
+                  40 * speedFactor / (getUplinkId(rack, spine).equals(understatedLink) ? 900 : 1)));
         }
       }
     }
@@ -403,8 +420,12 @@ final class TestFabric {
     }
     for (int index = 0; index < idleHostCount; index++) {
       builder.addDevice(
-          Device.ofHost("idle" + index, "", IpAddress.ofIpv4((10 << 24) + 100 + index)));
-      builder.addLink(new Link("idle" + index, "idle" + index, 1, "rack0", 50 + index, 10));
+          Device.ofHost(
+              "idle" + index,
+              "",
+              IpAddress.ofIpv4((10 << 24) + 100 + index % 100 + (index / 100 << 16))));
+      builder.addLink(
+          new Link("idle" + index, "idle" + index, 1, "rack0", FIRST_IDLE_IFINDEX + index, 10));
     }
     return builder.build();
   }

@@ -69,8 +69,9 @@ final class SflowCounterSample {
   }
 
   /**
-   * The counters overlap, and a switch may keep only some, so the largest counts. An oversized
-   * frame is its sender's error, not the link's.
+   * The counters overlap, and a switch may keep only some, so the larger count of frames applies.
+   * Symbol errors also occur between frames, and would hide its growth, so they apply only if it is
+   * 0. An oversized frame is its sender's error, not the link's.
    */
   private int countDamagedFrames() {
     int inputErrors = BigEndian.getInt(data, genericOffset + INPUT_ERRORS_OFFSET);
@@ -83,8 +84,9 @@ final class SflowCounterSample {
     long frameErrors =
         readOrZero(ethernetOffset + ALIGNMENT_ERRORS_OFFSET)
             + readOrZero(ethernetOffset + FRAME_CHECK_ERRORS_OFFSET);
-    long symbolErrors = readOrZero(ethernetOffset + SYMBOL_ERRORS_OFFSET);
-    return (int) Math.max(genericErrors, Math.max(frameErrors, symbolErrors));
+    long damagedFrames = Math.max(genericErrors, frameErrors);
+    return (int)
+        (damagedFrames > 0 ? damagedFrames : readOrZero(ethernetOffset + SYMBOL_ERRORS_OFFSET));
   }
 
   private long readOrZero(int offset) {

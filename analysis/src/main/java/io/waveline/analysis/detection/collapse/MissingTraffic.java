@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -41,6 +42,16 @@ public final class MissingTraffic {
     return collapses.entrySet().stream()
         .filter(entry -> entry.getValue().mayBeBlackhole())
         .map(entry -> entry.getKey() >> 1);
+  }
+
+  /** Renumbers the collapses. Those of core links are forgotten unless {@code keepsPaths}. */
+  public void changeTopology(TopologyChange change, boolean keepsPaths) {
+    TopologyChange.replaceKeys(
+        collapses,
+        link ->
+            (keepsPaths || change.previous().isHostLink(link >> 1))
+                ? change.mapDirectedLink(link)
+                : Topology.NONE);
   }
 
   /** Takes in one window, and returns the conclusions by link. */

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.deficit;
 
 import io.waveline.analysis.detection.deficit.Passage.Crossing;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
@@ -66,6 +67,18 @@ final class DeficitHistory {
       }
     }
     return List.copyOf(sites.values());
+  }
+
+  /** Renumbers the sites, or forgets them unless {@code keepsPaths}. */
+  void changeTopology(TopologyChange change, boolean keepsPaths) {
+    if (!keepsPaths) {
+      retainSites(Set.of());
+    }
+    TopologyChange.replaceKeys(
+        windowsBySite, site -> Math.max(Topology.NONE, Site.mapSite(site, change)));
+    deficits.replaceAll(
+        passages ->
+            passages.stream().flatMap(passage -> passage.changeTopology(change).stream()).toList());
   }
 
   void retainSites(Set<Integer> sites) {

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.deficit;
 
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -33,7 +34,7 @@ public final class DeficitMonitor {
   /** A lost first packet delays the later switch's record by a retransmission timeout. */
   private static final long RETRANSMISSION_MS = 1000;
 
-  private final RecordMatcher matcher = new RecordMatcher();
+  private RecordMatcher matcher = new RecordMatcher();
   private final HealthyRates rates = new HealthyRates();
   private final DeficitHistory history = new DeficitHistory();
   private DeficitQuery query =
@@ -86,6 +87,20 @@ public final class DeficitMonitor {
     LossLocator.Result result = LossLocator.locateLosses(sites);
     lossySites = result.sites().stream().filter(site -> site != Site.FABRIC.encode(0)).toList();
     return result.losses();
+  }
+
+  /**
+   * Keeps the healthy rates and the sample's size, and the located deficits if {@code keepsPaths}.
+   */
+  public void changeTopology(TopologyChange change, boolean keepsPaths) {
+    matcher = new RecordMatcher();
+    history.changeTopology(change, keepsPaths);
+    query = new DeficitQuery(query.maxRecordCount(), query.priorityLimit(), List.of());
+    lossySites =
+        lossySites.stream()
+            .map(site -> Site.mapSite(site, change))
+            .filter(site -> site >= 0)
+            .toList();
   }
 
   /** If there are too many deficits, only the passages of some pairs of hosts are kept. */

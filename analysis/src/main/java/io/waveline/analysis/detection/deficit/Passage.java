@@ -1,9 +1,12 @@
 package io.waveline.analysis.detection.deficit;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A flow's way from one switch that counted it to the next one.
@@ -36,6 +39,24 @@ record Passage(
   Passage withCrossings(List<Crossing> newCrossings) {
     return new Passage(
         sender, receiver, rateClass, startMs, endMs, packets, missingPackets, newCrossings);
+  }
+
+  /** Returns nothing if a site of the passage has left the topology. */
+  Optional<Passage> changeTopology(TopologyChange change) {
+    List<Crossing> moved =
+        crossings.stream()
+            .map(
+                crossing -> new Crossing(Site.mapSite(crossing.site, change), crossing.probability))
+            .toList();
+    int newSender = change.mapDevice(sender);
+    int newReceiver = change.mapDevice(receiver);
+    return (newSender == Topology.NONE
+            || newReceiver == Topology.NONE
+            || moved.stream().anyMatch(crossing -> crossing.site < 0))
+        ? Optional.empty()
+        : Optional.of(
+            new Passage(
+                newSender, newReceiver, rateClass, startMs, endMs, packets, missingPackets, moved));
   }
 
   void writeTo(BinaryWriter writer) {

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.deficit;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.fabric.Topology;
 import java.util.stream.Stream;
 
@@ -38,6 +39,20 @@ enum Site {
 
   static int getIndex(int site) {
     return site >> KIND_BITS;
+  }
+
+  /**
+   * Returns {@code site} with the index of the new topology, or a negative number if it has none.
+   */
+  @SuppressWarnings("EnumOrdinal")
+  static int mapSite(int site, TopologyChange change) {
+    Site kind = values()[site & ((1 << KIND_BITS) - 1)];
+    return switch (kind) {
+      case LINK -> kind.encode(change.mapDirectedLink(getIndex(site)));
+      case SWITCH_INPUT, SWITCH_OUTPUT, SENDER, RECEIVER ->
+          kind.encode(change.mapDevice(getIndex(site)));
+      case SERVICE, FABRIC -> site;
+    };
   }
 
   static boolean isLink(int site) {

@@ -54,7 +54,8 @@ final class Accumulator {
     boolean hadOnset = candidate.episode.onsetMs != Episode.NO_TIME;
     double maxIncrement = updateScores();
     int best = candidate.findBestHypothesis();
-    double bestIncrement = Hypotheses.sumChannels(evidence.logRatios, best);
+    boolean isSuspended = candidate.getScore() > 0 && isWithdrawn(Hypotheses.getPattern(best));
+    double bestIncrement = isSuspended ? 0 : Hypotheses.sumChannels(evidence.logRatios, best);
     boolean isActive =
         maxIncrement >= ACTIVITY_EVIDENCE
             || (candidate.alarm == null
@@ -70,7 +71,11 @@ final class Accumulator {
               && candidate.getScore() >= Hypotheses.computeThreshold(observation.getTopology());
     }
 
-    candidate.quietWindowCount = isActive ? 0 : candidate.quietWindowCount + 1;
+    if (isActive) {
+      candidate.quietWindowCount = 0;
+    } else if (!isSuspended || candidate.quietWindowCount == 0) {
+      candidate.quietWindowCount++;
+    }
     if (candidate.quietWindowCount == STALE_WINDOWS / 2 && candidate.alarm == null) {
       // The next alarm must rule chance out with new flows.
       candidate.limitScores(ONSET_SCORE);
@@ -106,15 +111,18 @@ final class Accumulator {
     boolean isHostLink = observation.getTopology().isHostLink(candidate.link);
     double maxIncrement = 0;
     double[] divergences = computeDivergences();
-    boolean[] ruledOut = new boolean[Hypotheses.PATTERN_COUNT];
-    for (int pattern = 0; pattern < ruledOut.length; pattern++) {
-      ruledOut[pattern] = isRuledOut(pattern);
+    double threshold = Hypotheses.computeThreshold(observation.getTopology());
+    boolean[] withdrawn = new boolean[Hypotheses.PATTERN_COUNT];
+    for (int pattern = 0; pattern < withdrawn.length; pattern++) {
+      withdrawn[pattern] = isWithdrawn(pattern);
     }
     for (int hypothesis = 0; hypothesis < Hypotheses.getCount(isHostLink); hypothesis++) {
       double increment =
           Math.max(MIN_INCREMENT, Hypotheses.sumChannels(evidence.logRatios, hypothesis));
-      if (ruledOut[Hypotheses.getPattern(hypothesis)]) {
-        candidate.scores[hypothesis] = 0;
+      if (withdrawn[Hypotheses.getPattern(hypothesis)]) {
+        // The sum outlasts a route flap, and expires during a drain.
+        candidate.scores[hypothesis] =
+            (float) Math.clamp(candidate.scores[hypothesis] - MIN_DRIFT, 0, threshold);
       } else {
         double drift = Math.max(0, MIN_DRIFT - Hypotheses.sumChannels(divergences, hypothesis));
         candidate.scores[hypothesis] =
@@ -146,15 +154,20 @@ final class Accumulator {
     return divergences;
   }
 
-  /** A drained direction has only the late records of long flows. */
-  private boolean isRuledOut(int pattern) {
-    boolean isRouted = false;
+  /**
+   * A drained direction has only the late records of long flows, unless its routes were withdrawn
+   * near the window's end.
+   */
+  private boolean isWithdrawn(int pattern) {
     for (int direction = 0; direction < 2; direction++) {
-      isRouted |=
-          Hypotheses.hasDirection(pattern, direction)
-              && observation.context().routing().isRouted(2 * candidate.link + direction);
+      int directedLink = 2 * candidate.link + direction;
+      if (Hypotheses.hasDirection(pattern, direction)
+          && (observation.context().routing().isRouted(directedLink)
+              || observation.hasUsualFlows(directedLink))) {
+        return false;
+      }
     }
-    return !isRouted;
+    return true;
   }
 
   private void addCounts(Episode episode) {
@@ -212,7 +225,7 @@ final class Accumulator {
   private void addCoverage(Episode episode) {
     long startMs = observation.context().startMs();
     double subtreeCoverage = observation.coverage().getSubtreeCoverage(candidate.link);
-    episode.coverageSum += (float) subtreeCoverage;
+    episode.addCoverage(subtreeCoverage);
     if (Math.min(subtreeCoverage, observation.coverage().getPodCoverage(candidate.link))
             < LocalCoverage.MIN_LINK_COVERAGE
         || (!observation.coverage().isComplete()

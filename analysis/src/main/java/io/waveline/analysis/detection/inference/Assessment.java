@@ -49,7 +49,7 @@ record Assessment(
         evidence,
         attribution,
         isThinned,
-        episode.coverageSum >= LocalCoverage.MIN_LINK_COVERAGE * episode.windowCount,
+        episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE,
         Optional.empty());
   }
 

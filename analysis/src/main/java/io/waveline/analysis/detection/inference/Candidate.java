@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.sample.LinkSample;
 import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.LocationEvidence;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.verdict.Evidence;
 import io.waveline.analysis.verdict.Figures;
@@ -10,6 +11,7 @@ import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.LinkExplanation.WindowCounts;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,7 +23,8 @@ public final class Candidate {
   private static final int MAX_HISTORY_LENGTH = 24;
   private static final int MAX_SLOW_FLOW_COUNT = 128;
 
-  public final int link;
+  /** Changes only with the topology. */
+  public int link;
 
   /** The cumulative sum of each of the {@link Hypotheses}, given the stronger causes. */
   final float[] scores = new float[Hypotheses.COUNT];
@@ -112,6 +115,17 @@ public final class Candidate {
     beginEpisode();
   }
 
+  /** Moves the evidence to the new indexes. It is void if a link that may be its cause is gone. */
+  void changeTopology(TopologyChange change) {
+    if (location.findTiedLinks().stream().anyMatch(tied -> change.mapLink(tied) == Topology.NONE)) {
+      resetEvidence();
+    }
+    location.renumberLinks(change::mapLink);
+    episode.hostPairs.forgetPairs();
+    episode.siblings.changeTopology(link, change);
+    link = change.mapLink(link);
+  }
+
   void beginEpisode() {
     episode = new Episode();
     location.clearSums();
@@ -189,7 +203,7 @@ public final class Candidate {
     Codecs.writeInts(writer, longSlowFlows.toIntArray());
   }
 
-  static Candidate readFrom(BinaryReader reader) {
+  static Candidate readFrom(BinaryReader reader, int version) {
     Candidate candidate = new Candidate(reader.readVarInt());
     candidate.priority = reader.readFloat();
     candidate.isCause = reader.readBoolean();
@@ -197,7 +211,7 @@ public final class Candidate {
     candidate.quietWindowCount = reader.readVarInt();
     candidate.frozenWindowCount = reader.readVarInt();
     Codecs.readFloats(reader, candidate.scores);
-    candidate.episode = Episode.readFrom(reader);
+    candidate.episode = Episode.readFrom(reader, version);
     candidate.location.readFrom(reader);
     candidate.isCongested = reader.readBoolean();
     candidate.peakUtilization = reader.readFloat();
@@ -206,7 +220,7 @@ public final class Candidate {
         reader.readList(
             _ -> new LinkExplanation.Alternative(reader.readString(), true, reader.readString()));
     candidate.sample = reader.readBoolean() ? LinkSample.readFrom(reader) : null;
-    candidate.alarm = reader.readBoolean() ? OpenAlarm.readFrom(reader) : null;
+    candidate.alarm = reader.readBoolean() ? OpenAlarm.readFrom(reader, version) : null;
     candidate.history.addAll(
         reader.readList(
             _ ->

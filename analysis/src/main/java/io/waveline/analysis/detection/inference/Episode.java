@@ -36,6 +36,9 @@ public final class Episode {
   /** All counts are halved after this many windows, so that old evidence fades. */
   private static final int HALVING_WINDOWS = 24;
 
+  /** The weight of a window in {@link #coverage}, which outlives a gap by at most four windows. */
+  private static final double COVERAGE_RATE = 1.0 / 3;
+
   static final long NO_TIME = 0;
 
   final HostPairs hostPairs = new HostPairs();
@@ -64,8 +67,8 @@ public final class Episode {
   /** The impaired time slots, as indexes since the epoch; only the latest are kept. */
   final LongAVLTreeSet impairedSlots = new LongAVLTreeSet();
 
-  /** The sum of {@link LocalCoverage#getSubtreeCoverage} over the windows. */
-  float coverageSum;
+  /** The recent mean of {@link LocalCoverage#getSubtreeCoverage}. */
+  float coverage = 1;
 
   /** By direction. */
   final List<LoadSums> loads = List.of(new LoadSums(), new LoadSums());
@@ -84,6 +87,11 @@ public final class Episode {
       hostPairs.halveCounts();
       siblings.halveSums();
     }
+  }
+
+  /** Call this once after {@link #beginWindow}. */
+  void addCoverage(double windowCoverage) {
+    coverage += (float) (Math.max(COVERAGE_RATE, 1.0 / windowCount) * (windowCoverage - coverage));
   }
 
   void addCount(int kind, int channel, int band, double increment) {
@@ -142,14 +150,14 @@ public final class Episode {
         .writeBoolean(isRecurring)
         .writeVarLong(objectionCount)
         .writeBoolean(isObjected)
-        .writeFloat(coverageSum)
+        .writeFloat(coverage)
         .writeList(impairedSlots, (slot, _) -> writer.writeVarLong(slot));
     loads.forEach(load -> Codecs.writeFloats(writer, load.sums));
 
     Codecs.writeFloats(writer, counts);
   }
 
-  static Episode readFrom(BinaryReader reader) {
+  static Episode readFrom(BinaryReader reader, int version) {
     Episode episode = new Episode();
     episode.hostPairs.addFrom(reader);
     episode.siblings.addFrom(reader);
@@ -160,7 +168,8 @@ public final class Episode {
     episode.isRecurring = reader.readBoolean();
     episode.objectionCount = reader.readVarInt();
     episode.isObjected = reader.readBoolean();
-    episode.coverageSum = reader.readFloat();
+    // Version 1 has the sum over the windows.
+    episode.coverage = reader.readFloat() / (version == 1 ? Math.max(1, episode.windowCount) : 1);
     episode.impairedSlots.addAll(reader.readList(BinaryReader::readVarLong));
     episode.loads.forEach(load -> Codecs.readFloats(reader, load.sums));
 

@@ -79,6 +79,14 @@ final class HostPairs {
         - countsByPair.values().stream().findFirst().map(counts -> counts[band]).orElse(0f);
   }
 
+  /** Removes the main pair's flows and all keys, which a new topology invalidates. */
+  void forgetPairs() {
+    for (int band = 0; band < BAND_COUNT; band++) {
+      totalCounts[band] = (float) countWithoutMainPair(band);
+    }
+    countsByPair.clear();
+  }
+
   void halveCounts() {
     Stream.concat(Stream.of(totalCounts, expectedCounts), countsByPair.values().stream())
         .forEach(

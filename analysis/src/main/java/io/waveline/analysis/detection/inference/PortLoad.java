@@ -10,6 +10,9 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
   /** An interval shows the load after an onset if it lasts this long beyond it. */
   private static final long MIN_OVERLAP_MS = 4000;
 
+  /** A port at 90% is full whatever its usual load. */
+  private static final double MAX_USUAL_UTILIZATION = 0.9 - SwitchEvidence.BUSY_RISE;
+
   /** Returns the intervals that show the load after the onset. */
   List<PortTraffic> listIntervals() {
     return ports.traffic().stream()
@@ -26,7 +29,11 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
   }
 
   boolean isFull(PortTraffic traffic) {
-    double usual = capacities.getUsualUtilization(traffic.directedLink());
+    double usual =
+        Math.max(
+            capacities.getUsualUtilization(traffic.directedLink()),
+            Math.min(
+                MAX_USUAL_UTILIZATION, ports.usualUtilizations().get(traffic.directedLink() & 1)));
     double utilization =
         traffic.estimateUtilizationSince(
             Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS),

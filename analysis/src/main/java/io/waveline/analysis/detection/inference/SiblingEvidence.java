@@ -1,8 +1,10 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -93,6 +95,25 @@ final class SiblingEvidence {
       }
     }
     return new Vote(siblingCount, slowCount, evidence, minorityEvidence >= MAX_SIBLING_EVIDENCE);
+  }
+
+  /** Moves the sums of the siblings of {@code link}, an index of the previous topology. */
+  void changeTopology(int link, TopologyChange change) {
+    for (int group = 0; group < sums.length; group++) {
+      if (sums[group].length > 0) {
+        int[] oldLinks = Siblings.listSiblings(change.previous(), link, group);
+        IntList newLinks =
+            IntList.of(Siblings.listSiblings(change.current(), change.mapLink(link), group));
+        float[] moved = new float[newLinks.size()];
+        for (int index = 0; index < oldLinks.length; index++) {
+          int target = newLinks.indexOf(change.mapDirectedLink(oldLinks[index]));
+          if (target >= 0) {
+            moved[target] = sums[group][index];
+          }
+        }
+        sums[group] = moved;
+      }
+    }
   }
 
   void halveSums() {

@@ -140,7 +140,7 @@ final class Siblings {
    * 0: the parallel one on the same side of the switch, and the one that continues it on the other
    * side.
    */
-  private int[] listSiblings(int link, int group) {
+  static int[] listSiblings(Topology topology, int link, int group) {
     if (group == PARALLEL_GROUP) {
       return ParallelLinks.of(topology).getSet(2 * link);
     }
@@ -168,7 +168,7 @@ final class Siblings {
       IntSet siblingLinks =
           IntOpenHashSet.toSet(
               listGroups(topology, link)
-                  .flatMap(group -> IntStream.of(listSiblings(link, group)))
+                  .flatMap(group -> IntStream.of(listSiblings(topology, link, group)))
                   .map(directedLink -> directedLink >> 1));
       Int2ObjectOpenHashMap<float[]> shared = countOverlaps(evidence, siblingLinks::contains);
       listGroups(topology, link).forEach(group -> compareGroup(evidence, group, shared));
@@ -178,7 +178,7 @@ final class Siblings {
   private void compareGroup(
       WindowEvidence evidence, int group, Int2ObjectOpenHashMap<float[]> shared) {
     Candidate candidate = evidence.candidate;
-    int[] directedLinks = listSiblings(candidate.link, group);
+    int[] directedLinks = listSiblings(topology, candidate.link, group);
     // A cause between other tiers explains the candidate's flows as it does those of its peers.
     IntSet links =
         IntOpenHashSet.toSet(

@@ -12,12 +12,10 @@ import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
 import io.waveline.analysis.detection.scoring.FabricLayout;
-import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -57,7 +55,9 @@ final class SwitchAttribution {
   static Optional<Conclusion> reviseConclusion(
       Assessment assessment, SwitchEvidence switches, Observation observation) {
     SwitchAttribution attribution = new SwitchAttribution(assessment, switches, observation);
-    return SwitchEvidence.findErrors(attribution.ports)
+    return attribution
+        .ports
+        .lastingErrors()
         .map(attribution::concludeFromErrors)
         .or(attribution::concludeFromSpeed)
         .or(
@@ -89,7 +89,9 @@ final class SwitchAttribution {
             && !hasSymptom(Symptom.BLACKHOLE);
     return ports
         .reducedSpeed()
-        .filter(speed -> hasSlowTraffic || hasUsualFlowsSince(speed.sinceMs()))
+        .filter(
+            speed ->
+                hasSlowTraffic || (ports.isSpeedConfirmed() && hasUsualFlowsSince(speed.sinceMs())))
         .map(
             speed ->
                 createPortFault(
@@ -114,13 +116,7 @@ final class SwitchAttribution {
   private boolean hasUsualFlowsSince(long timeMs) {
     int link = candidate.link;
     return observation.context().startMs() - timeMs >= observation.getSliceLatencyMs(link)
-        && IntStream.range(0, 2)
-            .allMatch(
-                direction ->
-                    2 * observation.counts().getExposure(link, direction, Severity.MILD)
-                        > observation
-                            .baselines()
-                            .getMeanExposure(2 * link + direction, Severity.MILD));
+        && observation.hasUsualFlowsBothWays(link);
   }
 
   private Conclusion createPortFault(

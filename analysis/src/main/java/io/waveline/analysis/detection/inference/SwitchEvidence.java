@@ -12,6 +12,7 @@ import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.observation.Capacities;
 import io.waveline.analysis.detection.observation.Incasts;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortMonitor;
 import io.waveline.analysis.detection.ports.PortSummary;
@@ -34,10 +35,6 @@ import java.util.stream.Stream;
  * counters.
  */
 public final class SwitchEvidence {
-  /** A lower share of lost packets slows TCP too little to take a link out of service. */
-  private static final double MIN_LOSS_RATE = 5e-4;
-
-  private static final int MIN_ERROR_COUNT = 20;
 
   /** A queue can overflow while a window's mean load is this high, or has risen this much. */
   static final double BUSY_UTILIZATION = 0.6;
@@ -45,14 +42,15 @@ public final class SwitchEvidence {
   static final double BUSY_RISE = 0.25;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 1);
+  private static final Section PORTS = new Section("port_counters", 2);
+
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 
   private static final Section MISSING = new Section("missing_traffic", 1);
 
   private final DeficitMonitor deficits;
   private final MissingTraffic missingTraffic;
-  final PortMonitor ports;
+  public final PortMonitor ports;
 
   /** By link with a present loss: the time since which its load is known to have been low. */
   private final Map<Integer, Long> lowLoadStartsMs = new TreeMap<>();
@@ -82,11 +80,12 @@ public final class SwitchEvidence {
    * Returns the links that lost packets or speed in the previous window, with or without slow
    * flows.
    */
-  public List<Screen.Hit> listHits(Topology topology) {
+  public List<Screen.Hit> listHits(Observation observation) {
+    Topology topology = observation.getTopology();
     return IntStream.concat(
             Stream.concat(lowLoadStartsMs.keySet().stream(), missingTraffic.listBlockedLinks())
                 .mapToInt(Integer::intValue),
-            ports.listTrackedLinks().filter(link -> isFaulty(ports.describeLink(link, topology))))
+            ports.listTrackedLinks().filter(link -> hasPortFault(link, observation)))
         .mapToObj(link -> new Screen.Hit(link, 2 * Hypotheses.computeThreshold(topology), 0))
         .toList();
   }
@@ -99,13 +98,18 @@ public final class SwitchEvidence {
       Observation observation) {
     Topology topology = observation.getTopology();
     long endMs = observation.context().getEndMs();
-    ports.advanceWindow(summary, topology, watchlist.candidates::containsKey, endMs);
+    ports.advanceWindow(
+        summary,
+        topology,
+        watchlist.candidates::containsKey,
+        observation::hasUsualFlowsBothWays,
+        endMs);
     contradictedSwitches = watchlist.ports.findContradictedSwitches().keySet();
     BitSet opaqueSwitches = (BitSet) distrustedSwitches.clone();
     contradictedSwitches.forEach(opaqueSwitches::set);
     losses.clear();
     for (PacketLoss loss : deficits.advanceWindow(sample, observation.context(), opaqueSwitches)) {
-      if (loss.lossRate() >= MIN_LOSS_RATE && loss.isOngoing()) {
+      if (loss.lossRate() >= PortTraffic.MIN_LOSS_RATE && loss.isOngoing()) {
         int link = loss.directedLink() >> 1;
         losses.putIfAbsent(link, loss);
         lowLoadStartsMs.putIfAbsent(link, observation.context().startMs());
@@ -121,7 +125,7 @@ public final class SwitchEvidence {
             candidate.hasSwitchEvidence =
                 losses.containsKey(link)
                     || blackholes.containsKey(link)
-                    || isFaulty(describePorts(link, topology)));
+                    || hasPortFault(link, observation));
   }
 
   private static boolean mayBeFull(int directedLink, Observation observation) {
@@ -134,24 +138,30 @@ public final class SwitchEvidence {
   }
 
   /** A switch whose interfaces contradict the inventory may report the counters of another link. */
-  LinkPorts describePorts(int link, Topology topology) {
+  public LinkPorts describePorts(int link, Topology topology) {
     return contradictedSwitches.contains(topology.getSourceDevice(2 * link))
             || contradictedSwitches.contains(topology.getTargetDevice(2 * link))
         ? LinkPorts.UNKNOWN
         : ports.describeLink(link, topology);
   }
 
-  private static boolean isFaulty(LinkPorts ports) {
-    return findErrors(ports).isPresent() || ports.reducedSpeed().isPresent();
+  /** A host that is off may keep its port up at a lower speed. */
+  private boolean hasPortFault(int link, Observation observation) {
+    LinkPorts linkPorts = describePorts(link, observation.getTopology());
+    return linkPorts.lastingErrors().isPresent()
+        || (linkPorts.reducedSpeed().isPresent() && observation.hasUsualFlowsBothWays(link));
   }
 
-  static Optional<PortTraffic> findErrors(LinkPorts ports) {
-    return ports
-        .lastingErrors()
-        .filter(
-            traffic ->
-                traffic.errorCount() >= MIN_ERROR_COUNT
-                    && traffic.computeErrorRate() >= MIN_LOSS_RATE);
+  /**
+   * Returns the evidence for the new topology, with that from traced paths if {@code keepsPaths}.
+   */
+  SwitchEvidence changeTopology(TopologyChange change, boolean keepsPaths) {
+    deficits.changeTopology(change, keepsPaths);
+    missingTraffic.changeTopology(change, keepsPaths);
+    SwitchEvidence moved =
+        new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic);
+    moved.lowLoadStartsMs.putAll(TopologyChange.mapKeys(lowLoadStartsMs, change::mapLink));
+    return moved;
   }
 
   Optional<Conclusion> findBlackhole(int link) {
@@ -184,7 +194,7 @@ public final class SwitchEvidence {
             checkpoint
                 .readSection(DEFICITS, DeficitMonitor::readFrom)
                 .orElseGet(DeficitMonitor::new),
-            checkpoint.readSection(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
+            checkpoint.readAnyVersion(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
             checkpoint
                 .readSection(MISSING, MissingTraffic::readFrom)
                 .orElseGet(MissingTraffic::new));

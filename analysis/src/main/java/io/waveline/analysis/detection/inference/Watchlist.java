@@ -12,6 +12,7 @@ import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.lifecycle.RemovedAlarms;
 import io.waveline.analysis.detection.localization.PortProfile;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
@@ -281,18 +282,28 @@ public final class Watchlist {
     return share;
   }
 
-  /** Keeps the open alarms, by link id. Other evidence refers to indexes and is collected anew. */
-  public void changeTopology(Topology previous, Topology current) {
-    switches = new SwitchEvidence();
-    List<Candidate> alarmed =
-        candidates.values().stream().filter(candidate -> candidate.alarm != null).toList();
+  /**
+   * Keeps the open alarms by link id, and the evidence of unchanged links unless it rests on paths
+   * that the change corrects.
+   */
+  public void changeTopology(TopologyChange change) {
+    Topology previous = change.previous();
+    Topology current = change.current();
+    boolean keepsPaths = !change.hasCorrectedPaths();
+    switches = switches.changeTopology(change, keepsPaths);
+    ports.renumberSwitches(device -> keepsPaths ? change.mapSwitch(device) : Topology.NONE);
+    List<Candidate> oldCandidates = List.copyOf(candidates.values());
     candidates.clear();
-    ports = new PortProfile();
-    for (Candidate old : alarmed) {
+    for (Candidate old : oldCandidates) {
       int link = current.findLink(previous.getLinkId(old.link));
-      if (link == Topology.NONE) {
-        removedAlarms.addAlarm(previous.getLinkId(old.link), Objects.requireNonNull(old.alarm));
-      } else {
+      if (link != Topology.NONE
+          && link == change.mapLink(old.link)
+          && (keepsPaths || current.isHostLink(link))) {
+        old.changeTopology(change);
+        candidates.put(link, old);
+      } else if (old.alarm != null && link == Topology.NONE) {
+        removedAlarms.addAlarm(previous.getLinkId(old.link), old.alarm);
+      } else if (old.alarm != null) {
         Candidate candidate = new Candidate(link);
         candidate.alarm = old.alarm;
         candidate.priority = old.priority;
@@ -317,12 +328,13 @@ public final class Watchlist {
     queueDepths.writeTo(writer);
   }
 
-  public static Watchlist readFrom(BinaryReader reader) {
+  /** Decodes a checkpoint section of {@code version}. */
+  public static Watchlist readFrom(BinaryReader reader, int version) {
     Watchlist watchlist = new Watchlist();
-    watchlist.removedAlarms.readFrom(reader);
+    watchlist.removedAlarms.readFrom(reader, version);
     watchlist.ports = PortProfile.readFrom(reader);
     reader
-        .readList(Candidate::readFrom)
+        .readList(_ -> Candidate.readFrom(reader, version))
         .forEach(candidate -> watchlist.candidates.put(candidate.link, candidate));
     watchlist.queueDepths.readFrom(reader);
     return watchlist;

@@ -119,7 +119,10 @@ final class Advisory {
    */
   @Nullable AdvisoryReason advanceWindow(
       @Nullable WindowEvidence evidence, boolean hasOtherCause, Observation observation) {
-    AlarmReason reason = evidence == null ? null : recovery.advanceWindow(evidence, observation);
+    AlarmReason reason =
+        evidence == null
+            ? null
+            : recovery.advanceWindow(evidence, /* isUnobserved= */ false, observation);
     if (unsupportedWindowCount++ == 0) {
       return null;
     }

@@ -56,22 +56,24 @@ public final class Lifecycle {
 
   /**
    * Adds the window to the candidate's open alarm, if it has one. Returns whether the candidate's
-   * evidence is obsolete, because the alarm has ended or the link is drained.
+   * evidence is obsolete, because the alarm has ended.
    */
   public boolean advanceCandidate(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
     evidenceByLink.put(candidate.link, evidence);
     AlarmReason reason =
         (candidate.alarm != null && isComplete)
-            ? candidate.alarm.advanceWindow(evidence, observation)
+            ? candidate.alarm.advanceWindow(
+                evidence, watchlist.switches.describePorts(candidate.link, topology), observation)
             : null;
     if (reason != null) {
       alarmChanges.add(
           AlarmChange.supersede(
               topology.getLinkId(candidate.link), reason, getLatestEvidence(candidate)));
       candidate.alarm = null;
+      watchlist.switches.ports.discardSamples(candidate.link);
     }
-    return reason != null || !observation.isRouted(candidate.link);
+    return reason != null;
   }
 
   /** Takes a candidate's conclusion. Call it for every candidate, from the strongest. */
@@ -82,7 +84,8 @@ public final class Lifecycle {
     if (kind == Kind.OTHER_CAUSE
         || kind == Kind.UNDECIDED
         || candidate.alarm != null
-        || observation.isWarmingUp()) {
+        || observation.isWarmingUp()
+        || !observation.isRouted(candidate.link)) {
       return;
     }
     Location location =
@@ -167,13 +170,17 @@ public final class Lifecycle {
 
   private void raiseAlarm(WindowEvidence evidence, Conclusion conclusion) {
     Candidate candidate = evidence.candidate;
-    candidate.alarm =
+    OpenAlarm alarm =
         new OpenAlarm(
             conclusion
                 .measurement()
                 .filter(_ -> candidate.getScore() < Hypotheses.computeThreshold(topology))
                 .map(measurement -> Hypotheses.getWidespreadFault(measurement.direction()))
                 .orElseGet(candidate::findBestHypothesis));
+    if (alarm.isWithdrawn(evidence, observation)) {
+      return;
+    }
+    candidate.alarm = alarm;
     raisedLinks.set(candidate.link);
     AlarmChange change =
         AlarmChange.raise(

@@ -1,13 +1,17 @@
 package io.waveline.analysis.detection.lifecycle;
 
+import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.observation.ParallelLinks;
+import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.verdict.AlarmReason;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An open alarm. Evidence of health or a drain closes it; a link without flows stays in alarm. */
@@ -15,13 +19,16 @@ public final class OpenAlarm {
   /** An alarm outlasts this many windows of an inventory or of routes that may be a mistake. */
   static final int GRACE_WINDOWS = 24;
 
-  /** A routed direction is drained after this many windows without flows, if the other is. */
-  private static final int IDLE_DRAIN_WINDOWS = 6;
+  /** A withdrawal of fewer windows is a route flap, and not a drain. */
+  private static final int DRAIN_WINDOWS = 6;
 
   private final Recovery recovery;
 
   /** Consecutive windows in which the link was withdrawn and no traffic met the fault. */
   private int drainedWindowCount;
+
+  /** The {@link LinkPorts#faults} that no later counter sample has refuted. */
+  private int portFaults;
 
   public OpenAlarm(int hypothesis) {
     this(new Recovery(hypothesis));
@@ -41,44 +48,75 @@ public final class OpenAlarm {
   }
 
   /** Takes in one complete window and returns the reason to supersede the alarm, if any. */
-  @Nullable AlarmReason advanceWindow(WindowEvidence evidence, Observation observation) {
+  @Nullable AlarmReason advanceWindow(
+      WindowEvidence evidence, LinkPorts ports, Observation observation) {
+    portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
+    if (!isWithdrawn(evidence, observation)) {
+      drainedWindowCount = 0;
+      return recovery.advanceWindow(evidence, isAwaitingCounters(), observation);
+    }
     RoutingView routing = observation.context().routing();
-    boolean isWithdrawn = false;
-    boolean isRerouted = false;
-    boolean isFaultRouted = false;
-    boolean hasExposedFlows = false;
-    for (int direction = 0; direction < 2; direction++) {
-      int directedLink = 2 * evidence.candidate.link + direction;
-      if (!routing.isRouted(directedLink)) {
-        isWithdrawn = true;
-        isRerouted |= hasRoutedAlternative(routing, directedLink);
-      } else if (recovery.isImpaired(evidence, direction)) {
-        isFaultRouted = true;
-        hasExposedFlows |= Recovery.hasFlows(evidence, direction, observation);
-      }
-    }
-    drainedWindowCount = (isWithdrawn && !hasExposedFlows) ? drainedWindowCount + 1 : 0;
-    if (drainedWindowCount == 0) {
-      return recovery.advanceWindow(evidence, observation);
-    }
-    int minWindowCount = !isRerouted ? GRACE_WINDOWS : isFaultRouted ? IDLE_DRAIN_WINDOWS : 1;
-    return drainedWindowCount >= minWindowCount ? AlarmReason.DRAINED : null;
+    int link = evidence.candidate.link;
+    boolean isRerouted = isRerouted(routing, 2 * link) || isRerouted(routing, 2 * link + 1);
+    drainedWindowCount++;
+    return drainedWindowCount >= (isRerouted ? DRAIN_WINDOWS : GRACE_WINDOWS)
+        ? AlarmReason.DRAINED
+        : null;
   }
 
-  /** A drain moves traffic to parallel links. A route feed that lost a switch leaves none. */
-  private static boolean hasRoutedAlternative(RoutingView routing, int directedLink) {
-    return Arrays.stream(ParallelLinks.of(routing.getTopology()).getSet(directedLink))
-        .anyMatch(routing::isRouted);
+  /**
+   * Healthy flows refute port errors only if slow flows raised the alarm, and never a reduced
+   * speed.
+   */
+  private boolean isAwaitingCounters() {
+    boolean isFromCounts =
+        IntStream.range(0, 2)
+            .anyMatch(direction -> getHypothesis() == Hypotheses.getWidespreadFault(direction));
+    return (isFromCounts ? portFaults : portFaults & LinkPorts.SPEED_FAULTS) != 0;
+  }
+
+  /** Returns whether the link has an unrouted direction, and no traffic meets the fault. */
+  boolean isWithdrawn(WindowEvidence evidence, Observation observation) {
+    boolean isWithdrawn = false;
+    for (int direction = 0; direction < 2; direction++) {
+      if (!observation.context().routing().isRouted(2 * evidence.candidate.link + direction)) {
+        isWithdrawn = true;
+      } else if (recovery.isImpaired(evidence, direction)
+          && Recovery.hasFlows(evidence, direction, observation)) {
+        return false;
+      }
+    }
+    return isWithdrawn;
+  }
+
+  /**
+   * A drain moves traffic to parallel links. A route feed that lost a switch's routes leaves none
+   * of those, or leaves the switch no link to that tier.
+   */
+  private static boolean isRerouted(RoutingView routing, int directedLink) {
+    Topology topology = routing.getTopology();
+    int source = topology.getSourceDevice(directedLink);
+    int targetTier = topology.getTier(topology.getTargetDevice(directedLink));
+    return !routing.isRouted(directedLink)
+        && Arrays.stream(ParallelLinks.of(topology).getSet(directedLink))
+            .anyMatch(routing::isRouted)
+        && IntStream.range(0, topology.getPortCount(source))
+            .map(port -> topology.getEgressLink(source, port))
+            .filter(link -> topology.getTier(topology.getTargetDevice(link)) == targetTier)
+            .anyMatch(routing::isRouted);
   }
 
   public void writeTo(BinaryWriter writer) {
     recovery.writeTo(writer);
-    writer.writeVarLong(drainedWindowCount);
+    writer.writeVarLong(drainedWindowCount).writeVarLong(portFaults);
   }
 
-  public static OpenAlarm readFrom(BinaryReader reader) {
+  public static OpenAlarm readFrom(BinaryReader reader, int version) {
     OpenAlarm alarm = new OpenAlarm(Recovery.readFrom(reader));
     alarm.drainedWindowCount = reader.readVarInt();
+    if (version > 1) {
+      alarm.portFaults = reader.readVarInt();
+    }
     return alarm;
   }
 }

@@ -67,8 +67,13 @@ final class Recovery {
     return recoveryScore >= RECOVERY_SCORE;
   }
 
-  /** Takes in one window and returns RECOVERED, RELOCALIZED, or null if the impairment goes on. */
-  @Nullable AlarmReason advanceWindow(WindowEvidence evidence, Observation observation) {
+  /**
+   * Takes in one window and returns RECOVERED, RELOCALIZED, or null if the impairment goes on.
+   *
+   * @param isUnobserved whether the window lacks the input that showed the impairment
+   */
+  @Nullable AlarmReason advanceWindow(
+      WindowEvidence evidence, boolean isUnobserved, Observation observation) {
     Candidate candidate = evidence.candidate;
     if (candidate.isCongested()) {
       return null;
@@ -82,7 +87,9 @@ final class Recovery {
       Arrays.fill(quietScores, 0);
       return null;
     }
-    if (!hasFlows(evidence, observation)) {
+    if (isUnobserved
+        || !observation.coverage().isCovered(candidate.link)
+        || !hasFlows(evidence, observation)) {
       return null;
     }
 

@@ -55,9 +55,13 @@ public final class RemovedAlarms {
         });
   }
 
-  public void readFrom(BinaryReader reader) {
+  public void readFrom(BinaryReader reader, int version) {
     entries.addAll(
         reader.readList(
-            _ -> new Entry(reader.readString(), OpenAlarm.readFrom(reader), reader.readVarInt())));
+            _ ->
+                new Entry(
+                    reader.readString(),
+                    OpenAlarm.readFrom(reader, version),
+                    reader.readVarInt())));
   }
 }

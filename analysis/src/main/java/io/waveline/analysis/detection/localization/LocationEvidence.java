@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.localization;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.BinaryReader;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /** An episode's comparisons of its link with the links that could carry most of its slow flows. */
@@ -86,6 +88,11 @@ public final class LocationEvidence {
   /** Returns whether many of the link's flows in the latest window may have taken another link. */
   public boolean isOpaque() {
     return isOpaque;
+  }
+
+  public void renumberLinks(IntUnaryOperator mapLink) {
+    TopologyChange.replaceKeys(sums, mapLink);
+    sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain, sum.advantage));
   }
 
   public void clearSums() {

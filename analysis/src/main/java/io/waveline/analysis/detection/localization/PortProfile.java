@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.localization;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.PortCheck;
@@ -9,6 +10,7 @@ import io.waveline.common.BinaryWriter;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /** The switches whose reported interfaces contradict the ports that the inventory gives them. */
 public final class PortProfile {
@@ -69,6 +71,10 @@ public final class PortProfile {
           }
         });
     return shares;
+  }
+
+  public void renumberSwitches(IntUnaryOperator mapSwitch) {
+    TopologyChange.replaceKeys(countsBySwitch, mapSwitch);
   }
 
   public void writeTo(BinaryWriter writer) {

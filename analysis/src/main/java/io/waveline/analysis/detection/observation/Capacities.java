@@ -5,6 +5,7 @@ import io.waveline.analysis.detection.scoring.LinkSpeeds;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.InputProblem.Kind;
 import io.waveline.fabric.Topology;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -25,6 +26,11 @@ public final class Capacities {
   private static final double MAX_LINK_UTILIZATION = 1.5;
   private static final double ORDINARY_LINK_UTILIZATION = 0.4;
   private static final int MAX_SAMPLE_SIZE = 4096;
+
+  /**
+   * An overloaded link with this multiple of the median utilization says nothing about the others.
+   */
+  private static final double MAX_MEDIAN_FACTOR = 10;
 
   /** A sampled long flow stands for many, so this share of the links can appear overloaded. */
   private static final double MAX_NOISY_LINK_SHARE = 0.002;
@@ -120,17 +126,21 @@ public final class Capacities {
     return topology.isHostLink(link) ? hostMean : coreMean;
   }
 
-  /** The odd step visits both directions. */
+  /** Leaves out single links with a misstated speed. The odd step visits both directions. */
   private double computeMean(int firstDirectedLink, int endDirectedLink) {
     int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
-    double sum = 0;
-    int count = 0;
-    for (int directedLink = firstDirectedLink;
-        directedLink < endDirectedLink;
-        directedLink += step) {
-      sum += baselines.getMeanUtilization(directedLink);
-      count++;
-    }
-    return sum / Math.max(1, count);
+    double[] utilizations =
+        IntStream.iterate(firstDirectedLink, link -> link < endDirectedLink, link -> link + step)
+            .mapToDouble(baselines::getMeanUtilization)
+            .sorted()
+            .toArray();
+    double[] loaded = Arrays.stream(utilizations).filter(utilization -> utilization > 0).toArray();
+    double limit =
+        Math.max(
+            MAX_LINK_UTILIZATION,
+            loaded.length == 0 ? 0 : MAX_MEDIAN_FACTOR * loaded[(loaded.length - 1) / 2]);
+    double[] ordinary =
+        Arrays.stream(utilizations).filter(utilization -> utilization <= limit).toArray();
+    return Arrays.stream(ordinary).reduce(0, Double::sum) / Math.max(1, ordinary.length);
   }
 }

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.exporters.SliceLatencies;
 import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.PeerModel;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
 
@@ -55,6 +56,16 @@ public record Observation(
 
   public double getUtilization(int directedLink) {
     return counts.getLoadBytes(directedLink) / capacities.getCapacityBytes(directedLink >> 1);
+  }
+
+  /** Returns whether {@code directedLink} has over half of its usual scored flows. */
+  public boolean hasUsualFlows(int directedLink) {
+    return 2 * counts.getExposure(directedLink >> 1, directedLink & 1, Severity.MILD)
+        > baselines.getMeanExposure(directedLink, Severity.MILD);
+  }
+
+  public boolean hasUsualFlowsBothWays(int link) {
+    return hasUsualFlows(2 * link) && hasUsualFlows(2 * link + 1);
   }
 
   public boolean isRouted(int link) {

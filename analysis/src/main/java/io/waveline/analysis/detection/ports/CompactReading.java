@@ -19,6 +19,7 @@ final class CompactReading {
   private static final long TIME_UNIT_MS = 250;
   private static final int TIME_MASK = 0x1ff;
   private static final int OCTET_MASK = 0xffff;
+  private static final int OCTET_UNITS_PER_SECOND = 256;
 
   private CompactReading() {}
 
@@ -31,9 +32,10 @@ final class CompactReading {
   }
 
   /**
-   * Returns the reading that {@code encoded} stands for, with the other fields of {@code later}.
+   * Returns the reading that {@code encoded} stands for, with {@code errorCount} and the other
+   * fields of {@code later}.
    */
-  static PortReading decode(long encoded, PortReading later) {
+  static PortReading decode(long encoded, int errorCount, PortReading later) {
     if (encoded == NONE) {
       return later;
     }
@@ -42,26 +44,39 @@ final class CompactReading {
     long encodedLater = encode(later);
     return new PortReading(
         later.port(),
-        later.timeMs()
-            - TIME_UNIT_MS
-                * (((encodedLater >> Integer.SIZE) - (encoded >> Integer.SIZE)) & TIME_MASK),
+        later.timeMs() - subtractTimesMs(encoded, encodedLater),
         new InterfaceCounters(
             counters.ifindex(),
             counters.sequence(),
             counters.speedBps(),
             counters.status(),
-            counters.inputOctets()
-                - unit * (((encodedLater >> Short.SIZE) - (encoded >> Short.SIZE)) & OCTET_MASK),
+            counters.inputOctets() - unit * subtractOctets(encoded, encodedLater, false),
             counters.inputPackets(),
             counters.inputDiscards(),
-            counters.inputErrors(),
-            counters.outputOctets() - unit * ((encodedLater - encoded) & OCTET_MASK),
+            counters.inputErrors() - later.countErrors() + errorCount,
+            counters.outputOctets() - unit * subtractOctets(encoded, encodedLater, true),
             counters.outputPackets(),
             counters.outputDiscards(),
             counters.outputErrors()));
   }
 
+  static long subtractTimesMs(long earlier, long later) {
+    return TIME_UNIT_MS * (((later >> Integer.SIZE) - (earlier >> Integer.SIZE)) & TIME_MASK);
+  }
+
+  /** Returns the utilization between two encoded readings, whose times must differ. */
+  static double computeUtilization(long earlier, long later, boolean isOutput) {
+    return 1e3
+        * (double) subtractOctets(earlier, later, isOutput)
+        / (double) (OCTET_UNITS_PER_SECOND * subtractTimesMs(earlier, later));
+  }
+
+  private static long subtractOctets(long earlier, long later, boolean isOutput) {
+    int shift = isOutput ? 0 : Short.SIZE;
+    return ((later >> shift) - (earlier >> shift)) & OCTET_MASK;
+  }
+
   private static long getOctetUnit(InterfaceCounters counters) {
-    return Math.max(1, counters.speedBps() / Byte.SIZE / 256);
+    return Math.max(1, counters.speedBps() / Byte.SIZE / OCTET_UNITS_PER_SECOND);
   }
 }

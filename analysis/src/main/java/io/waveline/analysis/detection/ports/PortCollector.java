@@ -36,12 +36,11 @@ public final class PortCollector {
   public PortSummary createSummary(int[] candidateLinks) {
     PortSummary summary = new PortSummary();
     for (PortReading reading : readings) {
-      boolean isSlow = PortMonitor.isBelowInventorySpeed(reading, topology);
-      if (!isSlow && reading.isUp() && reading.counters().speedBps() != 0) {
+      if (PortMonitor.hasFullSpeed(reading, topology)) {
         summary.fullSpeedPorts.add(
             new PortSummary.FullSpeedPort(reading.port(), CompactReading.encode(reading)));
       }
-      if (isSlow
+      if (PortMonitor.isBelowInventorySpeed(reading, topology)
           || reading.countErrors() != 0
           || Arrays.binarySearch(candidateLinks, reading.port() >> 1) >= 0) {
         summary.readings.add(reading);

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.ports;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.scoring.LinkSpeeds;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -40,72 +41,111 @@ public final class PortMonitor {
 
   private final Map<Integer, TrackedPort> trackedPorts = new TreeMap<>();
 
-  /**
-   * A port's latest two samples, which are the same one at first.
-   *
-   * @param errorSampleCount the consecutive samples, up to the latest, with new errors
-   * @param speedSinceMs the time of the first consecutive sample with the latest speed and status
-   */
-  private record TrackedPort(
-      PortReading previous, PortReading latest, int errorSampleCount, long speedSinceMs) {
-    Stream<PortTraffic> computeTraffic(boolean isOutput) {
-      return PortTraffic.subtractReadings(previous, latest, isOutput).stream();
-    }
+  private UsualLoads usualLoads = new UsualLoads(0);
+
+  static boolean hasFullSpeed(PortReading reading, Topology topology) {
+    return reading.isUp()
+        && reading.counters().speedBps() != 0
+        && !isBelowInventorySpeed(reading, topology);
   }
 
   static boolean isBelowInventorySpeed(PortReading reading, Topology topology) {
-    double speedGbps = (double) reading.counters().speedBps() / 1e9;
+    double speedGbps = reading.getSpeedGbps();
     return speedGbps > 0
         && speedGbps
             < MIN_FULL_SPEED_SHARE * LinkSpeeds.getSpeedGbps(topology, reading.port() >> 1);
   }
 
-  /** Takes in the samples of the window that ends at {@code endMs}. */
+  /**
+   * Takes in the samples of the window that ends at {@code endMs}.
+   *
+   * @param isActiveLink tests whether a link has its usual flows; any number of idle ports may be
+   *     at a standby speed
+   */
   public void advanceWindow(
-      PortSummary summary, Topology topology, IntPredicate isCandidateLink, long endMs) {
+      PortSummary summary,
+      Topology topology,
+      IntPredicate isCandidateLink,
+      IntPredicate isActiveLink,
+      long endMs) {
     BitSet reportedPorts = new BitSet();
     summary.sortEntries();
     for (PortReading reading : summary.readings) {
       int port = reading.port();
       reportedPorts.set(port);
       int errorCount = reading.countErrors();
-      boolean hasNewErrors =
-          errorCount
-                  - (errorCount == 0 ? errorCounts.remove(port) : errorCounts.put(port, errorCount))
-              > 0;
+      int previousErrorCount =
+          errorCount == 0 ? errorCounts.remove(port) : errorCounts.put(port, errorCount);
       TrackedPort tracked = trackedPorts.get(port);
-      boolean isAbnormal = hasNewErrors || hasReducedSpeed(reading, topology);
+      boolean isAbnormal =
+          errorCount - previousErrorCount > 0
+              || (hasReducedSpeed(reading, topology) && isActiveLink.test(port >> 1));
+      if (tracked != null && tracked.isRepeatedBy(reading)) {
+        continue;
+      }
       if (tracked != null && (isAbnormal || isCandidateLink.test(port >> 1))) {
-        trackedPorts.put(
-            port,
-            new TrackedPort(
-                tracked.latest,
-                reading,
-                hasNewErrors ? tracked.errorSampleCount + 1 : 0,
-                reading.hasSameSpeed(tracked.latest) ? tracked.speedSinceMs : reading.timeMs()));
+        trackedPorts.put(port, tracked.addReading(reading));
       } else if (isCandidateLink.test(port >> 1)
           || (isAbnormal && trackedPorts.size() < MAX_TRACKED_PORT_COUNT)) {
         PortReading previous =
             isBelowInventorySpeed(reading, topology)
                 ? reading
-                : CompactReading.decode(getFullSpeedReading(port), reading);
-        trackedPorts.put(
-            port, new TrackedPort(previous, reading, hasNewErrors ? 1 : 0, reading.timeMs()));
+                : CompactReading.decode(getFullSpeedReading(port), previousErrorCount, reading);
+        trackedPorts.put(port, new TrackedPort(previous, previous, reading, reading.timeMs()));
       } else {
         trackedPorts.remove(port);
       }
     }
     if (fullSpeedReadings.length == 0 && !summary.fullSpeedPorts.isEmpty()) {
-      fullSpeedReadings = new long[topology.getDirectedLinkCount()];
+      allocatePorts(topology.getDirectedLinkCount());
     }
     for (PortSummary.FullSpeedPort entry : summary.fullSpeedPorts) {
       int port = entry.port();
+      if (!isCandidateLink.test(port >> 1)) {
+        usualLoads.learnInterval(port, fullSpeedReadings[port], entry.reading());
+      }
       fullSpeedReadings[port] = entry.reading();
       if (!reportedPorts.get(port)) {
         trackedPorts.remove(port);
       }
     }
-    trackedPorts.values().removeIf(tracked -> endMs - tracked.latest.timeMs() > MAX_SAMPLE_AGE_MS);
+    trackedPorts
+        .values()
+        .removeIf(tracked -> endMs - tracked.latest().timeMs() > MAX_SAMPLE_AGE_MS);
+  }
+
+  private void allocatePorts(int portCount) {
+    fullSpeedReadings = new long[portCount];
+    usualLoads = new UsualLoads(portCount);
+  }
+
+  /** Forgets the samples of {@code link}, so that those of a closed alarm raise no other. */
+  public void discardSamples(int link) {
+    trackedPorts.remove(2 * link);
+    trackedPorts.remove(2 * link + 1);
+  }
+
+  /**
+   * Returns the state for the new topology. A port has not had a speed that the inventory has just
+   * raised.
+   */
+  public PortMonitor changeTopology(TopologyChange change) {
+    PortMonitor moved = new PortMonitor();
+    moved.allocatePorts(
+        fullSpeedReadings.length == 0 ? 0 : change.current().getDirectedLinkCount());
+    for (int port = 0; port < fullSpeedReadings.length; port++) {
+      int target = change.mapDirectedLink(port);
+      if (target != Topology.NONE
+          && LinkSpeeds.getSpeedGbps(change.current(), target >> 1)
+              <= LinkSpeeds.getSpeedGbps(change.previous(), port >> 1)) {
+        moved.fullSpeedReadings[target] = fullSpeedReadings[port];
+        moved.usualLoads.copyPort(usualLoads, port, target);
+      }
+    }
+    moved.errorCounts.putAll(TopologyChange.mapKeys(errorCounts, change::mapDirectedLink));
+    TopologyChange.mapKeys(trackedPorts, change::mapDirectedLink)
+        .forEach((port, tracked) -> moved.trackedPorts.put(port, tracked.withPort(port)));
+    return moved;
   }
 
   /** A port that never had the inventory's speed shows a mistake in the inventory, not a fault. */
@@ -136,29 +176,54 @@ public final class PortMonitor {
     if (ends.isEmpty()) {
       return LinkPorts.UNKNOWN;
     }
-    return new LinkPorts(
-        ends.stream().mapToLong(end -> end.latest.timeMs()).max().orElseThrow(),
-        ends.stream().anyMatch(end -> !end.latest.isUp()),
+    List<TrackedPort> slowEnds =
         ends.stream()
-            .filter(end -> hasReducedSpeed(end.latest, topology))
+            .filter(end -> hasReducedSpeed(end.latest(), topology) && !end.isSpeedContradicted())
+            .toList();
+    int faults = 0;
+    int refutedFaults = 0;
+    for (TrackedPort end : ends) {
+      PortReading latest = end.latest();
+      faults |=
+          encodeFaults(
+              latest.port(),
+              slowEnds.contains(end),
+              end.computeTraffic(false).filter(PortTraffic::hasExcessErrors).isPresent());
+      refutedFaults |=
+          encodeFaults(
+              latest.port(),
+              hasFullSpeed(latest, topology) || end.isSpeedContradicted(),
+              end.computeTraffic(false).filter(traffic -> !traffic.hasExcessErrors()).isPresent());
+    }
+    return new LinkPorts(
+        ends.stream().mapToLong(end -> end.latest().timeMs()).max().orElseThrow(),
+        ends.stream().anyMatch(end -> !end.latest().isUp()),
+        slowEnds.stream()
             .min(Comparator.comparingLong(TrackedPort::speedSinceMs))
             .map(
-                end ->
-                    new LinkPorts.ReducedSpeed(
-                        (double) end.latest.counters().speedBps() / 1e9, end.speedSinceMs)),
+                end -> new LinkPorts.ReducedSpeed(end.latest().getSpeedGbps(), end.speedSinceMs())),
+        slowEnds.stream().anyMatch(TrackedPort::isSpeedRepeated),
         List.of(listTraffic(2 * link), listTraffic(2 * link + 1)),
+        List.of(usualLoads.getUtilization(2 * link), usualLoads.getUtilization(2 * link + 1)),
         ends.stream()
-            .filter(end -> end.errorSampleCount > 1)
-            .flatMap(end -> Stream.concat(end.computeTraffic(false), end.computeTraffic(true)))
-            .max(Comparator.comparingDouble(PortTraffic::computeErrorRate)));
+            .flatMap(end -> end.findLastingErrors().stream())
+            .max(Comparator.comparingDouble(PortTraffic::computeErrorRate)),
+        faults,
+        refutedFaults);
+  }
+
+  private static int encodeFaults(int port, boolean includesSpeed, boolean includesErrors) {
+    return ((includesSpeed ? LinkPorts.SPEED_FAULT : 0)
+            | (includesErrors ? LinkPorts.ERROR_FAULT : 0))
+        << (port & 1);
   }
 
   private List<PortTraffic> listTraffic(int directedLink) {
     return Stream.concat(
             Stream.ofNullable(trackedPorts.get(directedLink))
-                .flatMap(end -> end.computeTraffic(true)),
+                .flatMap(end -> end.computeTraffic(true).stream()),
             Stream.ofNullable(trackedPorts.get(directedLink ^ 1))
-                .flatMap(end -> end.computeTraffic(false)))
+                .flatMap(end -> end.computeTraffic(false).stream()))
         .toList();
   }
 
@@ -169,30 +234,23 @@ public final class PortMonitor {
         errorCounts.int2IntEntrySet(),
         (entry, _) ->
             writer.writeVarLong(entry.getIntKey()).writeSignedVarLong(entry.getIntValue()));
-    writer.writeList(
-        trackedPorts.values(),
-        (tracked, _) -> {
-          tracked.previous.writeTo(writer);
-          tracked.latest.writeTo(writer);
-          writer.writeVarLong(tracked.errorSampleCount).writeVarLong(tracked.speedSinceMs);
-        });
+    writer.writeList(trackedPorts.values(), TrackedPort::writeTo);
+    usualLoads.writeTo(writer);
   }
 
-  public static PortMonitor readFrom(BinaryReader reader) {
+  public static PortMonitor readFrom(BinaryReader reader, int version) {
     PortMonitor monitor = new PortMonitor();
-    monitor.fullSpeedReadings = new long[reader.readVarInt()];
+    monitor.allocatePorts(reader.readVarInt());
     Arrays.setAll(monitor.fullSpeedReadings, _ -> reader.readVarLong());
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       monitor.errorCounts.put(reader.readVarInt(), (int) reader.readSignedVarLong());
     }
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      TrackedPort tracked =
-          new TrackedPort(
-              PortReading.readFrom(reader),
-              PortReading.readFrom(reader),
-              reader.readVarInt(),
-              reader.readVarLong());
-      monitor.trackedPorts.put(tracked.latest.port(), tracked);
+      TrackedPort tracked = TrackedPort.readFrom(reader, version);
+      monitor.trackedPorts.put(tracked.latest().port(), tracked);
+    }
+    if (version > 1) {
+      monitor.usualLoads.readFrom(reader);
     }
     return monitor;
   }

@@ -20,13 +20,23 @@ record PortReading(int port, long timeMs, InterfaceCounters counters) {
     return counters.speedBps() == other.counters.speedBps() && isUp() == other.isUp();
   }
 
-  /** Returns the sum of the available error counters, which wraps like them. */
-  int countErrors() {
-    return getOrZero(counters.inputErrors()) + getOrZero(counters.outputErrors());
+  boolean hasSameCounts(PortReading other) {
+    return counters.inputOctets() == other.counters.inputOctets()
+        && counters.outputOctets() == other.counters.outputOctets()
+        && countErrors() == other.countErrors();
   }
 
-  private static int getOrZero(int counter) {
-    return counter == InterfaceCounters.UNAVAILABLE ? 0 : counter;
+  double getSpeedGbps() {
+    return (double) counters.speedBps() / 1e9;
+  }
+
+  PortReading withPort(int newPort) {
+    return new PortReading(newPort, timeMs, counters);
+  }
+
+  /** Returns the input errors, or 0 if that counter is unavailable. */
+  int countErrors() {
+    return counters.inputErrors() == InterfaceCounters.UNAVAILABLE ? 0 : counters.inputErrors();
   }
 
   void writeTo(BinaryWriter writer) {

@@ -22,6 +22,11 @@ public record PortTraffic(
   /** Samples are timed by their arrival, which is too imprecise for a shorter interval. */
   private static final long MIN_INTERVAL_MS = 900;
 
+  /** A lower share of lost packets slows TCP too little to take a link out of service. */
+  public static final double MIN_LOSS_RATE = 5e-4;
+
+  private static final int MIN_ERROR_COUNT = 20;
+
   /** Returns nothing if the port was down, or its counters were reset or are unavailable. */
   static Optional<PortTraffic> subtractReadings(
       PortReading earlier, PortReading later, boolean isOutput) {
@@ -71,6 +76,22 @@ public record PortTraffic(
   public double estimateUtilizationSince(long onsetMs, double usualUtilization, double speedGbps) {
     double coveredShare = (double) (toMs - Math.max(fromMs, onsetMs)) / (double) (toMs - fromMs);
     return usualUtilization + (computeUtilization(speedGbps) - usualUtilization) / coveredShare;
+  }
+
+  boolean hasExcessErrors() {
+    return errorCount >= MIN_ERROR_COUNT && computeErrorRate() >= MIN_LOSS_RATE;
+  }
+
+  /**
+   * Returns this interval, with the mean packet size of {@code other} if it has no packet count.
+   */
+  PortTraffic estimatePacketCount(PortTraffic other) {
+    long estimate =
+        Math.round((double) octetCount / (double) other.octetCount * (double) other.packetCount);
+    return packetCount > 0
+        ? this
+        : new PortTraffic(
+            directedLink, fromMs, toMs, octetCount, estimate, errorCount, discardCount);
   }
 
   public double computeErrorRate() {

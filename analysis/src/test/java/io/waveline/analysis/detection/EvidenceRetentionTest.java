@@ -1,0 +1,76 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.slowLink;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Evidence and alarms across export gaps, route flaps and topology changes. */
+class EvidenceRetentionTest {
+  private static final String UPLINK = TestFabric.getUplinkId(2, 1);
+
+  /** Gives about three flows a window a timeout, so that an alarm takes several windows. */
+  private static final Consumer<TestFabric.Flow> WEAK_FAULT =
+      flow ->
+          flow.durationMs +=
+              (flow.sendsDataOver(UPLINK) && flow.key.sourcePort() % 40 == 0) ? 400 : 0;
+
+  private final TestFabric fabric = new TestFabric().runWindows(24, HEALTHY);
+
+  @Test
+  void namesAFaultSoonAfterTheExportGapInWhichItBegan() {
+    fabric.silentRack = 2;
+    fabric.runWindows(30, slowLink(UPLINK)).silentRack = -1;
+    assertThat(fabric.runWindows(6, slowLink(UPLINK)).listAlarmChanges())
+        .containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void namesAWeakFaultWhoseRoutesFlap() {
+    flapRoutes(12, 1, WEAK_FAULT);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void keepsOneAlarmThroughRouteFlaps() {
+    fabric.runWindows(3, slowLink(UPLINK));
+    flapRoutes(3, 4, slowLink(UPLINK));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void namesAWeakFaultWhileHostsAreAdded() {
+    for (int window = 0; window < 24; window++) {
+      fabric.runWindows(1, WEAK_FAULT).idleHostCount++;
+    }
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void keepsAnAlarmWhileTheFeedLacksTheRoutesOfASpine() {
+    Consumer<TestFabric.Flow> fault =
+        TestFabric.slowFlows(
+            flow ->
+                flow.sendsDataOver(UPLINK) && flow.destination / TestFabric.HOSTS_PER_RACK == 2);
+    fabric.runWindows(4, fault);
+    for (boolean isStated : List.of(false, true)) {
+      IntStream.range(0, TestFabric.RACK_COUNT)
+          .forEach(rack -> fabric.setSpineRouteStated(1, rack, isStated));
+      assertThat(fabric.runWindows(20, fault).listAlarmChanges())
+          .containsExactly(UPLINK + " raised");
+    }
+  }
+
+  private void flapRoutes(
+      int flapCount, int withdrawnWindowCount, Consumer<TestFabric.Flow> fault) {
+    for (int flap = 0; flap < flapCount; flap++) {
+      fabric.drainUplink(2, 1);
+      fabric.runWindows(withdrawnWindowCount, fault).undrainUplink(2, 1);
+      fabric.runWindows(2, fault);
+    }
+  }
+}
