@@ -8,6 +8,7 @@ import io.waveline.analysis.checkpoint.Section;
 import io.waveline.analysis.coverage.WindowCoverage;
 import io.waveline.analysis.detection.baseline.ExportProfile;
 import io.waveline.analysis.detection.baseline.FabricRates;
+import io.waveline.analysis.detection.baseline.LearnedWindow;
 import io.waveline.analysis.detection.baseline.NullModel;
 import io.waveline.analysis.detection.baseline.Screen;
 import io.waveline.analysis.detection.exporters.ExporterModels;
@@ -339,9 +340,9 @@ public final class Detector {
               window.histograms, 1 - FabricRates.getLearningRate(state.rates().getAge() + 1));
     }
     if (state.rates().getAge() > 0 || scoredCount > 0 || window.histograms.isEmpty()) {
-      BitSet frozenLinks = inference.getFrozenLinks();
-      frozenLinks.or(lifecycle.getAdvisedLinks());
-      learnLinks(observation, frozenLinks);
+      LearnedWindow learned = inference.describeLearning(state.hosts());
+      learned.frozenLinks().or(lifecycle.getAdvisedLinks());
+      learnLinks(observation, learned);
       if (isHealthy) {
         if (isWarmingUp()
             || healthyShare
@@ -360,7 +361,8 @@ public final class Detector {
   /**
    * A drained link keeps its baseline for its return, and begins one with its first scored flows.
    */
-  private void learnLinks(Observation observation, BitSet frozenLinks) {
+  private void learnLinks(Observation observation, LearnedWindow learned) {
+    BitSet frozenLinks = learned.frozenLinks();
 
     for (int link = context.topology().getHostCount();
         link < context.topology().getLinkCount();
@@ -373,6 +375,9 @@ public final class Detector {
         frozenLinks.set(link);
       }
     }
+    BitSet restoredLinks = state.references().advanceWindow(context.topology(), learned);
+    state.watchlist().restartCandidates(restoredLinks);
+    frozenLinks.or(restoredLinks);
     state
         .hosts()
         .learnWindow(observation.counts(), model, state.baselines(), frozenLinks, parallelism);

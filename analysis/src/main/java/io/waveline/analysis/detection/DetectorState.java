@@ -10,6 +10,7 @@ import io.waveline.analysis.detection.baseline.FabricRates;
 import io.waveline.analysis.detection.baseline.HostOffsets;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.RecentTraffic;
+import io.waveline.analysis.detection.baseline.ReferenceBaselines;
 import io.waveline.analysis.detection.baseline.RemovedBaselines;
 import io.waveline.analysis.detection.inference.SwitchEvidence;
 import io.waveline.analysis.detection.inference.Watchlist;
@@ -31,6 +32,7 @@ record DetectorState(
     Watchlist watchlist,
     HostOffsets hosts,
     LinkBaselines baselines,
+    ReferenceBaselines references,
     RemovedBaselines removed,
     StoppedLinks stopped) {
 
@@ -43,6 +45,7 @@ record DetectorState(
   private static final Section WATCHLIST = new Section("watchlist", 2);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
+  private static final Section REFERENCES = new Section("reference_baselines", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 1);
 
@@ -56,6 +59,10 @@ record DetectorState(
   static DetectorState readFrom(Checkpoint checkpoint, WindowContext context) {
     Topology topology = context.topology();
     Topology previous = context.previousTopology();
+    HostOffsets hosts =
+        checkpoint
+            .readSection(HOSTS, HostOffsets::readFrom)
+            .orElseGet(() -> new HostOffsets(previous.getHostCount()));
     DetectorState state =
         new DetectorState(
             checkpoint.readSection(TRAFFIC, RecentTraffic::readFrom).orElseGet(RecentTraffic::new),
@@ -74,12 +81,13 @@ record DetectorState(
                             .readSection(OpenAlarms.SECTION, OpenAlarms::readFrom)
                             .map(Watchlist::restoreAlarms))
                 .orElseGet(Watchlist::new),
-            checkpoint
-                .readSection(HOSTS, HostOffsets::readFrom)
-                .orElseGet(() -> new HostOffsets(previous.getHostCount())),
+            hosts,
             checkpoint
                 .readSection(BASELINES, LinkBaselines::readFrom)
                 .orElseGet(() -> new LinkBaselines(previous.getLinkCount())),
+            checkpoint
+                .readSection(REFERENCES, ReferenceBaselines::readFrom)
+                .orElseGet(() -> ReferenceBaselines.create(hosts)),
             checkpoint
                 .readSection(REMOVED, RemovedBaselines::readFrom)
                 .orElseGet(RemovedBaselines::new),
@@ -107,6 +115,7 @@ record DetectorState(
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);
     checkpoint.writeSection(HOSTS, hosts::writeTo);
+    checkpoint.writeSection(REFERENCES, references::writeTo);
     parallelism.runTasks(
         () -> checkpoint.writeSection(EXPORTS, exports::writeTo),
         () -> checkpoint.writeSection(WATCHLIST, watchlist::writeTo),
@@ -131,6 +140,7 @@ record DetectorState(
         watchlist,
         moved.hosts(),
         moved.baselines(),
+        references.changeTopology(previous, current, moved.hosts()),
         removed,
         stopped.changeTopology(previous, current));
   }

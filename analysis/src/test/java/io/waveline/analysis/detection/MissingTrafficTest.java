@@ -11,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Most records are one sampled packet, and a blocked flow leaves none, or rarely a SYN. */
 class MissingTrafficTest {
@@ -42,6 +44,26 @@ class MissingTrafficTest {
     fabric.runWindows(24, HEALTHY);
     assertThat(fabric.listAlarmChanges())
         .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void raisesAnotherAlarmIfABlackholeReturnsUnrepaired(boolean isRepaired) {
+    Consumer<Flow> blackhole = dropFlows(flow -> flow.crosses(UPLINK));
+    fabric.runWindows(8, blackhole).drainUplink(2, 1);
+    fabric.runWindows(50, blackhole).undrainUplink(2, 1);
+    fabric.runWindows(12, isRepaired ? HEALTHY : blackhole);
+    List<String> changes = List.of(UPLINK + " raised", UPLINK + " DRAINED", UPLINK + " raised");
+    assertThat(fabric.listAlarmChanges()).isEqualTo(changes.subList(0, isRepaired ? 2 : 3));
+  }
+
+  @Test
+  void raisesAnAlarmForABlackholeThatBeganInIncompleteWindows() {
+    Consumer<Flow> blackhole = dropFlows(flow -> flow.crosses(UPLINK));
+    fabric.silentRack = 0;
+    fabric.runWindows(14, blackhole).silentRack = -1;
+    assertThat(fabric.runWindows(10, blackhole).listAlarmChanges())
+        .containsExactly(UPLINK + " raised");
   }
 
   @Test

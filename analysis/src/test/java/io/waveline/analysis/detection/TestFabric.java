@@ -423,7 +423,7 @@ final class TestFabric {
           Device.ofHost(
               "idle" + index,
               "",
-              IpAddress.ofIpv4((10 << 24) + 100 + index % 100 + (index / 100 << 16))));
+              IpAddress.ofIpv4((10 << 24) + 100 + index % 100 + ((index / 100) << 16))));
       builder.addLink(
           new Link("idle" + index, "idle" + index, 1, "rack0", FIRST_IDLE_IFINDEX + index, 10));
     }

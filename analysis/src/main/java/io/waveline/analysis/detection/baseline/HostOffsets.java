@@ -150,6 +150,33 @@ public final class HostOffsets {
     return links;
   }
 
+  /**
+   * Returns the most octaves by which an offset of {@code link} is below {@code other}'s; 0 for a
+   * core link.
+   */
+  double computeFall(int link, HostOffsets other) {
+    int fall = 0;
+    for (int index = 2 * link; index < Math.min(2 * link + 2, offsets.length); index++) {
+      fall = Math.max(fall, other.offsets[index] - offsets[index]);
+    }
+    return (double) fall / UNITS_PER_OCTAVE;
+  }
+
+  /** Raises the offsets of a host link to at most {@code maxFall} octaves below {@code other}'s. */
+  void limitFall(int link, HostOffsets other, double maxFall) {
+    for (int index = 2 * link; index < Math.min(2 * link + 2, offsets.length); index++) {
+      offsets[index] =
+          (short)
+              Math.max(offsets[index], other.offsets[index] - (int) (maxFall * UNITS_PER_OCTAVE));
+    }
+  }
+
+  HostOffsets copyOffsets() {
+    HostOffsets copy = new HostOffsets(offsets.length / 2);
+    System.arraycopy(offsets, 0, copy.offsets, 0, offsets.length);
+    return copy;
+  }
+
   public void copyLink(HostOffsets source, int sourceLink, int targetLink) {
     System.arraycopy(source.offsets, 2 * sourceLink, offsets, 2 * targetLink, 2);
   }

@@ -202,6 +202,44 @@ public final class LinkBaselines {
     }
   }
 
+  double getOutlierRate(int directedLink, int band) {
+    float exposure = getMeanExposure(directedLink, band);
+    return exposure > 0 ? getMeanOutlierCount(directedLink, band) / exposure : 0;
+  }
+
+  /**
+   * Lowers the outlier rates of {@code link} to those of the only link of {@code reference}, or the
+   * fabric's.
+   */
+  void limitOutliers(int link, LinkBaselines reference, NullModel model) {
+    for (int direction = 0; direction < 2; direction++) {
+      for (int band = 0; band < BAND_COUNT; band++) {
+        double rate =
+            Math.max(reference.getOutlierRate(direction, band), model.getFabricRate(band));
+        limitMean(
+            2 * link + direction,
+            OUTLIERS + band,
+            rate * getMeanExposure(2 * link + direction, band));
+      }
+    }
+  }
+
+  /**
+   * Lowers the arrivals and the load of {@code link} to those of the only link of {@code
+   * reference}.
+   */
+  void limitTraffic(int link, LinkBaselines reference) {
+    for (int direction = 0; direction < 2; direction++) {
+      limitMean(2 * link + direction, ARRIVALS, reference.getMean(direction, ARRIVALS));
+      limitMean(2 * link + direction, UTILIZATION, reference.getMean(direction, UTILIZATION));
+    }
+  }
+
+  private void limitMean(int directedLink, int column, double maxMean) {
+    means[column][directedLink] =
+        Float.floatToFloat16((float) Math.min(getMean(directedLink, column), maxMean) / SCALE);
+  }
+
   private float getMean(int directedLink, int column) {
     return Float.float16ToFloat(means[column][directedLink]) * SCALE;
   }

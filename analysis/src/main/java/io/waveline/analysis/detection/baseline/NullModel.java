@@ -96,6 +96,11 @@ public final class NullModel {
     return bandRates[band] * getTolerance(link, band);
   }
 
+  /** Returns the rate of {@code band} on a typical link, without tolerance. */
+  double getFabricRate(int band) {
+    return bandRates[band];
+  }
+
   /** Returns the share of a typical link's scored flows that are outliers, without tolerance. */
   double getTailRate() {
     return bandRates[Severity.MILD] + bandRates[Severity.MEDIUM] + bandRates[Severity.SEVERE];

@@ -99,7 +99,7 @@ public final class RemovedBaselines {
         .reduce(current.getLinkCount(), Math::max);
   }
 
-  private static int findSuccessor(Topology previous, int link, Topology current) {
+  static int findSuccessor(Topology previous, int link, Topology current) {
     Cable cable = Cable.of(previous, link);
     int sameId = current.findLink(previous.getLinkId(link));
     return IntStream.of(2 * sameId, 2 * sameId + 1)

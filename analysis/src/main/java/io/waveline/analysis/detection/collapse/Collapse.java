@@ -16,7 +16,9 @@ import java.util.stream.LongStream;
  * The counts of a directed link since most of its packet-sampled records disappeared.
  *
  * @param usualCount the records of a window before the onset
- * @param isRerouted whether the routes have taken traffic off the link
+ * @param usualProbeCount the {@link RouteProbes} that crossed the link before the onset; {@link
+ *     #UNMEASURED} at first, and 0 if it cannot be known
+ * @param isRerouted whether routes, or a long gap in the records, may account for the collapse
  * @param selectiveWindowCount the windows in which the parallel links kept their connections, and
  *     this one lost both those whose data and those whose ACKs the hashes assign to it
  * @param attemptWindowCount the windows with a sampled connection attempt
@@ -25,6 +27,7 @@ import java.util.stream.LongStream;
 record Collapse(
     long onsetMs,
     float usualCount,
+    float usualProbeCount,
     boolean isRerouted,
     int selectiveWindowCount,
     int attemptWindowCount,
@@ -51,6 +54,8 @@ record Collapse(
   /** Either sign of a blackhole must show in this many windows. */
   private static final int MIN_WINDOW_COUNT = 3;
 
+  private static final float UNMEASURED = -1;
+
   static boolean hasCollapsed(int directedLink, Observation observation) {
     float usualCount = getUsualCount(directedLink, observation);
     // A link in series with one that just has enough records may have slightly fewer.
@@ -64,6 +69,7 @@ record Collapse(
     return new Collapse(
         observation.context().startMs(),
         getUsualCount(directedLink, observation),
+        UNMEASURED,
         false,
         0,
         0,
@@ -73,22 +79,52 @@ record Collapse(
         0);
   }
 
-  /** Returns whether the routes sent more over the link before the onset than after it or now. */
-  boolean hasLostRoutes(int directedLink, Observation observation) {
+  boolean isUnmeasured() {
+    return usualProbeCount == UNMEASURED;
+  }
+
+  /** Returns the collapse with its {@link #usualProbeCount}. */
+  Collapse measureRoutes(int directedLink, Observation observation) {
+    if (!isUnmeasured()) {
+      return this;
+    }
     RoutingView routing = observation.context().routing();
     RouteProbes probes = new RouteProbes(routing, directedLink);
     long exportMs = observation.getSliceLatencyMs(directedLink >> 1);
-    if (onsetMs - exportMs < routing.getFromMs()) {
-      return true;
+    return withProbeCount(
+        onsetMs - exportMs < routing.getFromMs()
+            ? 0
+            : LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs)
+                .mapToDouble(timeMs -> probes.countCrossings(Math.max(routing.getFromMs(), timeMs)))
+                .max()
+                .orElseThrow());
+  }
+
+  Collapse withProbeCount(double probeCount) {
+    return new Collapse(
+        onsetMs,
+        usualCount,
+        (float) probeCount,
+        isRerouted,
+        selectiveWindowCount,
+        attemptWindowCount,
+        recordCount,
+        missingCount,
+        attemptCount,
+        expectedAttemptCount);
+  }
+
+  /**
+   * Returns whether the routes send the usual traffic over the link, at {@code sinceMs} and now.
+   */
+  boolean hasUsualRoutes(int directedLink, long sinceMs, Observation observation) {
+    if (usualProbeCount <= 0) {
+      return false;
     }
-    double countBefore =
-        LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs)
-            .mapToDouble(timeMs -> probes.countCrossings(Math.max(routing.getFromMs(), timeMs)))
-            .max()
-            .orElseThrow();
-    return Math.min(
-            probes.countCrossings(onsetMs), probes.countCrossings(observation.context().getEndMs()))
-        <= MIN_ROUTED_SHARE * countBefore;
+    RoutingView routing = observation.context().routing();
+    RouteProbes probes = new RouteProbes(routing, directedLink);
+    return LongStream.of(Math.max(routing.getFromMs(), sinceMs), observation.context().getEndMs())
+        .allMatch(timeMs -> probes.countCrossings(timeMs) > MIN_ROUTED_SHARE * usualProbeCount);
   }
 
   /** A collapse without a blackhole also ends when the baseline has learned it. */
@@ -110,6 +146,7 @@ record Collapse(
     return new Collapse(
         onsetMs,
         usualCount,
+        usualProbeCount,
         isRerouted || !observation.context().routing().isRouted(directedLink),
         selectiveWindowCount + (isSelective ? 1 : 0),
         attemptWindowCount + (hasAttempts ? 1 : 0),
@@ -120,7 +157,11 @@ record Collapse(
   }
 
   Collapse markRerouted() {
-    return new Collapse(onsetMs, usualCount, true, 0, 0, 0, 0, 0, 0);
+    return new Collapse(onsetMs, usualCount, usualProbeCount, true, 0, 0, 0, 0, 0, 0);
+  }
+
+  Collapse restartAt(long timeMs) {
+    return new Collapse(timeMs, usualCount, usualProbeCount, false, 0, 0, 0, 0, 0, 0);
   }
 
   boolean isBlackhole() {
@@ -216,6 +257,7 @@ record Collapse(
     writer
         .writeLong(onsetMs)
         .writeFloat(usualCount)
+        .writeFloat(usualProbeCount)
         .writeBoolean(isRerouted)
         .writeVarLong(selectiveWindowCount)
         .writeVarLong(attemptWindowCount)
@@ -225,10 +267,11 @@ record Collapse(
         .writeFloat(expectedAttemptCount);
   }
 
-  static Collapse readFrom(BinaryReader reader) {
+  static Collapse readFrom(BinaryReader reader, int version) {
     return new Collapse(
         reader.readLong(),
         reader.readFloat(),
+        version == 1 ? UNMEASURED : reader.readFloat(),
         reader.readBoolean(),
         reader.readVarInt(),
         reader.readVarInt(),

@@ -8,8 +8,10 @@ import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +32,8 @@ public final class MissingTraffic {
 
   /** Bounds the work of a window in which the links of whole switches collapse. */
   private static final int MAX_PROBED_LINK_COUNT = 16;
+
+  private static final int MAX_RECHECKED_LINK_COUNT = 8;
 
   /** The links that an older collapse began with may have left the set for reasons of their own. */
   private static final long MAX_AGE_MS = 45_000;
@@ -63,6 +67,10 @@ public final class MissingTraffic {
         collapses.computeIfAbsent(link, key -> Collapse.create(key, observation));
       }
     }
+    measureRoutes(observation);
+    if (observation.coverage().isComplete()) {
+      restartReturnedLinks(observation);
+    }
     int probedCount = 0;
     for (Map.Entry<Integer, Collapse> entry : collapses.entrySet()) {
       Collapse next = entry.getValue().addWindow(entry.getKey(), observation);
@@ -70,11 +78,19 @@ public final class MissingTraffic {
           next.isBlackhole()
               && !entry.getValue().isBlackhole()
               && !observation.getTopology().isHostLink(entry.getKey() >> 1);
-      probedCount += isNew ? 1 : 0;
+      if (isNew) {
+        next =
+            ++probedCount > MAX_PROBED_LINK_COUNT
+                ? next.withProbeCount(0)
+                : next.measureRoutes(entry.getKey(), observation);
+      }
+      boolean isUnobserved =
+          !next.isBlackhole()
+              && !observation.coverage().isComplete()
+              && observation.context().startMs() - next.onsetMs() >= MAX_AGE_MS / 2;
       entry.setValue(
-          isNew
-                  && (probedCount > MAX_PROBED_LINK_COUNT
-                      || next.hasLostRoutes(entry.getKey(), observation))
+          (isUnobserved
+                  || (isNew && !next.hasUsualRoutes(entry.getKey(), next.onsetMs(), observation)))
               ? next.markRerouted()
               : next);
     }
@@ -94,6 +110,66 @@ public final class MissingTraffic {
           }
         });
     return conclusions;
+  }
+
+  /** Measures the routes from before each onset while the routing view still has them. */
+  private void measureRoutes(Observation observation) {
+    collapses.tailMap(2 * observation.getTopology().getHostCount()).entrySet().stream()
+        .filter(entry -> entry.getValue().isUnmeasured())
+        .limit(MAX_RECHECKED_LINK_COUNT)
+        .forEach(
+            entry -> entry.setValue(entry.getValue().measureRoutes(entry.getKey(), observation)));
+  }
+
+  /**
+   * A collapse that outlasts the drain or gap that accounted for it begins anew. Core links are
+   * probed in turns.
+   */
+  private void restartReturnedLinks(Observation observation) {
+    long startMs = observation.context().startMs();
+    List<Map.Entry<Integer, Collapse>> pending = new ArrayList<>();
+    for (Map.Entry<Integer, Collapse> entry : collapses.entrySet()) {
+      Collapse collapse = entry.getValue();
+      if (collapse.isRerouted() && observation.getTopology().isHostLink(entry.getKey() >> 1)) {
+        entry.setValue(collapse.restartAt(startMs));
+      } else if (collapse.isRerouted()
+          && collapse.usualProbeCount() > 0
+          && observation.context().routing().isRouted(entry.getKey())) {
+        pending.add(entry);
+      }
+    }
+    for (int index = 0; index < Math.min(pending.size(), MAX_RECHECKED_LINK_COUNT); index++) {
+      Map.Entry<Integer, Collapse> entry =
+          pending.get(
+              Math.floorMod(
+                  startMs / Windows.LENGTH_MS * MAX_RECHECKED_LINK_COUNT + index, pending.size()));
+      int link = entry.getKey();
+      if (entry.getValue().isRerouted()
+          && entry
+              .getValue()
+              .hasUsualRoutes(
+                  link, startMs - observation.getSliceLatencyMs(link >> 1), observation)) {
+        restartSeries(link, entry.getValue().onsetMs(), observation);
+      }
+    }
+  }
+
+  /** Restarts the collapse of {@code firstLink} and the connected ones with the same onset. */
+  private void restartSeries(int firstLink, long onsetMs, Observation observation) {
+    List<Integer> links = new ArrayList<>(List.of(firstLink));
+    BitSet restartedLinks = new BitSet();
+    while (!links.isEmpty()) {
+      for (int link : listAdjacentLinks(links.removeLast(), observation.getTopology()).toArray()) {
+        Collapse collapse = collapses.get(link);
+        if (collapse != null
+            && !restartedLinks.get(link)
+            && Math.abs(collapse.onsetMs() - onsetMs) <= MAX_ONSET_DIFFERENCE_MS) {
+          collapses.put(link, collapse.restartAt(observation.context().startMs()));
+          restartedLinks.set(link);
+          links.add(link);
+        }
+      }
+    }
   }
 
   /**
@@ -166,10 +242,10 @@ public final class MissingTraffic {
         (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
   }
 
-  public static MissingTraffic readFrom(BinaryReader reader) {
+  public static MissingTraffic readFrom(BinaryReader reader, int version) {
     MissingTraffic traffic = new MissingTraffic();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      traffic.collapses.put(reader.readVarInt(), Collapse.readFrom(reader));
+      traffic.collapses.put(reader.readVarInt(), Collapse.readFrom(reader, version));
     }
     return traffic;
   }

@@ -26,6 +26,7 @@ final class Assessor {
   private static final int MAX_RECURRING_QUIET_WINDOWS = 3;
 
   private static final int MIN_SETTLED_OBJECTION_COUNT = 2;
+  private static final int REVIEW_INTERVAL_WINDOWS = 6;
 
   private record SampledSuspect(WindowEvidence evidence, Suspect suspect, List<LinkFlow> flows) {
     FitBudget.Demand createDemand() {
@@ -67,11 +68,7 @@ final class Assessor {
                 evidences.stream()
                     .filter(evidence -> isSuspect(evidence.candidate, observation))
                     .toList(),
-                evidence ->
-                    new SampledSuspect(
-                        evidence,
-                        Suspects.describeSuspect(evidence, queues, watchlist, observation),
-                        Objects.requireNonNull(evidence.candidate.sample).listFlows()));
+                evidence -> sampleSuspect(evidence, queues, watchlist, observation));
     Map<Integer, Integer> flowCounts =
         FitBudget.allocateFlowCounts(
             suspects.stream().map(SampledSuspect::createDemand).toList(),
@@ -98,8 +95,39 @@ final class Assessor {
         .toList();
   }
 
+  /** Attributes the slow flows of the open alarms whose turn it is in this window. */
+  static List<Assessment> reviewAlarms(
+      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+    long windowIndex = observation.context().startMs() / Windows.LENGTH_MS;
+    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
+    return observation
+        .parallelism()
+        .mapElements(
+            evidences.stream()
+                .filter(
+                    evidence ->
+                        evidence.candidate.alarm != null
+                            && evidence.candidate.sample != null
+                            && (windowIndex + evidence.candidate.link) % REVIEW_INTERVAL_WINDOWS
+                                == 0)
+                .toList(),
+            evidence -> {
+              SampledSuspect sampled = sampleSuspect(evidence, queues, watchlist, observation);
+              return assessSuspect(sampled, sampled.flows.size(), observation);
+            });
+  }
+
+  private static SampledSuspect sampleSuspect(
+      WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
+    return new SampledSuspect(
+        evidence,
+        Suspects.describeSuspect(evidence, queues, watchlist, observation),
+        Objects.requireNonNull(evidence.candidate.sample).listFlows());
+  }
+
   private static boolean isSuspect(Candidate candidate, Observation observation) {
     return candidate.sample != null
+        && candidate.alarm == null
         && candidate.getScore() >= Hypotheses.computeSuspectScore(observation.getTopology())
         && candidate.quietWindowCount
             <= (candidate.episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0);

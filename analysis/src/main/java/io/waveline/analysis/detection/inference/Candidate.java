@@ -60,7 +60,7 @@ public final class Candidate {
   /** The highest utilization of the present congestion. */
   float peakUtilization;
 
-  /** The flows from which the cause is attributed, while the link has a score but no alarm. */
+  /** The flows from which the cause is attributed, while the link has a score. */
   @Nullable LinkSample sample;
 
   /** While the link has an alarm: what was seen, and the causes that were ruled out. */

@@ -1,7 +1,10 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.attribution.causes.Cause;
+import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.baseline.FabricRates;
+import io.waveline.analysis.detection.baseline.HostOffsets;
+import io.waveline.analysis.detection.baseline.LearnedWindow;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.Screen;
 import io.waveline.analysis.detection.lifecycle.Lifecycle;
@@ -17,6 +20,11 @@ import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Advances the watchlist by one complete window: localizes, accumulates and attributes. */
 public final class Inference {
@@ -48,6 +56,8 @@ public final class Inference {
   private final Lifecycle lifecycle;
   private final List<Assessment> assessments;
   private final BitSet frozenLinks = new BitSet();
+  private final BitSet changedLinks = new BitSet();
+  private final BitSet acceptedLinks = new BitSet();
   private final BitSet tiedLinks = new BitSet();
 
   public Inference(
@@ -79,6 +89,7 @@ public final class Inference {
     observation.parallelism().forEachElement(evidences, this::accumulateEvidence);
     evidences.forEach(this::advanceLifecycle);
     SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation);
+    Assessor.reviewAlarms(evidences, watchlist, observation).forEach(Inference::applyReview);
     assessments = Assessor.assessCandidates(evidences, watchlist, observation);
 
     assessments.forEach(this::applyAssessment);
@@ -87,9 +98,37 @@ public final class Inference {
     evidences.forEach(this::retainOrDismiss);
   }
 
-  /** Returns the links whose counts in this window must not enter their baseline. */
-  public BitSet getFrozenLinks() {
-    return frozenLinks;
+  /** Returns what the baselines and the offsets of {@code hosts} may learn from this window. */
+  public LearnedWindow describeLearning(HostOffsets hosts) {
+    Map<Integer, WindowEvidence> evidenceByLink =
+        assessments.stream()
+            .collect(
+                Collectors.toMap(
+                    assessment -> assessment.getCandidate().link, Assessment::evidence));
+    return new LearnedWindow(
+        observation.counts(),
+        observation.model(),
+        observation.baselines(),
+        hosts,
+        frozenLinks,
+        changedLinks,
+        acceptedLinks,
+        lifecycle::isImpaired,
+        this::isBusy,
+        link ->
+            Stream.ofNullable(evidenceByLink.get(link))
+                .flatMap(evidence -> evidence.members.stream())
+                .flatMapToInt(member -> IntStream.of(member.flow.record.hops()))
+                .map(hop -> hop >> 2));
+  }
+
+  private boolean isBusy(int link) {
+    double usualUtilization =
+        Math.max(
+            observation.capacities().getUsualUtilization(2 * link),
+            observation.capacities().getUsualUtilization(2 * link + 1));
+    return usualUtilization * Math.max(1, observation.model().getLoadFactor())
+        >= Incasts.FLOOD_UTILIZATION;
   }
 
   public Reports createReports() {
@@ -115,6 +154,17 @@ public final class Inference {
     if (isObsolete || isNewHost) {
       candidate.resetEvidence();
     }
+  }
+
+  /**
+   * A slow service leaves flows that show the link to be healthy; a slow host or a queue does not.
+   */
+  private static void applyReview(Assessment review) {
+    Objects.requireNonNull(review.getCandidate().alarm)
+        .addReview(
+            review.isCovered()
+                && review.hasObjection(Cause.Category.SERVICE)
+                && review.findObjection().orElseThrow().computeLogOdds() < 0);
   }
 
   private void applyAssessment(Assessment assessment) {
@@ -233,6 +283,25 @@ public final class Inference {
         && !evidence.findLocation().isSingleLink();
   }
 
+  /**
+   * Counts a window in which the candidate differs from its baseline, and returns whether that
+   * stays frozen. The time in which a full queue or missing records hide a fault does not count.
+   */
+  private boolean extendFreeze(Candidate candidate, boolean isSignificant) {
+    if (candidate.isCongested() && candidate.peakUtilization >= Incasts.FLOOD_UTILIZATION) {
+      candidate.frozenWindowCount = 0;
+    }
+    if (!observation.coverage().isCovered(candidate.link)) {
+      return true;
+    }
+    candidate.frozenWindowCount++;
+    if (!candidate.isCongested() && !isSignificant) {
+      return candidate.frozenWindowCount <= MAX_UNDECIDED_WINDOWS;
+    }
+    acceptedLinks.set(candidate.link, candidate.frozenWindowCount == MAX_FROZEN_WINDOWS + 1);
+    return candidate.frozenWindowCount <= MAX_FROZEN_WINDOWS;
+  }
+
   private void retainOrDismiss(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
     if (lifecycle.isImpaired(candidate.link)) {
@@ -244,19 +313,21 @@ public final class Inference {
     BaselineChange change = new BaselineChange(candidate, observation);
     int age = observation.baselines().getAge(candidate.link);
     double minEvidence = age < BaselineChange.MATURE_AGE ? FREEZE_EVIDENCE : FREEZE_EVIDENCE / 2;
+    double changeEvidence = change.computeChangeEvidence();
+    boolean isSignificant =
+        candidate.getScore() >= Hypotheses.computeThreshold(observation.getTopology());
+    changedLinks.set(
+        candidate.link,
+        age >= MIN_FROZEN_AGE
+            && isSignificant
+            && CountCause.CHRONIC_SLOWNESS.isRuledOut(changeEvidence));
     boolean hasChanged =
-        (age >= MIN_FROZEN_AGE
-                && !change.isHostDrift()
-                && change.computeChangeEvidence() >= minEvidence)
+        (age >= MIN_FROZEN_AGE && !change.isHostDrift() && changeEvidence >= minEvidence)
             || (change.isStartUpFault() && candidate.priority >= MIN_RETAINED_PRIORITY);
-    int maxFrozenCount =
-        candidate.isCongested()
-                || candidate.getScore() >= Hypotheses.computeThreshold(observation.getTopology())
-            ? MAX_FROZEN_WINDOWS
-            : MAX_UNDECIDED_WINDOWS;
+
     boolean isFrozen =
         (hasChanged || (candidate.isCongested() && age >= MIN_FROZEN_AGE))
-            && (isUnresolvedFault(evidence) || ++candidate.frozenWindowCount <= maxFrozenCount);
+            && (isUnresolvedFault(evidence) || extendFreeze(candidate, isSignificant));
     candidate.isChanging = isFrozen && candidate.getScore() >= CAUSE_EVIDENCE;
     if (isFrozen) {
       frozenLinks.set(candidate.link);

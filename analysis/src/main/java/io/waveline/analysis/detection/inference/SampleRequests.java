@@ -60,6 +60,11 @@ final class SampleRequests {
         links.add(rank.getKey());
       }
     }
+    // Alarms are reviewed only with samples that no suspect needs.
+    candidates.stream()
+        .filter(candidate -> candidate.alarm != null && !candidate.alarm.isRecovering())
+        .limit(Math.max(0, FULL_SAMPLE_COUNT - links.size()))
+        .forEach(candidate -> links.add(candidate.link));
     double scale = computeScale(links.size());
     return links.stream().map(link -> createRequest(link, scale, observation)).toList();
   }

@@ -46,7 +46,7 @@ public final class SwitchEvidence {
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 
-  private static final Section MISSING = new Section("missing_traffic", 1);
+  private static final Section MISSING = new Section("missing_traffic", 2);
 
   private final DeficitMonitor deficits;
   private final MissingTraffic missingTraffic;
@@ -196,7 +196,7 @@ public final class SwitchEvidence {
                 .orElseGet(DeficitMonitor::new),
             checkpoint.readAnyVersion(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
             checkpoint
-                .readSection(MISSING, MissingTraffic::readFrom)
+                .readAnyVersion(MISSING, MissingTraffic::readFrom)
                 .orElseGet(MissingTraffic::new));
     checkpoint
         .readSection(LOADS, SwitchEvidence::readLoads)

@@ -316,6 +316,18 @@ public final class Watchlist {
         .forEach((link, alarm) -> candidates.computeIfAbsent(link, Candidate::new).alarm = alarm);
   }
 
+  /** Discards the evidence of {@code links}, which refers to the baselines that they had before. */
+  public void restartCandidates(BitSet links) {
+    links.stream()
+        .mapToObj(candidates::get)
+        .filter(Objects::nonNull)
+        .forEach(
+            candidate -> {
+              candidate.resetEvidence();
+              candidate.frozenWindowCount = 0;
+            });
+  }
+
   public boolean hasOpenAlarm(int link) {
     Candidate candidate = candidates.get(link);
     return candidate != null && candidate.alarm != null;

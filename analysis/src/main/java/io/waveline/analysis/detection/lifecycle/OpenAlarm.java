@@ -22,7 +22,11 @@ public final class OpenAlarm {
   /** A withdrawal of fewer windows is a route flap, and not a drain. */
   private static final int DRAIN_WINDOWS = 6;
 
+  /** The consecutive reviews that another cause must win to end the alarm. */
+  private static final int MIN_LOST_REVIEW_COUNT = 4;
+
   private final Recovery recovery;
+  private int lostReviewCount;
 
   /** Consecutive windows in which the link was withdrawn and no traffic met the fault. */
   private int drainedWindowCount;
@@ -47,13 +51,24 @@ public final class OpenAlarm {
     return recovery.isRecovering();
   }
 
+  /** Takes in a new attribution of the link's slow flows. */
+  public void addReview(boolean hasOtherCause) {
+    lostReviewCount = hasOtherCause ? lostReviewCount + 1 : 0;
+  }
+
   /** Takes in one complete window and returns the reason to supersede the alarm, if any. */
   @Nullable AlarmReason advanceWindow(
       WindowEvidence evidence, LinkPorts ports, Observation observation) {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
     if (!isWithdrawn(evidence, observation)) {
       drainedWindowCount = 0;
-      return recovery.advanceWindow(evidence, isAwaitingCounters(), observation);
+      boolean isExplained =
+          lostReviewCount >= MIN_LOST_REVIEW_COUNT
+              && !evidence.candidate.hasSwitchEvidence
+              && !isAwaitingCounters();
+      return isExplained
+          ? AlarmReason.RELOCALIZED
+          : recovery.advanceWindow(evidence, isAwaitingCounters(), observation);
     }
     RoutingView routing = observation.context().routing();
     int link = evidence.candidate.link;
@@ -108,7 +123,7 @@ public final class OpenAlarm {
 
   public void writeTo(BinaryWriter writer) {
     recovery.writeTo(writer);
-    writer.writeVarLong(drainedWindowCount).writeVarLong(portFaults);
+    writer.writeVarLong(drainedWindowCount).writeVarLong(portFaults).writeVarLong(lostReviewCount);
   }
 
   public static OpenAlarm readFrom(BinaryReader reader, int version) {
@@ -116,6 +131,7 @@ public final class OpenAlarm {
     alarm.drainedWindowCount = reader.readVarInt();
     if (version > 1) {
       alarm.portFaults = reader.readVarInt();
+      alarm.lostReviewCount = reader.readVarInt();
     }
     return alarm;
   }

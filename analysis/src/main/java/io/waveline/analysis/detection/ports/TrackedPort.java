@@ -27,7 +27,10 @@ record TrackedPort(
 
   TrackedPort addReading(PortReading reading) {
     return new TrackedPort(
-        previous, latest, reading, reading.hasSameSpeed(latest) ? speedSinceMs : reading.timeMs());
+        /* oldest= */ previous,
+        /* previous= */ latest,
+        /* latest= */ reading,
+        reading.hasSameSpeed(latest) ? speedSinceMs : reading.timeMs());
   }
 
   TrackedPort withPort(int port) {

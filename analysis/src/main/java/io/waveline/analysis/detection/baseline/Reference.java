@@ -1,0 +1,243 @@
+package io.waveline.analysis.detection.baseline;
+
+import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
+
+import io.waveline.analysis.detection.rounds.Codecs;
+import io.waveline.analysis.detection.scoring.FastLog;
+import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The baseline that a link had before it began to learn slow flows, and how far it may depart from
+ * it.
+ */
+final class Reference {
+  /** The departure of the outlier rates, in nats per window, that would be named as a step. */
+  private static final float MIN_RATE_LIMIT = 1.5f;
+
+  /** The same for the fall of a host's offset, in octaves. */
+  static final float MIN_OFFSET_LIMIT = 1;
+
+  /** A healthy link's rates drift by this factor beyond the tolerance of the null model. */
+  private static final double DRIFT_FACTOR = 1.25;
+
+  /**
+   * The learned windows in which a baseline and a host's offsets converge on an accepted change.
+   */
+  private static final int SETTLING_WINDOWS = 3 * FabricRates.MEMORY_WINDOWS;
+
+  /** Raised limits are kept for an hour after the latest departure. */
+  private static final int RETENTION_WINDOWS = 720;
+
+  /**
+   * The windows after a restoration in which the link's slow flows show the links that share them.
+   */
+  private static final int SPREADING_WINDOWS = 4;
+
+  /**
+   * The shares of the recent outlier rate that are tested for a cause that lasts and one that has
+   * ended.
+   */
+  private static final double LASTING_SHARE = 0.7;
+
+  private static final double ENDED_SHARE = 0.2;
+  private static final double ENDED_EVIDENCE = 8;
+  private static final float RECENT_RETENTION = 0.875f;
+
+  /** Has one link. */
+  private final LinkBaselines baseline;
+
+  private float rateLimit = MIN_RATE_LIMIT;
+  private float offsetLimit = MIN_OFFSET_LIMIT;
+
+  /** Whether attribution has had its full time for the departure, and found no link fault. */
+  private boolean isAccepted;
+
+  private int settlingWindowCount;
+  private int spreadingWindowCount;
+  private int retainedWindowCount;
+
+  /** By direction: the decayed sums of the learned windows' outliers and records. */
+  private final float[] recentOutlierCounts = new float[2];
+
+  private final float[] recentRecordCounts = new float[2];
+
+  /**
+   * By direction: the cumulative sum of the evidence that most of the recent outliers have ceased.
+   */
+  private final float[] endScores = new float[2];
+
+  Reference(LinkBaselines baselines, int link) {
+    this(new LinkBaselines(1));
+    baseline.copyLink(baselines, link, 0, false);
+  }
+
+  private Reference(LinkBaselines baseline) {
+    this.baseline = baseline;
+  }
+
+  boolean isAccepted() {
+    return isAccepted;
+  }
+
+  boolean isSpreading() {
+    return spreadingWindowCount > 0;
+  }
+
+  /** Counts a window without a departure, and returns whether the reference can be discarded. */
+  boolean countIdleWindow() {
+    return settlingWindowCount == 0 && retainedWindowCount-- <= 0;
+  }
+
+  /** Lets the baseline learn the link's present slow flows, and records the traffic before them. */
+  void acceptChange(int link, LinkBaselines baselines, NullModel model) {
+    if (!isAccepted) {
+      baselines.limitOutliers(link, baseline, model);
+      baseline.copyLink(baselines, link, 0, false);
+    }
+    isAccepted = true;
+    settlingWindowCount = SETTLING_WINDOWS;
+    clearRecentCounts();
+  }
+
+  /** Takes in one window, and returns whether it has restored the link's baseline. */
+  boolean advanceWindow(int link, LearnedWindow window, HostOffsets referenceOffsets) {
+    boolean isFrozen = window.frozenLinks().get(link);
+    boolean isBusy = window.isBusyLink().test(link);
+    double departure = computeDeparture(link, isBusy ? Severity.SEVERE : Severity.MILD, window);
+    double offsetFall = window.hosts().computeFall(link, referenceOffsets);
+    spreadingWindowCount = Math.max(0, spreadingWindowCount - 1);
+    if (detectEnd(link, window)
+        && (departure >= MIN_RATE_LIMIT || offsetFall >= MIN_OFFSET_LIMIT)) {
+      rateLimit = MIN_RATE_LIMIT;
+      offsetLimit = MIN_OFFSET_LIMIT;
+      restoreBaseline(link, window, referenceOffsets, 0);
+      return true;
+    }
+    if (settlingWindowCount > 0) {
+      settlingWindowCount -= isFrozen ? 0 : 1;
+      rateLimit = (float) (MIN_RATE_LIMIT + 2 * departure);
+      offsetLimit = (float) (MIN_OFFSET_LIMIT + offsetFall);
+      return false;
+    }
+    if (offsetFall >= offsetLimit && !isBusy) {
+      offsetLimit = (float) (offsetFall + MIN_OFFSET_LIMIT / 2);
+      restoreBaseline(link, window, referenceOffsets, 0);
+      return true;
+    }
+    if (departure >= rateLimit) {
+      rateLimit = (float) (2 * departure);
+      restoreBaseline(
+          link, window, referenceOffsets, isAccepted ? offsetLimit - MIN_OFFSET_LIMIT : 0);
+      return true;
+    }
+    return false;
+  }
+
+  void restoreRates(int link, LearnedWindow window) {
+    window.baselines().limitOutliers(link, baseline, window.model());
+  }
+
+  private void restoreBaseline(
+      int link, LearnedWindow window, HostOffsets referenceOffsets, double maxOffsetFall) {
+    restoreRates(link, window);
+    window.hosts().limitFall(link, referenceOffsets, maxOffsetFall);
+    if (isAccepted) {
+      // If the accepted cause was traffic, attribution must see its rise again.
+      window.baselines().limitTraffic(link, baseline);
+    }
+    isAccepted = maxOffsetFall > 0;
+    settlingWindowCount = 0;
+    spreadingWindowCount = SPREADING_WINDOWS;
+    retainedWindowCount = RETENTION_WINDOWS;
+    clearRecentCounts();
+  }
+
+  /** Returns the evidence against the reference that a window at the baseline's rates gives. */
+  private double computeDeparture(int link, int firstBand, LearnedWindow window) {
+    double evidence = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      for (int band = firstBand; band < BAND_COUNT; band++) {
+        double rate =
+            Math.max(
+                baseline.getOutlierRate(direction, band), window.model().getBandRate(link, band));
+        double exposure = window.baselines().getMeanExposure(2 * link + direction, band);
+        double count = window.baselines().getMeanOutlierCount(2 * link + direction, band);
+        if (exposure > 0) {
+          evidence +=
+              FastLog.computeExcessEvidence(count, DRIFT_FACTOR * rate * exposure)
+                  / window.model().getDispersion(link, band);
+        }
+      }
+    }
+    return evidence;
+  }
+
+  /** Advances {@link #endScores}, and returns whether the outliers of a direction have ceased. */
+  private boolean detectEnd(int link, LearnedWindow window) {
+    for (int direction = 0; direction < 2; direction++) {
+      float recordCount = window.counts().getExposure(link, direction, Severity.MILD);
+      float outlierCount = 0;
+      for (int band = 0; band < BAND_COUNT; band++) {
+        outlierCount += window.counts().getOutlierCount(link, direction, band);
+      }
+      double expectedCount =
+          recordCount * recentOutlierCounts[direction] / (recentRecordCounts[direction] + 1);
+      double logRatio =
+          (LASTING_SHARE - ENDED_SHARE) * expectedCount
+              - outlierCount * FastLog.log(LASTING_SHARE / ENDED_SHARE);
+      endScores[direction] =
+          (float)
+              Math.max(
+                  0,
+                  endScores[direction]
+                      + logRatio / window.model().getDispersion(link, Severity.MILD));
+      if (!window.frozenLinks().get(link) && endScores[direction] < ENDED_EVIDENCE / 4) {
+        recentOutlierCounts[direction] =
+            RECENT_RETENTION * recentOutlierCounts[direction] + outlierCount;
+        recentRecordCounts[direction] =
+            RECENT_RETENTION * recentRecordCounts[direction] + recordCount;
+      }
+    }
+    boolean hasEnded = Math.max(endScores[0], endScores[1]) >= ENDED_EVIDENCE;
+    if (hasEnded) {
+      clearRecentCounts();
+    }
+    return hasEnded;
+  }
+
+  private List<float[]> listRecentCounts() {
+    return List.of(recentOutlierCounts, recentRecordCounts, endScores);
+  }
+
+  private void clearRecentCounts() {
+    listRecentCounts().forEach(counts -> Arrays.fill(counts, 0));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    baseline.writeTo(writer);
+    writer
+        .writeFloat(rateLimit)
+        .writeFloat(offsetLimit)
+        .writeBoolean(isAccepted)
+        .writeVarLong(settlingWindowCount)
+        .writeVarLong(spreadingWindowCount)
+        .writeVarLong(retainedWindowCount);
+    listRecentCounts().forEach(counts -> Codecs.writeFloats(writer, counts));
+  }
+
+  static Reference readFrom(BinaryReader reader) {
+    Reference reference = new Reference(LinkBaselines.readFrom(reader));
+    reference.rateLimit = reader.readFloat();
+    reference.offsetLimit = reader.readFloat();
+    reference.isAccepted = reader.readBoolean();
+    reference.settlingWindowCount = reader.readVarInt();
+    reference.spreadingWindowCount = reader.readVarInt();
+    reference.retainedWindowCount = reader.readVarInt();
+    reference.listRecentCounts().forEach(counts -> Codecs.readFloats(reader, counts));
+    return reference;
+  }
+}

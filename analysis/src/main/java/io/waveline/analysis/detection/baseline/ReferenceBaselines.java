@@ -1,0 +1,123 @@
+package io.waveline.analysis.detection.baseline;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Bounds what baselines and host offsets learn by their older past. One that departs too far from
+ * its {@link Reference}, or whose learned cause ends, is restored. A fault that grew slowly or
+ * behind another cause thus becomes a step, which inference examines like any other.
+ */
+public final class ReferenceBaselines {
+  /** From this age on a baseline is a reference, and from half of it on it can be restored. */
+  private static final int REFERENCE_AGE = 48;
+
+  /** A host's offset may differ from its reference by this many octaves without consequence. */
+  private static final double OFFSET_SLACK = Reference.MIN_OFFSET_LIMIT / 2;
+
+  private final HostOffsets offsets;
+
+  /** By link. The reference of any other link is the fabric's rate. */
+  private final Map<Integer, Reference> references = new TreeMap<>();
+
+  private ReferenceBaselines(HostOffsets offsets) {
+    this.offsets = offsets;
+  }
+
+  /** Returns references that begin with the present {@code hosts}. */
+  public static ReferenceBaselines create(HostOffsets hosts) {
+    return new ReferenceBaselines(hosts.copyOffsets());
+  }
+
+  /** Call this before the window is learned. Returns the links whose baselines it has restored. */
+  public BitSet advanceWindow(Topology topology, LearnedWindow window) {
+    BitSet departedLinks = findDepartedLinks(topology, window);
+    departedLinks.stream()
+        .forEach(
+            link -> references.computeIfAbsent(link, _ -> new Reference(window.baselines(), link)));
+    BitSet restoredLinks = new BitSet();
+    BitSet crossedLinks = new BitSet();
+    references.forEach(
+        (link, reference) -> {
+          if (window.acceptedLinks().get(link)) {
+            reference.acceptChange(link, window.baselines(), window.model());
+          }
+          if (reference.isSpreading()) {
+            window.listCrossedLinks().apply(link).forEach(crossedLinks::set);
+          }
+          if (!window.isImpairedLink().test(link)
+              && window.baselines().getAge(link) >= REFERENCE_AGE / 2) {
+            restoredLinks.set(link, reference.advanceWindow(link, window, offsets));
+          }
+        });
+    // The other links of the slow flows have learned them too, and would explain them.
+    references.forEach(
+        (link, reference) -> {
+          if (crossedLinks.get(link) && !reference.isAccepted()) {
+            reference.restoreRates(link, window);
+          }
+        });
+    departedLinks.or(window.frozenLinks());
+    references
+        .entrySet()
+        .removeIf(
+            entry -> !departedLinks.get(entry.getKey()) && entry.getValue().countIdleWindow());
+    return restoredLinks;
+  }
+
+  /** Also lets the reference offsets follow hosts that are new or have become faster. */
+  private BitSet findDepartedLinks(Topology topology, LearnedWindow window) {
+    BitSet links = (BitSet) window.changedLinks().clone();
+    links.or(window.acceptedLinks());
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      if (window.baselines().getAge(link) >= REFERENCE_AGE || references.containsKey(link)) {
+        offsets.limitFall(link, window.hosts(), OFFSET_SLACK);
+        if (window.model().hasExcess(link)
+            || window.hosts().computeFall(link, offsets) > OFFSET_SLACK) {
+          links.set(link);
+        }
+      } else if (topology.isHostLink(link)) {
+        offsets.copyLink(window.hosts(), link, link);
+      }
+    }
+    return links;
+  }
+
+  /** Returns the references for the new topology, whose host offsets are {@code hosts}. */
+  public ReferenceBaselines changeTopology(Topology previous, Topology current, HostOffsets hosts) {
+    ReferenceBaselines moved = create(hosts);
+    for (int link = 0; link < previous.getHostCount(); link++) {
+      int target = RemovedBaselines.findSuccessor(previous, link, current);
+      if (target != Topology.NONE && current.isHostLink(target >> 1)) {
+        moved.offsets.copyLink(offsets, link, target >> 1);
+      }
+    }
+    references.forEach(
+        (link, reference) -> {
+          int target = RemovedBaselines.findSuccessor(previous, link, current);
+          if (target != Topology.NONE && (target & 1) == 0) {
+            moved.references.put(target >> 1, reference);
+          }
+        });
+    return moved;
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    offsets.writeTo(writer);
+    writer.writeList(
+        references.entrySet(),
+        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
+  }
+
+  public static ReferenceBaselines readFrom(BinaryReader reader) {
+    ReferenceBaselines baselines = new ReferenceBaselines(HostOffsets.readFrom(reader));
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      baselines.references.put(reader.readVarInt(), Reference.readFrom(reader));
+    }
+    return baselines;
+  }
+}
