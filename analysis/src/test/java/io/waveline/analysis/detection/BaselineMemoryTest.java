@@ -5,6 +5,7 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.analysis.verdict.Findings;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,19 @@ class BaselineMemoryTest {
         .runWindows(6, HEALTHY)
         .runWindows(20, TestFabric.delayFlows(1, flow -> flow.hasHost(HOST)));
     assertThat(fabric.listAlarmChanges()).containsExactly(HOST_LINK + " raised");
+  }
+
+  @Test
+  void learnsAServiceThatStaysSlowWithoutExaminingItAgain() {
+    fabric.runWindows(
+        250, slowFlows(flow -> flow.destination == HOST && flow.key.destinationPort() == 80));
+    List<Findings> findings =
+        fabric.verdicts.stream().map(verdict -> verdict.window().findings()).toList();
+    assertThat(findings.subList(55, 145)).doesNotContain(Findings.NONE);
+    assertThat(findings.subList(175, 300))
+        .filteredOn(Findings.NONE::equals)
+        .hasSizeGreaterThan(110);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @ParameterizedTest

@@ -13,12 +13,6 @@ import org.junit.jupiter.api.Test;
 class EvidenceRetentionTest {
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
 
-  /** Gives about three flows a window a timeout, so that an alarm takes several windows. */
-  private static final Consumer<TestFabric.Flow> WEAK_FAULT =
-      flow ->
-          flow.durationMs +=
-              (flow.sendsDataOver(UPLINK) && flow.key.sourcePort() % 40 == 0) ? 400 : 0;
-
   private final TestFabric fabric = new TestFabric().runWindows(24, HEALTHY);
 
   @Test
@@ -31,7 +25,7 @@ class EvidenceRetentionTest {
 
   @Test
   void namesAWeakFaultWhoseRoutesFlap() {
-    flapRoutes(12, 1, WEAK_FAULT);
+    flapRoutes(12, 1, EvidenceRetentionTest::addRareTimeouts);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
   }
 
@@ -45,7 +39,7 @@ class EvidenceRetentionTest {
   @Test
   void namesAWeakFaultWhileHostsAreAdded() {
     for (int window = 0; window < 24; window++) {
-      fabric.runWindows(1, WEAK_FAULT).idleHostCount++;
+      fabric.runWindows(1, EvidenceRetentionTest::addRareTimeouts).idleHostCount++;
     }
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
   }
@@ -63,6 +57,35 @@ class EvidenceRetentionTest {
       assertThat(fabric.runWindows(20, fault).listAlarmChanges())
           .containsExactly(UPLINK + " raised");
     }
+  }
+
+  @Test
+  void keepsTheAdvisoryOfAnUnreachableHostWhosePeersGiveUp() {
+    for (int callerStride : List.of(1, 25)) {
+      fabric.runWindows(
+          30,
+          flow -> {
+            flow.isStalled = flow.destination == 20 && flow.key.sourcePort() % callerStride == 0;
+            // A flow that ended long ago is not exported.
+            flow.endMs = (flow.hasHost(20) && !flow.isStalled) ? 0 : flow.endMs;
+          });
+      assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+          .containsExactly("HOST_OR_LINK [host20] raised");
+    }
+  }
+
+  @Test
+  void recoversAfterTheFabricHasLostMostOfItsRecords() {
+    fabric
+        .runWindows(4, slowLink(UPLINK))
+        .runWindows(30, flow -> flow.endMs = flow.key.sourcePort() % 30 == 0 ? flow.endMs : 0);
+    assertThat(fabric.listAlarmChanges())
+        .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
+  }
+
+  /** Gives about three flows a window a timeout, so that an alarm takes several windows. */
+  private static void addRareTimeouts(TestFabric.Flow flow) {
+    flow.durationMs += (flow.sendsDataOver(UPLINK) && flow.key.sourcePort() % 40 == 0) ? 400 : 0;
   }
 
   private void flapRoutes(

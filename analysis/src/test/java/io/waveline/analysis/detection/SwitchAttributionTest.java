@@ -84,6 +84,16 @@ class SwitchAttributionTest {
   }
 
   @Test
+  void anAlarmFromDeficitsOutlastsTopologyChanges() {
+    fabric.spinesExport = true;
+    fabric.runWindows(10, HEALTHY).runWindows(6, SwitchAttributionTest::losePackets);
+    for (int window = 0; window < 24; window++) {
+      fabric.runWindows(1, SwitchAttributionTest::losePackets).idleHostCount++;
+    }
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
   void deficitsAloneRaiseAnAlarmBehindAnOpaqueHashAndHoldItUntilTheyEnd() {
     fabric.spinesExport = true;
     fabric.statedHash = EcmpHash.OPAQUE;

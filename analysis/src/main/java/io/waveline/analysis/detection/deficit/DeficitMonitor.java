@@ -34,7 +34,7 @@ public final class DeficitMonitor {
   /** A lost first packet delays the later switch's record by a retransmission timeout. */
   private static final long RETRANSMISSION_MS = 1000;
 
-  private RecordMatcher matcher = new RecordMatcher();
+  private final RecordMatcher matcher = new RecordMatcher();
   private final HealthyRates rates = new HealthyRates();
   private final DeficitHistory history = new DeficitHistory();
   private DeficitQuery query =
@@ -93,7 +93,7 @@ public final class DeficitMonitor {
    * Keeps the healthy rates and the sample's size, and the located deficits if {@code keepsPaths}.
    */
   public void changeTopology(TopologyChange change, boolean keepsPaths) {
-    matcher = new RecordMatcher();
+    matcher.changeTopology(change);
     history.changeTopology(change, keepsPaths);
     query = new DeficitQuery(query.maxRecordCount(), query.priorityLimit(), List.of());
     lossySites =

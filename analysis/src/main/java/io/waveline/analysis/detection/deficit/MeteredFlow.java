@@ -1,11 +1,14 @@
 package io.waveline.analysis.detection.deficit;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.IntUnaryOperator;
 
 /**
  * One switch's record of one direction of a flow.
@@ -37,6 +40,21 @@ record MeteredFlow(
 
   long getEndMs() {
     return startMs + durationMs;
+  }
+
+  MeteredFlow changeTopology(TopologyChange change) {
+    IntUnaryOperator mapLink = link -> link == Topology.NONE ? link : change.mapDirectedLink(link);
+    return new MeteredFlow(
+        priority,
+        key,
+        change.mapSwitch(exporter),
+        mapLink.applyAsInt(ingressLink),
+        mapLink.applyAsInt(egressLink),
+        startMs,
+        durationMs,
+        packets,
+        octets,
+        isWholeConnection);
   }
 
   private byte[] encode() {

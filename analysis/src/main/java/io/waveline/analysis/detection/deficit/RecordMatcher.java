@@ -1,12 +1,15 @@
 package io.waveline.analysis.detection.deficit;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Groups the records in which several switches count the same part of a flow. Every record waits
@@ -74,6 +77,18 @@ final class RecordMatcher {
       }
     }
     return true;
+  }
+
+  void changeTopology(TopologyChange change) {
+    pendingRecords =
+        pendingRecords.stream()
+            .map(record -> record.changeTopology(change))
+            .filter(record -> record.exporter() != Topology.NONE)
+            .filter(
+                record ->
+                    Stream.of(record.key().source(), record.key().destination())
+                        .allMatch(address -> change.current().findHost(address) != Topology.NONE))
+            .toList();
   }
 
   int getPendingCount() {

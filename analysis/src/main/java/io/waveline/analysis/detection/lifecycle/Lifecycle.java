@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides one window's changes of alarms and advisories. An incomplete window changes no alarm. */
@@ -80,7 +81,7 @@ public final class Lifecycle {
   public void applyConclusion(WindowEvidence evidence, Conclusion conclusion) {
     Candidate candidate = evidence.candidate;
     Kind kind = conclusion.kind();
-    otherCauseLinks.set(candidate.link, kind == Kind.OTHER_CAUSE);
+    otherCauseLinks.set(candidate.link, kind == Kind.OTHER_CAUSE && canShowOtherCause(evidence));
     if (kind == Kind.OTHER_CAUSE
         || kind == Kind.UNDECIDED
         || candidate.alarm != null
@@ -102,6 +103,13 @@ public final class Lifecycle {
         && (kind == Kind.SWITCH || location.links().stream().noneMatch(watchlist::hasOpenAlarm))) {
       proposals.add(Proposal.create(candidate, kind, conclusion, location, topology));
     }
+  }
+
+  /** Peers that give up on an unreachable host say nothing about the cause, but its port does. */
+  private boolean canShowOtherCause(WindowEvidence evidence) {
+    return watchlist.switches.describePorts(evidence.candidate.link, topology).isDown()
+        || IntStream.range(0, 2)
+            .noneMatch(direction -> Recovery.hasLostFlows(evidence, direction, observation));
   }
 
   /** Returns whether {@code link} must stay a candidate and keep its baseline unchanged. */

@@ -62,13 +62,14 @@ public final class OpenAlarm {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
     if (!isWithdrawn(evidence, observation)) {
       drainedWindowCount = 0;
+      boolean isUnobserved = isAwaitingCounts(evidence.candidate.link, observation);
       boolean isExplained =
           lostReviewCount >= MIN_LOST_REVIEW_COUNT
               && !evidence.candidate.hasSwitchEvidence
-              && !isAwaitingCounters();
+              && !isUnobserved;
       return isExplained
           ? AlarmReason.RELOCALIZED
-          : recovery.advanceWindow(evidence, isAwaitingCounters(), observation);
+          : recovery.advanceWindow(evidence, isUnobserved, observation);
     }
     RoutingView routing = observation.context().routing();
     int link = evidence.candidate.link;
@@ -80,14 +81,15 @@ public final class OpenAlarm {
   }
 
   /**
-   * Healthy flows refute port errors only if slow flows raised the alarm, and never a reduced
-   * speed.
+   * Healthy flows refute port errors or deficits only if slow flows raised the alarm, and never a
+   * reduced speed.
    */
-  private boolean isAwaitingCounters() {
+  private boolean isAwaitingCounts(int link, Observation observation) {
     boolean isFromCounts =
         IntStream.range(0, 2)
             .anyMatch(direction -> getHypothesis() == Hypotheses.getWidespreadFault(direction));
-    return (isFromCounts ? portFaults : portFaults & LinkPorts.SPEED_FAULTS) != 0;
+    return (portFaults & LinkPorts.SPEED_FAULTS) != 0
+        || (isFromCounts && (portFaults != 0 || observation.coverage().hasUncoveredEnd(link)));
   }
 
   /** Returns whether the link has an unrouted direction, and no traffic meets the fault. */

@@ -149,11 +149,22 @@ final class Recovery {
 
   /** Routes can avoid a link without being withdrawn, so this is not the same as being routed. */
   static boolean hasFlows(WindowEvidence evidence, int direction, Observation observation) {
+    return observation.counts().getExposure(evidence.candidate.link, direction, Severity.STALLED)
+            > 0
+        && !hasLostFlows(evidence, direction, observation);
+  }
+
+  /**
+   * Returns whether {@code direction} has lost most of its records, beyond what the whole fabric
+   * has.
+   */
+  static boolean hasLostFlows(WindowEvidence evidence, int direction, Observation observation) {
     int link = evidence.candidate.link;
-    double exposure = observation.counts().getExposure(link, direction, Severity.STALLED);
     double usualExposure =
-        observation.baselines().getMeanExposure(2 * link + direction, Severity.STALLED);
-    return exposure > 0 && exposure >= MIN_EXPOSURE_SHARE * usualExposure;
+        observation.baselines().getMeanExposure(2 * link + direction, Severity.STALLED)
+            * Math.min(1, observation.model().getArrivalFactor());
+    return observation.counts().getExposure(link, direction, Severity.STALLED)
+        < MIN_EXPOSURE_SHARE * usualExposure;
   }
 
   void writeTo(BinaryWriter writer) {

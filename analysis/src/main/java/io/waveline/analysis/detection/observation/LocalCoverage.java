@@ -18,6 +18,7 @@ public final class LocalCoverage {
   private final FabricLayout layout;
   private final boolean isLossless;
   private final boolean isComplete;
+  private final WindowCoverage coverage;
 
   /** By switch: the records of the exporters at or below it, summed over all downward paths. */
   private final double[] counted;
@@ -26,6 +27,7 @@ public final class LocalCoverage {
 
   public LocalCoverage(Topology topology, WindowCoverage coverage) {
     this.topology = topology;
+    this.coverage = coverage;
     layout = FabricLayout.of(topology);
     counted = new double[topology.getSwitchCount()];
     missing = new double[topology.getSwitchCount()];
@@ -35,13 +37,26 @@ public final class LocalCoverage {
       IntStream.range(0, counted.length)
           .boxed()
           .sorted(Comparator.comparingInt(topology::getTier))
-          .forEachOrdered(device -> sumSubtree(device, coverage));
+          .forEachOrdered(this::sumSubtree);
     }
   }
 
   /** Returns whether enough of the link's records were counted for an alarm. */
   public boolean isCovered(int link) {
     return isLossless || getSubtreeCoverage(link) >= MIN_LINK_COVERAGE;
+  }
+
+  /** Returns whether a switch at an end of {@code link} lacks many of its own records. */
+  public boolean hasUncoveredEnd(int link) {
+    return !isLossless
+        && IntStream.of(getLowerSwitch(link), topology.getTargetDevice(2 * link))
+            .anyMatch(
+                device -> {
+                  double recordCount = (double) coverage.recordCountByDevice()[device];
+                  return recordCount
+                      < MIN_LINK_COVERAGE
+                          * (recordCount + coverage.missingRecordsByDevice()[device]);
+                });
   }
 
   /** Returns whether the window as a whole is complete. */
@@ -72,7 +87,7 @@ public final class LocalCoverage {
         : counted[device] / (counted[device] + missing[device]);
   }
 
-  private void sumSubtree(int device, WindowCoverage coverage) {
+  private void sumSubtree(int device) {
     counted[device] = coverage.recordCountByDevice()[device];
     missing[device] = coverage.missingRecordsByDevice()[device];
     for (int port = 0; port < topology.getPortCount(device); port++) {

@@ -17,8 +17,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /** The healthy throughput distribution of each peer group, pooled over earlier windows. */
 public final class PeerModel {
@@ -203,13 +205,21 @@ public final class PeerModel {
                 Math.clamp(findMedian(pooled) - findMedian(window), 0, -shift) / UNITS_PER_BIN);
   }
 
-  /** Returns the records of {@code current} per pooled record. */
+  /** Returns the records of {@code current} per pooled record of their time resolutions. */
   private double computeScale(Map<Long, float[]> current) {
     double currentCount =
         current.values().stream().map(LogThroughput::sumCounts).reduce(0f, Float::sum);
+    Set<Long> resolutions =
+        current.keySet().stream()
+            .map(key -> key & GroupKey.COARSE_TIMES)
+            .collect(Collectors.toSet());
     return currentCount
         / Math.max(
-            1, groups.values().stream().map(LogThroughput::sumCounts).reduce(0f, Float::sum));
+            1,
+            groups.entrySet().stream()
+                .filter(entry -> resolutions.contains(entry.getKey() & GroupKey.COARSE_TIMES))
+                .map(entry -> sumCounts(entry.getValue()))
+                .reduce(0f, Float::sum));
   }
 
   /**
@@ -305,10 +315,18 @@ public final class PeerModel {
     return readGroups(reader, model);
   }
 
-  /** Reads version 1 of the encoding, which has a float in place of the shifts. */
+  /**
+   * Reads version 1 of the encoding, which has a float in place of the shifts. Its groups do not
+   * separate {@link GroupKey#COARSE_TIMES}, so each is the start for both resolutions.
+   */
   public static PeerModel readFirstVersion(BinaryReader reader) {
     reader.skipBytes(Float.BYTES);
-    return readGroups(reader, new PeerModel());
+    PeerModel model = readGroups(reader, new PeerModel());
+    Map.copyOf(model.groups)
+        .forEach(
+            (key, histogram) ->
+                model.groups.putIfAbsent(key | GroupKey.COARSE_TIMES, histogram.clone()));
+    return model;
   }
 
   private static PeerModel readGroups(BinaryReader reader, PeerModel model) {
