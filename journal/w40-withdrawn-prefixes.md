@@ -24,3 +24,8 @@ On such a device, a new prefix that is dated before a discarded withdrawal, and 
 ## Test
 
 `RouteRetentionTest.churnDoesNotGrowTheSnapshotAndRepeatsStayWithoutEffect`.
+
+## Other growth
+
+The other collections of the replicated state were read for the same mistake. They are bounded by retention, or by the number of distinct links,
+devices, regions and receivers that were ever named. Routes still accumulate while no window is published, because the backlog needs them.
