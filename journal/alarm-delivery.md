@@ -11,7 +11,7 @@ skips none.
 Alertmanager resolves an alert when its end time passes. With the usual end of a few minutes, a lost
 majority would resolve every open alarm. Alerts therefore end 7 days ahead. The price is that a delayed
 request from a former leader could leave a superseded alarm firing for a week, so the refresh every 30 s also
-repeats the supersessions among the latest 100 events.
+repeated the supersessions among the latest 100 events. That delayed pages: see w71-late-pages.md.
 
 The test against the real Alertmanager found a bug that the webhook test could not: open alarms came from the
 analysis feed, without offset and publication time, so every refresh failed. The state now keeps them as

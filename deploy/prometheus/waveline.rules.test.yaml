@@ -80,3 +80,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="WavelineFabricUnmonitored"}', value: 1}
           - {labels: '{alertname="WavelineMonitoringDegraded"}', value: 1}
+  # Node b is cut off, and its gauges keep the values that they had then.
+  - interval: 1m
+    input_series:
+      - {series: 'waveline_ready{job="waveline",instance="a"}', values: 1x40}
+      - {series: 'waveline_ready{job="waveline",instance="b"}', values: 0x40}
+      - {series: 'waveline_delivery_pending_events{job="waveline",instance="a",receiver="pager"}', values: 1x40}
+      - {series: 'waveline_delivery_pending_events{job="waveline",instance="b",receiver="pager"}', values: 0x40}
+      - {series: 'waveline_window_records{job="waveline",instance="a"}', values: 0x40}
+      - {series: 'waveline_window_records{job="waveline",instance="b"}', values: 900x40}
+      - {series: 'waveline_open_advisories{job="waveline",instance="a"}', values: 0x40}
+      - {series: 'waveline_open_advisories{job="waveline",instance="b"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="WavelineDeliveryStalled"}', value: 1}
+          - {labels: '{alertname="WavelineNoRecords"}', value: 1}
+          - {labels: '{alertname="WavelineNodeNotReady"}', value: 1}

@@ -1,6 +1,7 @@
 # Alerts for the times when Waveline cannot name a degrading link. Each scrape job named
 # waveline* holds the nodes of one cluster, or standalone relays if its name contains "relay".
-# Link alarms go to Alertmanager directly.
+# Link alarms go to Alertmanager directly. A node that is not ready reports stale cluster metrics, so
+# rules on gauges that can both rise and fall exclude it.
 groups:
   - name: waveline
     rules:
@@ -35,7 +36,7 @@ groups:
         annotations:
           summary: Most windows are below 95% coverage and cannot raise an alarm.
       - alert: WavelineNoRecords
-        expr: max by (job) (waveline_window_records) == 0
+        expr: max by (job) (waveline_window_records unless on (job, instance) waveline_ready == 0) == 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -58,13 +59,15 @@ groups:
         annotations:
           summary: Missing or wrong input keeps over 5% of the links from raising an alarm.
       - alert: WavelineDeliveryStalled
-        expr: min by (job, receiver) (waveline_delivery_pending_events) > 0
+        expr: >-
+          min by (job, receiver)
+          (waveline_delivery_pending_events unless on (job, instance) waveline_ready == 0) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: Receiver {{ $labels.receiver }} has not confirmed alarm or advisory events.
       - alert: WavelineAdvisoriesOpen
-        expr: max by (job) (waveline_open_advisories) > 0
+        expr: max by (job) (waveline_open_advisories unless on (job, instance) waveline_ready == 0) > 0
         for: 30m
         labels: {severity: info}
         annotations:

@@ -125,29 +125,74 @@ class FeedDeliveryTest {
     }
   }
 
-  @Test
-  void alertmanagerFiresExactlyTheOpenAlarms() throws Exception {
+  private Process startAlertmanager(String address) throws IOException {
     TestCluster.requireProgram("prometheus-alertmanager");
-    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
     Path config =
         Files.writeString(
             directory.resolve("alertmanager.yaml"),
             "{route: {receiver: none}, receivers: [{name: none}]}");
-    Process alertmanager =
-        new ProcessBuilder(
-                "prometheus-alertmanager",
-                "--config.file=" + config,
-                "--storage.path=" + directory.resolve("alertmanager"),
-                "--web.listen-address=" + address,
-                "--cluster.listen-address=")
-            .redirectErrorStream(true)
-            .redirectOutput(directory.resolve("alertmanager.log").toFile())
-            .start();
+    return new ProcessBuilder(
+            "prometheus-alertmanager",
+            "--config.file=" + config,
+            "--storage.path=" + directory.resolve("alertmanager"),
+            "--web.listen-address=" + address,
+            "--cluster.listen-address=")
+        .redirectErrorStream(true)
+        .redirectOutput(directory.resolve("alertmanager.log").toFile())
+        .start();
+  }
+
+  private TestCluster createCluster(String address) throws IOException {
     String receivers =
         "receivers: [{name: pager, type: alertmanager, monitoring: false, url: 'http://"
             + address
             + "'}]";
-    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+    return new TestCluster(directory, 1, receivers);
+  }
+
+  /** A restarted node refreshes its alerts immediately. */
+  @Test
+  void refreshResolvesOnlyItsOwnStaleAlerts() throws Exception {
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    Process alertmanager = startAlertmanager(address);
+    try (TestCluster cluster = createCluster(address).start(0)) {
+      cluster.publishWindow(0, raise("core1"));
+      waitUntil(() -> listFiringEvents(cluster, address).size() == 1);
+      cluster.publishWindow(1, recover("core1"), raise(ODD_LINK));
+      waitUntil(
+          () -> cluster.get("/metrics").body().contains("pending_events{receiver=\"pager\"} 0.0"));
+      String openAlarm = cluster.get("/api/v1/alarms/open").body().strip();
+      cluster.stopNode(0);
+
+      String alert =
+          """
+          {"labels": {"alertname": "WavelineLinkDegraded", "cluster": "%s", "sequence": "9"},
+           "annotations": {"event": "%<s"}}""";
+      String body = "[" + alert.formatted("test") + "," + alert.formatted("other") + "]";
+      cluster.send(
+          HttpRequest.newBuilder(URI.create("http://" + address + "/api/v2/alerts"))
+              .header("Content-Type", "application/json")
+              .POST(HttpRequest.BodyPublishers.ofString(body)));
+      assertThat(listFiringEvents(cluster, address)).containsOnly(openAlarm, "test", "other");
+      cluster.start(0);
+
+      waitUntil(() -> !listFiringEvents(cluster, address).contains("test"));
+      assertThat(listFiringEvents(cluster, address)).containsOnly(openAlarm, "other");
+      assertThat(
+              cluster
+                  .send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics")))
+                  .body())
+          .contains("alertmanager_alerts_received_total{status=\"resolved\",version=\"v2\"} 2\n");
+    } finally {
+      alertmanager.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void alertmanagerFiresExactlyTheOpenAlarms() throws Exception {
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    Process alertmanager = startAlertmanager(address);
+    try (TestCluster cluster = createCluster(address).start(0)) {
       cluster.publishWindow(0, raise("core1"), raise(ODD_LINK));
       waitUntil(() -> listFiringEvents(cluster, address).size() == 2);
       cluster.publishWindow(1, recover("core1"), recover(ODD_LINK));

@@ -10,7 +10,6 @@ import io.waveline.server.views.EventViews.Description;
 import io.waveline.server.views.FabricViews.LinkView;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -35,15 +34,25 @@ record Alert(
   /** Alertmanager resolves an alert at its end, which must outlast an outage of the cluster. */
   private static final Duration FIRING_DURATION = Duration.ofDays(7);
 
+  /**
+   * Alertmanager ignores a resolution whose end is in its future. This covers the offset between
+   * synchronized clocks; {@link StaleAlertResolver} corrects the effect of a larger one.
+   */
+  private static final Duration CLOCK_MARGIN = Duration.ofSeconds(1);
+
+  static final String ALARM_NAME = "WavelineLinkDegraded";
+  static final String ADVISORY_NAME = "WavelineAdvisory";
+  static final String MONITORING_NAME = "WavelineMonitoringGap";
+
   private static final List<String> ANNOTATED_FIELDS =
       List.of("symptom", "safe_to_drain", "drain_reason", "reason");
 
   static Alert of(FeedEvent event, Description description, String clusterId, Instant now) {
     boolean isRaised = event.type() == AlarmEvent.Type.RAISED;
-    // The publishing node's clock may have been ahead; an end in the future would keep it firing.
+    Instant latest = isRaised ? now : now.minus(CLOCK_MARGIN);
     Instant published =
         Instant.ofEpochMilli(
-            Math.min(Objects.requireNonNull(event.publishedMs()), now.toEpochMilli()));
+            Math.min(Objects.requireNonNull(event.publishedMs()), latest.toEpochMilli()));
     return new Alert(
         createLabels(event, clusterId),
         createAnnotations(event, description),
@@ -52,9 +61,15 @@ record Alert(
         description.url());
   }
 
-  /** Returns an alert for each severity, of which at most that of the present status fires. */
-  static List<Alert> ofMonitoring(
-      Monitoring monitoring, String consoleUrl, String clusterId, Instant now) {
+  /**
+   * Returns the alert of {@code status}, which fires if that is the status of {@code monitoring}.
+   */
+  static Alert ofMonitoring(
+      Monitoring.Status status,
+      Monitoring monitoring,
+      String consoleUrl,
+      String clusterId,
+      Instant now) {
     Map<String, String> annotations =
         Map.of(
             "summary",
@@ -63,27 +78,29 @@ record Alert(
             monitoring.gaps().stream()
                 .map(gap -> gap.formatSummary() + ". " + gap.remedy())
                 .collect(Collectors.joining("\n")));
-    List<Alert> alerts = new ArrayList<>();
-    for (Monitoring.Status status : List.of(Monitoring.Status.DEGRADED, Monitoring.Status.NONE)) {
-      boolean isFiring = status == monitoring.status();
-      String severity = status == Monitoring.Status.NONE ? "critical" : "warning";
-      alerts.add(
-          new Alert(
-              Map.of(
-                  "alertname", "WavelineMonitoringGap", "cluster", clusterId, "severity", severity),
-              annotations,
-              isFiring ? now.toString() : null,
-              (isFiring ? now.plus(FIRING_DURATION) : now).toString(),
-              consoleUrl));
-    }
-    return alerts;
+    boolean isFiring = status == monitoring.status();
+    return new Alert(
+        createLabels(status, clusterId),
+        annotations,
+        isFiring ? now.toString() : null,
+        (isFiring ? now.plus(FIRING_DURATION) : now.minus(CLOCK_MARGIN)).toString(),
+        consoleUrl);
   }
 
-  private static Map<String, String> createLabels(FeedEvent event, String clusterId) {
+  boolean hasLabels(Map<String, String> expectedLabels) {
+    return labels.entrySet().containsAll(expectedLabels.entrySet());
+  }
+
+  static Map<String, String> createLabels(Monitoring.Status status, String clusterId) {
+    String severity = status == Monitoring.Status.NONE ? "critical" : "warning";
+    return Map.of("alertname", MONITORING_NAME, "cluster", clusterId, "severity", severity);
+  }
+
+  static Map<String, String> createLabels(FeedEvent event, String clusterId) {
     Map<String, String> labels = new TreeMap<>(Map.of("cluster", clusterId));
     switch (event) {
       case AlarmEvent alarm -> {
-        labels.put("alertname", "WavelineLinkDegraded");
+        labels.put("alertname", ALARM_NAME);
         labels.put("severity", "critical");
         labels.put("link", alarm.link());
         labels.put(
@@ -91,7 +108,7 @@ record Alert(
             Long.toString(Objects.requireNonNullElse(alarm.supersedes(), alarm.sequence())));
       }
       case AdvisoryEvent advisory -> {
-        labels.put("alertname", "WavelineAdvisory");
+        labels.put("alertname", ADVISORY_NAME);
         labels.put("severity", "warning");
         labels.put("advisory", advisory.id());
         labels.put("cause", advisory.cause().name().toLowerCase(Locale.ROOT));

@@ -1,6 +1,5 @@
 package io.waveline.server.delivery;
 
-import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
@@ -13,8 +12,8 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Sends one feed to one receiver while this node is the leader.
@@ -31,14 +30,12 @@ public final class FeedDelivery implements Closeable {
   private final Feed feed;
   private final String clusterId;
   private final DeliveryLoop loop;
+  private final StaleAlertResolver resolver;
+  private boolean hasUnverifiedEvents;
   private long nextRefreshNs = System.nanoTime();
 
   private record Progress(
-      boolean leader,
-      long cursor,
-      long lastOffset,
-      long refreshCursor,
-      List<FeedEvent> openEvents) {}
+      boolean leader, long cursor, long lastOffset, List<FeedEvent> openEvents) {}
 
   private FeedDelivery(NodeAccess node, Receiver receiver, Feed feed, String clusterId) {
     this.node = node;
@@ -46,6 +43,13 @@ public final class FeedDelivery implements Closeable {
     this.feed = feed;
     this.clusterId = clusterId;
     loop = new DeliveryLoop(receiver, this::deliverNext);
+    resolver =
+        new StaleAlertResolver(
+            node,
+            receiver,
+            clusterId,
+            feed == Feed.ALARMS ? Alert.ALARM_NAME : Alert.ADVISORY_NAME,
+            this::listOpenLabels);
   }
 
   public static FeedDelivery start(
@@ -94,44 +98,45 @@ public final class FeedDelivery implements Closeable {
                   analyzer.getControlLog().isLeader(),
                   state.getDeliveryCursor(getCursorKey()),
                   offsets.getLastOffset(),
-                  offsets.getOffset(offsets.getEventCount() - MAX_EVENTS_PER_REQUEST - 1),
                   feed.getOpenEvents(state));
             });
     if (!progress.leader()) {
       return false;
     }
     if (progress.cursor() < progress.lastOffset()) {
-      List<FeedEvent> events = loadEvents(progress.cursor());
+      List<FeedEvent> events = feed.loadEvents(node, progress.cursor(), MAX_EVENTS_PER_REQUEST);
       sendEvents(client, events);
+      hasUnverifiedEvents = true;
       node.commit(
           new Command.SetDeliveryCursor(
               getCursorKey(), Objects.requireNonNull(events.getLast().offset())));
       return true;
     }
-    if (receiver.isAlertmanager() && System.nanoTime() - nextRefreshNs >= 0) {
-      refreshAlerts(client, progress);
-      nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
+    if (receiver.isAlertmanager()) {
+      refreshAlerts(client, progress.openEvents());
     }
     return false;
   }
 
-  /**
-   * Repeats the open events and the latest supersessions. The latter undo a delayed request of a
-   * former leader, which would otherwise leave a superseded alert firing.
-   */
-  private void refreshAlerts(HttpClient client, Progress progress)
+  private void refreshAlerts(HttpClient client, List<FeedEvent> openEvents)
       throws IOException, InterruptedException {
-    Stream<FeedEvent> supersessions =
-        loadEvents(progress.refreshCursor()).stream()
-            .filter(event -> event.type() == AlarmEvent.Type.SUPERSEDED);
-    List<FeedEvent> events = Stream.concat(progress.openEvents().stream(), supersessions).toList();
-    if (!events.isEmpty()) {
-      sendEvents(client, events);
+    boolean isRefreshDue = System.nanoTime() - nextRefreshNs >= 0;
+    if (isRefreshDue) {
+      if (!openEvents.isEmpty()) {
+        sendEvents(client, openEvents);
+      }
+      nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
+    }
+    if (isRefreshDue || hasUnverifiedEvents) {
+      resolver.resolveStaleAlerts(client);
+      hasUnverifiedEvents = false;
     }
   }
 
-  private List<FeedEvent> loadEvents(long afterOffset) {
-    return feed.loadEvents(node, afterOffset, MAX_EVENTS_PER_REQUEST);
+  private List<Map<String, String>> listOpenLabels(ClusterState state) {
+    return feed.getOpenEvents(state).stream()
+        .map(event -> Alert.createLabels(event, clusterId))
+        .toList();
   }
 
   private void sendEvents(HttpClient client, List<FeedEvent> events)

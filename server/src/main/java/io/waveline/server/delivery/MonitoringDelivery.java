@@ -1,5 +1,6 @@
 package io.waveline.server.delivery;
 
+import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.monitoring.ClusterMonitoring;
@@ -10,11 +11,16 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Tells one receiver of each lasting change of the monitoring status, while this node is the
- * leader. The receiver's cursor, modulo the number of statuses, is the status that it last
- * confirmed.
+ * leader.
+ *
+ * <p>A change is committed to the target cursor before it is sent, and to the confirmed cursor
+ * afterwards, so every leader knows whether the receiver may have processed an unconfirmed request.
+ * A cursor is the change count times the number of statuses, plus the index of the status.
  */
 public final class MonitoringDelivery implements Closeable {
   private static final List<Monitoring.Status> STATUSES =
@@ -24,6 +30,8 @@ public final class MonitoringDelivery implements Closeable {
   private final Receiver receiver;
   private final String clusterId;
   private final String cursorKey;
+  private final String targetCursorKey;
+  private final StaleAlertResolver resolver;
   private final StatusFilter filter = new StatusFilter();
   private final DeliveryLoop loop;
   private long nextRefreshNs = System.nanoTime();
@@ -36,6 +44,10 @@ public final class MonitoringDelivery implements Closeable {
     this.receiver = receiver;
     this.clusterId = clusterId;
     cursorKey = receiver.getName() + "/monitoring";
+    targetCursorKey = cursorKey + "/target";
+    resolver =
+        new StaleAlertResolver(
+            node, receiver, clusterId, Alert.MONITORING_NAME, this::listOpenLabels);
     loop = new DeliveryLoop(receiver, this::deliverStatus);
   }
 
@@ -56,29 +68,71 @@ public final class MonitoringDelivery implements Closeable {
       filter.clear();
       return false;
     }
-    long cursor = node.query(analyzer -> analyzer.getState().getDeliveryCursor(cursorKey));
-    Monitoring.Status confirmed = STATUSES.get(Math.floorMod(cursor, STATUSES.size()));
+    long confirmed = node.query(analyzer -> analyzer.getState().getDeliveryCursor(cursorKey));
+    long target = node.query(analyzer -> getTargetCursor(analyzer.getState()));
     Monitoring monitoring = ClusterMonitoring.assess(node);
-    if (filter.addSample(monitoring.status(), confirmed) != confirmed) {
-      sendStatus(client, monitoring);
-      long step = Math.floorMod(STATUSES.indexOf(monitoring.status()) - cursor, STATUSES.size());
-      node.commit(new Command.SetDeliveryCursor(cursorKey, cursor + step));
-    } else if (receiver.isAlertmanager()
-        && cursor > 0
-        && monitoring.status() == confirmed
-        && System.nanoTime() - nextRefreshNs >= 0) {
-      sendStatus(client, monitoring);
+    Monitoring.Status status = filter.addSample(monitoring.status(), getStatus(target));
+    if (status != getStatus(target)) {
+      target = (getChangeCount(target) + 1) * STATUSES.size() + STATUSES.indexOf(status);
+      node.commit(new Command.SetDeliveryCursor(targetCursorKey, target));
+    }
+    if (monitoring.status() != status) {
+      return false;
+    }
+    if (confirmed < target) {
+      boolean hasSkippedChange = getChangeCount(target) - getChangeCount(confirmed) > 1;
+      sendStatus(
+          client, monitoring, hasSkippedChange ? STATUSES : List.of(getStatus(confirmed), status));
+      node.commit(new Command.SetDeliveryCursor(cursorKey, target));
+    } else if (receiver.isAlertmanager() && System.nanoTime() - nextRefreshNs >= 0) {
+      sendStatus(client, monitoring, List.of(status));
     }
     return false;
   }
 
-  private void sendStatus(HttpClient client, Monitoring monitoring)
+  /** Alertmanager gets the alerts of {@code alertStatuses} only. */
+  private void sendStatus(
+      HttpClient client, Monitoring monitoring, List<Monitoring.Status> alertStatuses)
       throws IOException, InterruptedException {
-    receiver.post(
-        client,
-        receiver.isAlertmanager()
-            ? Alert.ofMonitoring(monitoring, receiver.getConsoleUrl(), clusterId, Instant.now())
-            : new WebhookBody(clusterId, List.of(), List.of(), monitoring));
+    if (!receiver.isAlertmanager()) {
+      receiver.post(client, new WebhookBody(clusterId, List.of(), List.of(), monitoring));
+      return;
+    }
+    Instant now = Instant.now();
+    List<Alert> alerts =
+        selectGapStatuses(alertStatuses)
+            .map(
+                status ->
+                    Alert.ofMonitoring(
+                        status, monitoring, receiver.getConsoleUrl(), clusterId, now))
+            .toList();
+    if (!alerts.isEmpty()) {
+      receiver.post(client, alerts);
+    }
+    resolver.resolveStaleAlerts(client);
     nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
+  }
+
+  private List<Map<String, String>> listOpenLabels(ClusterState state) {
+    return selectGapStatuses(List.of(getStatus(getTargetCursor(state))))
+        .map(status -> Alert.createLabels(status, clusterId))
+        .toList();
+  }
+
+  /** The state of an earlier release has only the confirmed cursor. */
+  private long getTargetCursor(ClusterState state) {
+    return Math.max(state.getDeliveryCursor(targetCursorKey), state.getDeliveryCursor(cursorKey));
+  }
+
+  private static Stream<Monitoring.Status> selectGapStatuses(List<Monitoring.Status> statuses) {
+    return statuses.stream().distinct().filter(status -> status != Monitoring.Status.OK);
+  }
+
+  private static Monitoring.Status getStatus(long cursor) {
+    return STATUSES.get(Math.floorMod(cursor, STATUSES.size()));
+  }
+
+  private static long getChangeCount(long cursor) {
+    return cursor / STATUSES.size();
   }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import tools.jackson.databind.JsonNode;
 
 /** A configured destination. Only a 2xx status confirms a request; redirects are not followed. */
 public final class Receiver {
@@ -87,27 +88,48 @@ public final class Receiver {
   }
 
   void post(HttpClient client, Object body) throws IOException, InterruptedException {
-    CompletableFuture<HttpResponse<Void>> response =
-        client.sendAsync(
-            requestTemplate
-                .copy()
-                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
-                .build(),
-            HttpResponse.BodyHandlers.discarding());
+    sendRequest(
+        client,
+        requestTemplate
+            .copy()
+            .POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)))
+            .build(),
+        response -> {
+          if (!isSuccess(response.statusCode())) {
+            response.headers().firstValue("Retry-After").ifPresent(this::setRetryTime);
+          }
+          return HttpResponse.BodySubscribers.discarding();
+        });
+  }
+
+  /** Returns Alertmanager's unresolved alerts, including the silenced and inhibited ones. */
+  JsonNode fetchFiringAlerts(HttpClient client, String alertName)
+      throws IOException, InterruptedException {
+    URI url = URI.create(getTargetUrl(config) + "?filter=alertname%3D" + alertName);
+    HttpRequest request = requestTemplate.copy().uri(url).GET().build();
+    return Json.MAPPER.readTree(
+        sendRequest(client, request, HttpResponse.BodyHandlers.ofByteArray()).body());
+  }
+
+  private void setRetryTime(String retryAfter) {
+    retryTimeNs = System.nanoTime() + parseRetryAfter(retryAfter, Instant.now()).toNanos();
+  }
+
+  private static boolean isSuccess(int statusCode) {
+    return statusCode / 100 == 2;
+  }
+
+  private static <T> HttpResponse<T> sendRequest(
+      HttpClient client, HttpRequest request, HttpResponse.BodyHandler<T> bodyHandler)
+      throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<T>> response = client.sendAsync(request, bodyHandler);
     try {
       // A request's own timeout would not cover a response body that never ends.
-      HttpResponse<Void> answer = response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      int status = answer.statusCode();
-      if (status / 100 != 2) {
-        answer
-            .headers()
-            .firstValue("Retry-After")
-            .ifPresent(
-                value ->
-                    retryTimeNs =
-                        System.nanoTime() + parseRetryAfter(value, Instant.now()).toNanos());
-        throw new IOException("HTTP status " + status);
+      HttpResponse<T> answer = response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      if (!isSuccess(answer.statusCode())) {
+        throw new IOException("HTTP status " + answer.statusCode());
       }
+      return answer;
     } catch (ExecutionException failure) {
       throw new IOException(failure.getCause());
     } catch (TimeoutException timeout) {

@@ -1,6 +1,7 @@
 package io.waveline.server.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
 import io.waveline.analysis.verdict.Details;
@@ -16,11 +17,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -30,6 +34,7 @@ class MonitoringDeliveryTest {
   @Test
   void webhookHearsOfLastingGapsAndOfTheirEnd() throws Exception {
     List<String> statuses = new CopyOnWriteArrayList<>();
+    AtomicInteger statusCode = new AtomicInteger(200);
     HttpServer webhook =
         HttpServer.create(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -38,7 +43,7 @@ class MonitoringDeliveryTest {
             exchange -> {
               JsonNode body = Json.MAPPER.readTree(exchange.getRequestBody()).path("monitoring");
               statuses.add(body.path("status").asString() + body.findValuesAsString("cause"));
-              exchange.sendResponseHeaders(200, -1);
+              exchange.sendResponseHeaders(statusCode.get(), -1);
               exchange.close();
             });
     webhook.start();
@@ -68,9 +73,30 @@ class MonitoringDeliveryTest {
               ClusterMonitoring.assess(cluster.getNode(0), System.currentTimeMillis() + 31_000)
                   .status())
           .isEqualTo(Monitoring.Status.NONE);
+
+      // The webhook processes a status without confirming it, and the gap then ends.
+      statuses.clear();
+      statusCode.set(504);
+      assertThatIOException().isThrownBy(() -> takeSamples(cluster, 7));
+      statusCode.set(200);
+      cluster.publishWindow(3, createDetails("unrouted_links"));
+      takeSamples(cluster, 14);
+      assertThat(statuses).containsExactly("degraded[local_coverage]", "ok[unrouted_links]");
     } finally {
       webhook.stop(0);
     }
+  }
+
+  @Test
+  void resolutionEndsInThePastOfAClockThatIsBehind() {
+    Instant now = Instant.parse("2027-01-08T04:00:00Z");
+    Monitoring monitoring =
+        Yaml.MAPPER
+            .readerFor(Monitoring.class)
+            .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .readValue("{status: ok, gaps: []}");
+    Alert alert = Alert.ofMonitoring(Monitoring.Status.NONE, monitoring, "", "test", now);
+    assertThat(Instant.parse(alert.endsAt())).isBefore(now.minusMillis(500));
   }
 
   @Test

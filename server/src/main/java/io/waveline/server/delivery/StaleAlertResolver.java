@@ -1,0 +1,105 @@
+package io.waveline.server.delivery;
+
+import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.Command;
+import io.waveline.common.Json;
+import io.waveline.server.NodeAccess;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Resolves the alerts of one name that fire in Alertmanager although they have ended in the cluster
+ * state, as after a delayed request, a clock offset or a restore.
+ *
+ * <p>It reads before it writes, because posting a resolved alert that does not fire starts the
+ * {@code group_interval} of its aggregation group, which delays the group's next page.
+ */
+final class StaleAlertResolver {
+  private static final Logger LOG = LoggerFactory.getLogger(StaleAlertResolver.class);
+  private static final TypeReference<Map<String, String>> STRING_MAP = new TypeReference<>() {};
+
+  private final NodeAccess node;
+  private final Receiver receiver;
+  private final String clusterId;
+  private final String alertName;
+  private final Function<ClusterState, List<Map<String, String>>> listOpenLabels;
+  private boolean hasReportedFailure;
+
+  StaleAlertResolver(
+      NodeAccess node,
+      Receiver receiver,
+      String clusterId,
+      String alertName,
+      Function<ClusterState, List<Map<String, String>>> listOpenLabels) {
+    this.node = node;
+    this.receiver = receiver;
+    this.clusterId = clusterId;
+    this.alertName = alertName;
+    this.listOpenLabels = listOpenLabels;
+  }
+
+  void resolveStaleAlerts(HttpClient client) throws IOException, InterruptedException {
+    List<Alert> resolutions = excludeOpenAlerts(fetchResolutions(client));
+    if (resolutions.isEmpty()) {
+      return;
+    }
+    // This command has no effect. It is a read barrier, without which a deposed leader would
+    // resolve its successor's alerts.
+    node.commit(new Command.SetDeliveryCursor(receiver.getName(), 0));
+    resolutions = excludeOpenAlerts(resolutions);
+    if (!resolutions.isEmpty()) {
+      receiver.post(client, resolutions);
+    }
+  }
+
+  /** Returns a resolution for each firing alert. A failed read must not delay deliveries. */
+  private List<Alert> fetchResolutions(HttpClient client) throws InterruptedException {
+    try {
+      List<Alert> resolutions =
+          receiver
+              .fetchFiringAlerts(client, alertName)
+              .valueStream()
+              .filter(alert -> alert.at("/labels/cluster").asString("").equals(clusterId))
+              .filter(alert -> alert.at("/labels/alertname").asString("").equals(alertName))
+              .map(StaleAlertResolver::createResolution)
+              .toList();
+      hasReportedFailure = false;
+      return resolutions;
+    } catch (IOException | JacksonException failure) {
+      if (!hasReportedFailure) {
+        LOG.warn(
+            "cannot list the alerts of receiver {}, so stale alerts are not resolved: {}",
+            receiver.getName(),
+            failure.toString());
+      }
+      hasReportedFailure = true;
+      return List.of();
+    }
+  }
+
+  /** {@code updatedAt} is from Alertmanager's clock, so it is in its past at any clock offset. */
+  private static Alert createResolution(JsonNode alert) {
+    return new Alert(
+        Json.MAPPER.treeToValue(alert.path("labels"), STRING_MAP),
+        Json.MAPPER.treeToValue(alert.path("annotations"), STRING_MAP),
+        null,
+        alert.path("updatedAt").asString(),
+        alert.path("generatorURL").asString(""));
+  }
+
+  private List<Alert> excludeOpenAlerts(List<Alert> alerts) {
+    List<Map<String, String>> openLabels =
+        node.query(analyzer -> listOpenLabels.apply(analyzer.getState()));
+    return alerts.stream()
+        .filter(alert -> openLabels.stream().noneMatch(alert::hasLabels))
+        .toList();
+  }
+}
