@@ -50,6 +50,7 @@ public final class ModelCluster {
   public long routeWatermarkMs;
   public long committedMs = NO_TIME;
   public long receivedBatchCount;
+  public long heartbeatCount;
 
   public boolean isLookupFailing;
   public BooleanSupplier retryCondition = () -> false;
@@ -113,6 +114,11 @@ public final class ModelCluster {
     silentConnections.addAll(nodeByConnection.keySet());
     heldBatches.clear();
     forgetConnections();
+  }
+
+  /** Makes the connections that have carried batches silent, as behind a long queue. */
+  public void silenceBatchConnections() {
+    heldBatches.forEach(held -> silentConnections.add(held.connection()));
   }
 
   public List<Frame.Heartbeat> listHeartbeats() {
@@ -245,6 +251,7 @@ public final class ModelCluster {
       }
       if (frame instanceof Frame.Heartbeat heartbeat) {
         heartbeats.put(heartbeat.senderId(), heartbeat);
+        heartbeatCount++;
       }
       FrameCodec.send(
           connection,

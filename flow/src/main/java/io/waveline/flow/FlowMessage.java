@@ -263,11 +263,15 @@ public final class FlowMessage {
 
   /**
    * Orders copies of one message; the least is the one that counts. It has the fewest undecoded
-   * bytes, then a confirmed template, then the most dropped samples, then the earliest export time,
-   * then the lexicographically least bytes after the format version.
+   * bytes, then the fewest missing options, then a confirmed template, then the most dropped
+   * samples, then the earliest export time, then the lexicographically least bytes after the format
+   * version.
    */
   public int compareCopies(FlowMessage other) {
     int order = Integer.compare(getUndecodedBytes(), other.getUndecodedBytes());
+    if (order == 0 && !hasSameRecords(other)) {
+      order = Integer.compare(countMissingOptions(), other.countMissingOptions());
+    }
     if (order == 0) {
       order = Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
     }
@@ -336,6 +340,20 @@ public final class FlowMessage {
 
   public byte[] toByteArray() {
     return Arrays.copyOfRange(data, offset, offset + getLength());
+  }
+
+  /** Returns how many of the sampling interval and the boot time some record lacks. */
+  private int countMissingOptions() {
+    if (getRecordCount() == 0) {
+      return 2;
+    }
+    RecordColumns records = new RecordColumns(getRecordCount());
+    appendRecords(records);
+    boolean lacksInterval =
+        Arrays.stream(records.samplingInterval).anyMatch(interval -> interval == 0);
+    boolean lacksBootTime =
+        Arrays.stream(records.flags).anyMatch(flags -> (flags & FlowRecord.ESTIMATED_TIME) != 0);
+    return (lacksInterval ? 1 : 0) + (lacksBootTime ? 1 : 0);
   }
 
   private long getIdentityTimeMs() {

@@ -174,6 +174,20 @@ class AdmissionTest {
   }
 
   @Test
+  void copyWithoutTheSamplingIntervalOfAnOptionsRecordLoses() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    partner.accept(
+        createMessage(
+            0, 0, buildIpfixOptionsTemplate(300, 149, 4, 34, 4), buildSet(300, encode(4, 0, 64))));
+
+    partner.accept(createMessage(0, 0, TEMPLATE, DATA));
+    admission.accept(createMessage(0, 0, TEMPLATE, DATA));
+
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+  }
+
+  @Test
   void feedSpansExactlyTheWindowsFromFirstToLastRecord() throws IOException {
     List<Datagram> datagrams =
         List.of(

@@ -28,6 +28,10 @@ final class CaptureClock {
   private long errorUs;
   private long lastUpdateUs;
   private long voteStartUs;
+
+/** Since the last update, the admitted messages nearer to the system clock less the others. */
+private int systemClockLead;
+
   private volatile boolean confirmed;
   private volatile boolean isConfirmedByExportTime;
 
@@ -62,8 +66,11 @@ final class CaptureClock {
         return true;
       }
     }
-    offsetUs += Math.clamp(errorUs, -maxSlewUs, maxSlewUs);
-    return false;
+    // Slewing towards a step that the exporters contradict would adopt it gradually.
+if (!isVoting() || systemClockLead > 0) {
+      offsetUs += Math.clamp(errorUs, -maxSlewUs, maxSlewUs); }
+systemClockLead = 0;
+return false;
   }
 
   /** Returns whether a clock at {@code timeMs} is wrong, because later windows are published. */
@@ -79,6 +86,9 @@ final class CaptureClock {
     }
     if (isVoting() && message.getProtocol() != ExportProtocol.SFLOW5) {
       agreeingExporters.add(message.getExporter());
+// Most export times are rounded down to a second.
+long leadUs = (message.getExportTimeMs() / 1000 * 1000 + 500) * 1000 - (lastUpdateUs + offsetUs);
+systemClockLead += Math.abs(leadUs - errorUs) < Math.abs(leadUs) ? 1 : -1;
     }
   }
 

@@ -26,6 +26,7 @@ final class Intake implements AdmissionSink {
   static final String UNKNOWN_EXPORTER = "unknown_exporter";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
+  private static final long PAUSE_MARGIN_MS = 3_000;
   private static final long TEMPLATE_SAVE_INTERVAL_US = 1_000_000;
 
   private final AdmissionSettings settings;
@@ -44,6 +45,12 @@ final class Intake implements AdmissionSink {
   private long lastTemplateSaveUs = Long.MIN_VALUE / 2;
 
   private long datagramCount;
+  private long lastBlockEndUs = Long.MAX_VALUE;
+
+  /** The last period in which the sockets were not read, in capture time. */
+  private long pauseStartMs;
+
+  private long pauseEndMs;
   private volatile long publishedDatagramCount;
   private volatile long clockErrorUs;
   private volatile long clockOffsetUs;
@@ -85,6 +92,14 @@ final class Intake implements AdmissionSink {
       }
     }
     problems.advanceTo(block.getEndUs());
+    if (lastBlockEndUs < block.getEndUs() - PAUSE_MARGIN_MS * 1000) {
+      pauseStartMs = (lastBlockEndUs + clock.getOffsetUs()) / 1000;
+      pauseEndMs = (block.getEndUs() + clock.getOffsetUs()) / 1000;
+      LOGGER.warn(
+          "the relay read no datagram for {} ms, so those that waited may be late",
+          pauseEndMs - pauseStartMs);
+    }
+    lastBlockEndUs = block.getEndUs();
     for (Datagram datagram = block.readNext(); datagram != null; datagram = block.readNext()) {
       datagram.captureTimeUs += clock.getOffsetUs();
       admitDatagram(datagram, inventory);
@@ -183,6 +198,13 @@ final class Intake implements AdmissionSink {
 
   @Override
   public void onRefusal(Refusal refusal) {
+    if (refusal.reason() != Refusal.Reason.MALFORMED
+        && refusal.exportTimeMs() >= pauseStartMs - PAUSE_MARGIN_MS
+        && refusal.exportTimeMs() < pauseEndMs) {
+      // The delay is this relay's, not the exporter's.
+      counts.add(Refusal.Reason.LATE.getLabel(), 1, refusal.recordCount());
+      return;
+    }
     clock.recordRefusal(refusal);
     counts.add(refusal.reason().getLabel(), 1, refusal.recordCount());
     problems.reportProblem(refusal.exporter(), refusal.reason().getLabel(), refusal.detail());

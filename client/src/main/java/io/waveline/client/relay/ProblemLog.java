@@ -1,6 +1,7 @@
 package io.waveline.client.relay;
 
 import io.waveline.common.IpAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +12,12 @@ import org.slf4j.LoggerFactory;
 final class ProblemLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProblemLog.class);
   private static final long INTERVAL_US = 600_000_000;
-  private static final int MAX_PROBLEMS_PER_INTERVAL = 100;
+  private static final int MAX_PROBLEMS_PER_KIND = 100;
 
   private record Problem(IpAddress exporter, String kind) {}
 
   private final Map<Problem, String> lineByProblem = new LinkedHashMap<>();
+  private final Map<String, Integer> countByKind = new HashMap<>();
   private long intervalStartUs;
   private volatile List<String> lines = List.of();
 
@@ -23,16 +25,19 @@ final class ProblemLog {
     if (monotonicUs - intervalStartUs > INTERVAL_US) {
       intervalStartUs = monotonicUs;
       lineByProblem.clear();
+      countByKind.clear();
       lines = List.of();
     }
   }
 
   void reportProblem(IpAddress exporter, String kind, String detail) {
     Problem problem = new Problem(exporter, kind);
-    if (lineByProblem.size() < MAX_PROBLEMS_PER_INTERVAL && !lineByProblem.containsKey(problem)) {
+    if (countByKind.getOrDefault(kind, 0) < MAX_PROBLEMS_PER_KIND
+        && !lineByProblem.containsKey(problem)) {
       String line = "exporter " + exporter + ": " + kind + ": " + detail;
       LOGGER.warn("{}", line);
       lineByProblem.put(problem, line);
+      countByKind.merge(kind, 1, Integer::sum);
       lines = List.copyOf(lineByProblem.values());
     }
   }

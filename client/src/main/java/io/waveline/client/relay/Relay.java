@@ -273,7 +273,9 @@ public final class Relay implements Closeable {
   private void updateStatus(SenderState state) {
     long droppedBytes = spool.getDroppedBytes();
     if (droppedBytes > 0 && status.droppedSpoolBytes() == 0) {
-      LOGGER.warn("the spool is full or damaged, and its oldest messages are being dropped");
+      LOGGER.warn(
+          "the spool has dropped {} bytes: the oldest at its bound, or a file's end that a power loss or the disk damaged",
+          droppedBytes);
     }
     status =
         new RelayStatus(

@@ -13,7 +13,9 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.BlockingQueue;
@@ -47,6 +49,7 @@ final class UdpReceiver implements Closeable {
   private final Selector selector = Selector.open();
   private final List<DatagramChannel> channels = new ArrayList<>();
   private final List<Endpoint> endpoints = new ArrayList<>();
+  private final Set<Integer> wildcardPorts = new HashSet<>();
   private final ByteBuffer payload = ByteBuffer.allocateDirect(DatagramBlock.MAX_PAYLOAD_BYTES);
   private final BlockingQueue<DatagramBlock> filledBlocks;
   private final BlockingDeque<DatagramBlock> emptyBlocks;
@@ -157,6 +160,12 @@ final class UdpReceiver implements Closeable {
     InetSocketAddress address = endpoint.toSocketAddress();
     if (address.isUnresolved()) {
       throw new InvalidInputException("cannot resolve the listen address " + endpoint);
+    }
+    // A wildcard socket receives both IPv4 and IPv6.
+    if (address.getAddress().isAnyLocalAddress()
+        && address.getPort() != 0
+        && !wildcardPorts.add(address.getPort())) {
+      return;
     }
     try {
       int socketCount;

@@ -20,6 +20,9 @@ final class NodeSession implements Connection.Handler {
   private static final int UNREACHABLE_TICKS = 16;
   private static final int RECONNECT_TICKS = 40;
 
+  /** An earlier answer to a probe shows a slow connection, or a cut whose backoff is harmless. */
+  private static final int MIN_CUT_TICKS = 14;
+
   /** Probes continue for as long as the cluster may still wait for this sender. */
   private static final int LAST_PROBE_TICKS = 48;
 
@@ -47,7 +50,10 @@ final class NodeSession implements Connection.Handler {
   private String lastFailure = "no answer yet";
   private boolean hasAnswered;
   private boolean isIdentityRejected;
-  private boolean wasProbeAnswered;
+
+  /** The silence at the first tick after a probe was answered, or 0. */
+  private int probeAnswerTicks;
+
   private int silentTicks;
   private int ticksSinceConnecting;
 
@@ -66,16 +72,22 @@ final class NodeSession implements Connection.Handler {
       if (silentTicks < UNREACHABLE_TICKS || silentTicks % 4 == 0) {
         connect();
       }
-    } else if (Math.min(silentTicks, ticksSinceConnecting) >= RECONNECT_TICKS || wasProbeAnswered) {
+    } else if (Math.min(silentTicks, ticksSinceConnecting) >= RECONNECT_TICKS
+        || probeAnswerTicks >= MIN_CUT_TICKS) {
       reconnect("no answer for " + silentTicks * TICK_MS + " ms");
     } else if (silentTicks % PING_TICKS == 0 || isIdentityRejected) {
       sendPing();
-      if (!isIdentityRejected && silentTicks > SUSPECT_TICKS && silentTicks <= LAST_PROBE_TICKS) {
+      if (!isIdentityRejected
+          && !probe.hasAnswer()
+          && silentTicks > SUSPECT_TICKS
+          && silentTicks <= LAST_PROBE_TICKS) {
         probe.openConnection(network, endpoint);
       }
     }
-    // One tick later, because a node that was only paused answers on both connections.
-    wasProbeAnswered = probe.hasAnswer();
+    // Takes effect one tick later, because a node that was only paused answers on both connections.
+    if (probeAnswerTicks == 0 && probe.hasAnswer()) {
+      probeAnswerTicks = silentTicks;
+    }
   }
 
   /** Reconnects if the node's identity was accepted, so that it is checked again. */
@@ -199,6 +211,6 @@ final class NodeSession implements Connection.Handler {
 
   private void stopProbing() {
     probe.closeConnections();
-    wasProbeAnswered = false;
+    probeAnswerTicks = 0;
   }
 }

@@ -219,7 +219,7 @@ public final class Sender {
   public void close() {
     closed = true;
     ticker.cancel();
-    sessions.getSessions().forEach(NodeSession::close);
+    sessions.forEachSession(NodeSession::close);
   }
 
   /** Returns the end of the last window known to be published, or {@link Frame#NO_TIME}. */
@@ -256,8 +256,8 @@ public final class Sender {
 
   private void tick() {
     tickCount++;
+    sessions.forEachSession(NodeSession::tick);
     for (NodeSession session : sessions.getSessions()) {
-      session.tick();
       if (hasFlowInput && tickCount % ROUND_TRIP_TICKS == 0 && session.isResponsive()) {
         session.send(new Frame.TimedPing(loop.getMonotonicMs()));
       }
@@ -354,10 +354,9 @@ public final class Sender {
         && lastHeartbeat.state() == state) {
       return;
     }
-    NodeSession target = getLocalizer();
-    if (target == null
-        || !target.isResponsive()
-        || target.getStatus().attempt() < current.getAttempt()) {
+    Endpoint localizer = current.getNodes().get(current.getLocalizerIndex());
+    NodeSession target = sessions.acquireHeartbeatSession(localizer);
+    if (!target.isResponsive() || target.getStatus().attempt() < current.getAttempt()) {
       target = sessions.selectResponsive();
     }
     if (target != null) {
@@ -371,7 +370,7 @@ public final class Sender {
               findUnreachableOwners(current),
               siteLocator.findNearestIndex(current.getNodes()));
       target.send(lastHeartbeat);
-      if (remainingPredecessorHeartbeatCount > 0 && target.equals(getLocalizer())) {
+      if (remainingPredecessorHeartbeatCount > 0 && target.getEndpoint().equals(localizer)) {
         remainingPredecessorHeartbeatCount--;
         target.send(
             new Frame.Heartbeat(
@@ -424,7 +423,7 @@ public final class Sender {
     lookupWatchdog = new LookupWatchdog();
     dispatcher.clearPlacement();
     builder.setPlacement(null);
-    sessions.getSessions().forEach(NodeSession::revokeIdentity);
+    sessions.forEachSession(NodeSession::revokeIdentity);
   }
 
   private void recordStatus(NodeSession session, Frame.Status status) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -31,6 +32,7 @@ final class SessionPool {
   private final Map<Endpoint, NodeSession> sessions = new LinkedHashMap<>();
   private final Set<Endpoint> endpointsInUse = new HashSet<>();
   private List<Endpoint> knownEndpoints = List.of();
+  private @Nullable NodeSession heartbeatSession;
 
   SessionPool(
       List<Endpoint> seeds,
@@ -65,6 +67,25 @@ final class SessionPool {
   NodeSession acquire(Endpoint endpoint) {
     endpointsInUse.add(endpoint);
     return sessions.computeIfAbsent(endpoint, sessionFactory);
+  }
+
+  /** Returns a second session to the localizer, on which no heartbeat queues behind batches. */
+  NodeSession acquireHeartbeatSession(Endpoint localizer) {
+    if (heartbeatSession == null || !heartbeatSession.getEndpoint().equals(localizer)) {
+      if (heartbeatSession != null) {
+        heartbeatSession.close();
+      }
+      heartbeatSession = sessionFactory.apply(localizer);
+    }
+    return heartbeatSession;
+  }
+
+  /** Unlike {@link #getSessions}, includes the heartbeat session. */
+  void forEachSession(Consumer<NodeSession> action) {
+    sessions.values().forEach(action);
+    if (heartbeatSession != null) {
+      action.accept(heartbeatSession);
+    }
   }
 
   Collection<NodeSession> getSessions() {

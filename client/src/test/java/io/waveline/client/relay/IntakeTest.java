@@ -125,6 +125,58 @@ class IntakeTest {
   }
 
   @Test
+  void doesNotSlewTowardsAStepThatItRejected() {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 0);
+
+    for (int hour = 0; hour < 3; hour++) {
+      exportRecords(intake, exporter, 3_600, HOUR_US);
+    }
+
+    assertThat(recordCount).isEqualTo(5 + 3 * 3_600);
+  }
+
+  @Test
+void slewsTowardsASmallCorrectionThatExportersConfirm() {
+ Intake intake = createIntake(2_000_000, null);
+ ExportEncoder exporter = createExporter(SWITCH);
+ exportRecords(intake, exporter, 5, 2_000_000);
+
+ exportRecords(intake, exporter, 4_100, 0);
+
+ assertThat(intake.getClockErrorMs()).isZero();
+}
+
+@Test
+  void blamesNoExporterForItsOwnPause() {
+    Intake intake = createIntake(0, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 0);
+    long exportTimeUs = START_US + monotonicUs;
+    monotonicUs += 40_000_000;
+    exporter.addTemplates(exportTimeUs);
+    exporter.flush(exportTimeUs);
+
+    exportRecords(intake, exporter, 1, 0);
+
+    assertThat(counts.getSnapshot()).containsOnlyKeys("late");
+    assertThat(intake.getProblems()).isEmpty();
+  }
+
+  @Test
+  void reportsAClockOffsetAmongManyUnknownExporters() {
+    Intake intake = createIntake(HOUR_US, null);
+    for (int address = 1; address <= 150; address++) {
+      exportRecords(intake, createExporter(IpAddress.ofIpv4(address)), 1, HOUR_US);
+    }
+
+    exportRecords(intake, createExporter(SWITCH), 1, HOUR_US);
+
+    assertThat(intake.getProblems()).hasSize(101).last().asString().contains("clock_offset");
+  }
+
+  @Test
   void decodesWithTheTemplatesOfAnEarlierRun() {
     Intake first = createIntake(0, null);
     ExportEncoder exporter = createExporter(SWITCH);

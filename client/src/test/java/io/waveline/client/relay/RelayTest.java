@@ -222,6 +222,20 @@ class RelayTest {
   }
 
   @Test
+  void acceptsBothWildcardAddressesOnOnePort() throws IOException {
+    int port;
+    try (DatagramSocket socket = new DatagramSocket()) {
+      port = socket.getLocalPort();
+    }
+
+    try (UdpReceiver receiver =
+        new UdpReceiver(
+            List.of(Endpoint.parse("0.0.0.0:" + port), Endpoint.parse("[::]:" + port)), 0)) {
+      assertThat(receiver.getEndpoints()).hasSize(1);
+    }
+  }
+
+  @Test
   void secondRelayCannotShareAPort() throws IOException {
     try (Relay first = startRelay("first")) {
       RelayConfig samePort = new RelayConfig(first.getEndpoints(), null, null, null);

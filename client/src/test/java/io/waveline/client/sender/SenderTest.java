@@ -262,13 +262,31 @@ class SenderTest {
     Scenario scenario = new Scenario(1, 3);
     Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
     scenario.simulation.runFor(2_000);
+    scenario.simulation.getNetwork().isolate(List.of("sender"));
     scenario.cluster.silenceConnections();
+    scenario.simulation.runFor(7_000);
+    scenario.repairFaults();
     long batchCount = scenario.cluster.receivedBatchCount;
 
-    scenario.simulation.runFor(3_500);
+    scenario.simulation.runFor(2_000);
 
     assertThat(scenario.cluster.receivedBatchCount).isGreaterThan(batchCount);
     producer.assertAllAcknowledged();
+  }
+
+  @Test
+  void keepsASlowConnectionAndSendsHeartbeatsBesideIt() {
+    Scenario scenario = new Scenario(1, 2);
+    var _ = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
+    scenario.simulation.runFor(2_500);
+    scenario.cluster.silenceBatchConnections();
+    long batchCount = scenario.cluster.receivedBatchCount;
+    scenario.cluster.heartbeatCount = 0;
+
+    scenario.simulation.runFor(8_000);
+
+    assertThat(scenario.cluster.heartbeatCount).isGreaterThanOrEqualTo(15);
+    assertThat(scenario.cluster.receivedBatchCount).isEqualTo(batchCount);
   }
 
   @Test

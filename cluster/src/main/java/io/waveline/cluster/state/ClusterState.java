@@ -118,6 +118,14 @@ public final class ClusterState {
     return topologies.getValue(windowStartMs);
   }
 
+  /** Returns the largest route margin of the next window's settings and the scheduled ones. */
+  public long computeMaxRouteMarginMs() {
+    return settings.getVersionsFrom(getNextWindowStartMs()).values().stream()
+        .mapToLong(AnalysisSettings::computeRouteUncertaintyMs)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the topology of the next window and those scheduled after it, by first window. */
   public NavigableMap<Long, ContentHash> getUpcomingTopologies() {
     return topologies.getVersionsFrom(getNextWindowStartMs());

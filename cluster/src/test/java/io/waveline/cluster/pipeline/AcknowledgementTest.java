@@ -62,13 +62,13 @@ class AcknowledgementTest {
     deliverWindow(
         0,
         List.of(
-            createMessage(ExportProtocol.IPFIX, 0, 1, 7, countedRecords, countedUndecodedBytes)));
+            TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, countedRecords, countedUndecodedBytes)));
 
     assertThat(
             deliverWindow(
                 0,
                 List.of(
-                    createMessage(
+                    TestFabric.createCopy(
                         ExportProtocol.IPFIX, 0, 1, 7, repeatedRecords, repeatedUndecodedBytes))))
         .isEqualTo(Map.of(expected, 1));
     assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
@@ -76,11 +76,11 @@ class AcknowledgementTest {
 
   @Test
   void acknowledgesOnlyTheCountedOneOfTwoPartlyDecodedCopies() {
-    FlowMessage discarded = createMessage(ExportProtocol.IPFIX, 0, 1, 7, 1, 200);
+    FlowMessage discarded = TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, 1, 200);
 
     assertThat(
             deliverWindow(
-                0, List.of(discarded, createMessage(ExportProtocol.IPFIX, 0, 1, 7, 2, 100))))
+                0, List.of(discarded, TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, 2, 100))))
         .isEqualTo(Map.of(ACKED, 1, LATE, 1));
     assertThat(deliverWindow(0, List.of(discarded))).isEqualTo(Map.of(LATE, 1));
     assertThat(cluster.getWindowLine(0).recordCount()).isEqualTo(2);
@@ -119,31 +119,8 @@ class AcknowledgementTest {
   private static List<FlowMessage> createSflowMessages(int window, int count, long payloadHash) {
     return IntStream.rangeClosed(1, count)
         .mapToObj(
-            sequence -> createMessage(ExportProtocol.SFLOW5, window, sequence, payloadHash, 1, 0))
+            sequence -> TestFabric.createCopy(ExportProtocol.SFLOW5, window, sequence, payloadHash, 1, 0))
         .toList();
   }
 
-  private static FlowMessage createMessage(
-      ExportProtocol protocol,
-      int window,
-      int sequence,
-      long payloadHash,
-      int recordCount,
-      int undecodedBytes) {
-    IpAddress exporter = IpAddress.parse("10.1.0.0");
-    FlowMessageWriter writer =
-        new FlowMessageWriter()
-            .start(
-                protocol,
-                exporter.high(),
-                exporter.low(),
-                0,
-                0,
-                sequence,
-                getWindowStartMs(window));
-    for (int index = 0; index < recordCount; index++) {
-      writer.addRecord(new FlowRecord());
-    }
-    return writer.finish(payloadHash, 1, undecodedBytes);
-  }
 }

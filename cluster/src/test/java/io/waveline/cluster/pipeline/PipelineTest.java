@@ -6,6 +6,7 @@ import static io.waveline.client.protocol.Frame.Outcome.LATE;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.node.ObjectNode;
 
 class PipelineTest {
   @ParameterizedTest
@@ -304,5 +306,24 @@ class PipelineTest {
     cluster.waitUntil(() -> sender.exporters.fromMsByExporter().size() > RACK_COUNT);
 
     assertThat(sender.exporters.fromMsByExporter().values()).containsOnlyOnce(fromMs);
+  }
+
+  @Test
+  void tellsSendersTheRouteMarginOfScheduledSettings() {
+    PipelineCluster cluster = new PipelineCluster(1);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+    ObjectNode fields = Json.MAPPER.valueToTree(AnalysisSettings.DEFAULT);
+    AnalysisSettings slower =
+        Json.MAPPER.treeToValue(fields.put("convergence_bound_ms", 4_000), AnalysisSettings.class);
+
+    cluster
+        .getAnalyzer(0)
+        .getStateLog()
+        .propose(new Command.SetSettings(slower, PipelineCluster.getWindowStartMs(10)), _ -> {});
+    cluster.simulation.runFor(1_000);
+
+    assertThat(sender.sender.getRouteMarginMs()).isEqualTo(4_250);
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.flow.ExportProtocol;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -78,4 +79,30 @@ public final class TestFabric {
     }
     return builder.build();
   }
+
+/** Returns one sender's version of a datagram of the first rack. */
+  static FlowMessage createCopy(
+      ExportProtocol protocol,
+      int window,
+      int sequence,
+      long payloadHash,
+      int recordCount,
+      int undecodedBytes) {
+    IpAddress exporter = getExporter(0);
+    FlowMessageWriter writer =
+        new FlowMessageWriter()
+            .start(
+                protocol,
+                exporter.high(),
+                exporter.low(),
+                0,
+                0,
+                sequence,
+                PipelineCluster.getWindowStartMs(window));
+    for (int index = 0; index < recordCount; index++) {
+      writer.addRecord(new FlowRecord());
+    }
+    return writer.finish(payloadHash, 1, undecodedBytes);
+  }
+
 }

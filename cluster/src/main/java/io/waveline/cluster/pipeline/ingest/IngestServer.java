@@ -156,7 +156,7 @@ public final class IngestServer implements Connection.Handler {
         attempt == null ? 0 : attempt.getNumber(),
         nextWindowMs,
         owner.getAcceptBeforeMs(),
-        state.hasTopology() ? state.getSettings(nextWindowMs).computeRouteUncertaintyMs() : 0);
+        state.hasTopology() ? state.computeMaxRouteMarginMs() : 0);
   }
 
   private void handleBatch(Connection connection, Frame.Batch batch) {

@@ -105,7 +105,17 @@ public final class AttemptLeader {
 
   public void setAssignment(Assignment newAssignment) {
     assignment = newAssignment;
-    senderDelays = newAssignment.senderDelays();
+    // An assignment from before this process started can be of any age.
+    boolean isCurrent =
+        newAssignment.nodes().stream()
+            .anyMatch(
+                node ->
+                    node.id() == services.localId()
+                        && node.incarnation() == services.membership().getLocalIncarnation());
+    senderDelays =
+        newAssignment.senderDelays().stream()
+            .map(delay -> isCurrent ? delay : delay.resetTimeouts())
+            .toList();
     stepFailures = newAssignment.stepFailures();
     shardLoads = List.of();
     countRoundMs = 0;

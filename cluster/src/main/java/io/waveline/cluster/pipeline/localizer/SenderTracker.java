@@ -39,6 +39,9 @@ public final class SenderTracker {
   private static final long LIVE_TIMEOUT_MS = 2_000;
   private static final long FORGET_TIMEOUT_MS = 120_000;
 
+  /** With half credit for the advance, a sender that is far behind must reach 8/7 of real time. */
+  private static final int CATCH_UP_CREDIT_FACTOR = 3;
+
   private static final class Sender {
     long firstWindowMs = NO_TIME;
     long watermarkMs = NO_TIME;
@@ -51,6 +54,9 @@ public final class SenderTracker {
     long silenceMs;
     long usedGraceMs;
     long stallMs;
+
+    /** The least value of {@link #ageMs} minus the watermark. */
+    long lowestLagMs = Long.MAX_VALUE;
 
     boolean isRegistered() {
       return !expired && !left;
@@ -75,6 +81,8 @@ public final class SenderTracker {
   private long stalledEndMs = NO_TIME;
 
   private long windowStallMs;
+
+  private long ageMs;
 
   /** {@code registeredIds} are waited for although they have not been heard in this attempt. */
   SenderTracker(long attempt, Collection<String> registeredIds, List<SenderDelay> senderDelays) {
@@ -137,16 +145,27 @@ public final class SenderTracker {
         sender.expired = false;
       }
       sender.highestWatermarkMs = sender.watermarkMs;
+      sender.lowestLagMs = Math.min(sender.lowestLagMs, ageMs - sender.watermarkMs);
+    } else if (sender.expired
+        && sender.watermarkMs >= openWindowMs + Windows.LENGTH_MS
+        && !isFarBehind(sender)) {
+      // Back-pressure can keep the watermark below that of an earlier attempt.
+      sender.stallMs = 0;
+      sender.expired = false;
     }
   }
 
-  /** A sender that is far behind keeps the lag at real time, so it must be twice as fast. */
+  /** A sender that is far behind keeps the lag at real time, so it must also reduce it. */
   private long computeCreditMs(Sender sender) {
     if (sender.highestWatermarkMs == NO_TIME) {
       return 0;
     }
     long advanceMs = sender.watermarkMs - sender.highestWatermarkMs;
-    return isFarBehind(sender) ? advanceMs / 2 : advanceMs;
+    long gainMs =
+        sender.lowestLagMs == Long.MAX_VALUE
+            ? 0
+            : Math.max(0, sender.lowestLagMs - (ageMs - sender.watermarkMs));
+    return isFarBehind(sender) ? advanceMs / 2 + CATCH_UP_CREDIT_FACTOR * gainMs : advanceMs;
   }
 
   private boolean isFarBehind(Sender sender) {
@@ -182,6 +201,7 @@ public final class SenderTracker {
 
   /** Records that {@code elapsedMs} have passed. */
   void advanceTime(long elapsedMs) {
+    ageMs += elapsedMs;
     senders.values().forEach(sender -> sender.silenceMs += elapsedMs);
     senders
         .values()

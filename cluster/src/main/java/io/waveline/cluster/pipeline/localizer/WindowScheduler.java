@@ -123,7 +123,9 @@ public final class WindowScheduler {
             frozenWindows.isEmpty() ? TICK_MS : 0,
             startMs + Windows.LENGTH_MS,
             state.getRoutingWatermarkMs());
-        senders.expireSenders(startMs + Windows.LENGTH_MS);
+        if (state.isWindowRouted(startMs)) {
+          senders.expireSenders(startMs + Windows.LENGTH_MS);
+        }
       }
     }
     if (frozenWindows.size() == 1) {

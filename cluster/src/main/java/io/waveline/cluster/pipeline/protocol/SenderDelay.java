@@ -17,6 +17,10 @@ public record SenderDelay(
         reader.readString(), reader.readVarLong(), reader.readVarLong(), reader.readLong());
   }
 
+  public SenderDelay resetTimeouts() {
+    return new SenderDelay(senderId, 0, 0, highestWatermarkMs);
+  }
+
   public void writeTo(BinaryWriter writer) {
     writer
         .writeString(senderId)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame.Heartbeat;
 import io.waveline.client.protocol.Frame.SenderState;
+import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.common.Windows;
 import java.util.Arrays;
 import java.util.List;
@@ -136,6 +137,23 @@ class SenderTrackerTest {
     measureLagsMs(-600_000, _ -> 2, nowMs -> Math.min(nowMs, 3 * nowMs - 600_000));
 
     assertThat(wasSenderExpired).isFalse();
+  }
+
+  @Test
+  void waitsForSenderThatCatchesUpOverALimitedLink() {
+    measureLagsMs(-60_000, _ -> 2, nowMs -> Math.min(nowMs, nowMs * 5 / 4 - 60_000));
+
+    assertThat(wasSenderExpired).isFalse();
+  }
+
+  @Test
+  void waitsAgainForSenderThatIsAheadButBelowItsEarlierWatermark() {
+    tracker =
+        new SenderTracker(ATTEMPT, List.of("1"), List.of(new SenderDelay("2", 20_000, 0, 60_000)));
+
+    sendHeartbeat(2, 5_000, SenderState.ACTIVE);
+
+    assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
   }
 
   @Test
