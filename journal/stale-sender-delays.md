@@ -6,9 +6,8 @@ Found by an independent model testing recorded client histories.
 been back for 25 s was still not waited for.
 
 **Cause.** The used parts of the senders' timeouts came from the last logged attempt, however old. An expired sender returned only above
-its highest watermark, which back-pressure prevented, and it had been expired for a window that could not close for lack of routes.
+its highest watermark, which back-pressure prevented.
 
-**Fix.** A process ignores the timeouts of an attempt that predates it. A sender expires only for a window that has its routes, and
-returns once it has delivered the open window. A dead sender now costs the whole 10 s after such a restart.
+**Fix.** A process ignores the timeouts of an attempt that predates it. An expired sender returns once it has delivered the open window. A dead sender now costs the whole 10 s after such a restart.
 
 **Tests.** `SenderTimeoutTest`, `SenderTrackerTest.waitsAgainForSenderThatIsAheadButBelowItsEarlierWatermark`.

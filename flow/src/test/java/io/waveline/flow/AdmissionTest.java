@@ -21,6 +21,8 @@ import io.waveline.flow.admission.CaptureFeed;
 import io.waveline.flow.admission.ProblemSummary;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.flow.admission.Refusal.Reason;
+import io.waveline.flow.encoding.ExportEncoder;
+import io.waveline.flow.encoding.ExportFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -185,6 +187,33 @@ class AdmissionTest {
     admission.accept(createMessage(0, 0, TEMPLATE, DATA));
 
     assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+  }
+
+  @Test
+  void netflow9StreamThatChangedItsPortIsDecodedAfterRestart() {
+    List<Datagram> datagrams = new ArrayList<>();
+    IpAddress address = IpAddress.ofIpv4(1);
+    ExportEncoder exporter =
+        ExportEncoder.create(
+            ExportFormat.of(ExportProtocol.NETFLOW9),
+            address,
+            1,
+            0,
+            datagram ->
+                datagrams.add(datagram.copy().setSource(address, 1_000 + datagrams.size())));
+    exporter.addTemplates(NOW_MS * 1000);
+    for (int index = 0; index < 3; index++) {
+      exporter.addRecord(new FlowRecord().setAddresses(address, address), NOW_MS * 1000);
+      exporter.flush(NOW_MS * 1000);
+    }
+    Datagram last = datagrams.removeLast();
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    datagrams.forEach(previous::accept);
+
+    admission.restoreTemplates(previous.saveTemplates());
+    admission.accept(last);
+
+    assertThat(sink.records).hasSize(1);
   }
 
   @Test

@@ -29,8 +29,8 @@ final class CaptureClock {
   private long lastUpdateUs;
   private long voteStartUs;
 
-/** Since the last update, the admitted messages nearer to the system clock less the others. */
-private int systemClockLead;
+  /** Since the last update, the admitted messages nearer to the system clock less the others. */
+  private int systemClockLead;
 
   private volatile boolean confirmed;
   private volatile boolean isConfirmedByExportTime;
@@ -67,10 +67,11 @@ private int systemClockLead;
       }
     }
     // Slewing towards a step that the exporters contradict would adopt it gradually.
-if (!isVoting() || systemClockLead > 0) {
-      offsetUs += Math.clamp(errorUs, -maxSlewUs, maxSlewUs); }
-systemClockLead = 0;
-return false;
+    if (!isVoting() || systemClockLead > 0) {
+      offsetUs += Math.clamp(errorUs, -maxSlewUs, maxSlewUs);
+    }
+    systemClockLead = 0;
+    return false;
   }
 
   /** Returns whether a clock at {@code timeMs} is wrong, because later windows are published. */
@@ -86,9 +87,10 @@ return false;
     }
     if (isVoting() && message.getProtocol() != ExportProtocol.SFLOW5) {
       agreeingExporters.add(message.getExporter());
-// Most export times are rounded down to a second.
-long leadUs = (message.getExportTimeMs() / 1000 * 1000 + 500) * 1000 - (lastUpdateUs + offsetUs);
-systemClockLead += Math.abs(leadUs - errorUs) < Math.abs(leadUs) ? 1 : -1;
+      // Most export times are rounded down to a second.
+      long leadUs =
+          (message.getExportTimeMs() / 1000 * 1000 + 500) * 1000 - (lastUpdateUs + offsetUs);
+      systemClockLead += Math.abs(leadUs - errorUs) < Math.abs(leadUs) ? 1 : -1;
     }
   }
 

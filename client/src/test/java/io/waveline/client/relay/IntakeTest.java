@@ -138,17 +138,17 @@ class IntakeTest {
   }
 
   @Test
-void slewsTowardsASmallCorrectionThatExportersConfirm() {
- Intake intake = createIntake(2_000_000, null);
- ExportEncoder exporter = createExporter(SWITCH);
- exportRecords(intake, exporter, 5, 2_000_000);
+  void slewsTowardsASmallCorrectionThatExportersConfirm() {
+    Intake intake = createIntake(2_000_000, null);
+    ExportEncoder exporter = createExporter(SWITCH);
+    exportRecords(intake, exporter, 5, 2_000_000);
 
- exportRecords(intake, exporter, 4_100, 0);
+    exportRecords(intake, exporter, 4_100, 0);
 
- assertThat(intake.getClockErrorMs()).isZero();
-}
+    assertThat(intake.getClockErrorMs()).isZero();
+  }
 
-@Test
+  @Test
   void blamesNoExporterForItsOwnPause() {
     Intake intake = createIntake(0, null);
     ExportEncoder exporter = createExporter(SWITCH);

@@ -8,11 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.verify.Verification;
-import io.waveline.common.IpAddress;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
-import io.waveline.flow.FlowMessageWriter;
-import io.waveline.flow.FlowRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,7 +59,8 @@ class AcknowledgementTest {
     deliverWindow(
         0,
         List.of(
-            TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, countedRecords, countedUndecodedBytes)));
+            TestFabric.createCopy(
+                ExportProtocol.IPFIX, 0, 1, 7, countedRecords, countedUndecodedBytes)));
 
     assertThat(
             deliverWindow(
@@ -80,7 +78,8 @@ class AcknowledgementTest {
 
     assertThat(
             deliverWindow(
-                0, List.of(discarded, TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, 2, 100))))
+                0,
+                List.of(discarded, TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, 2, 100))))
         .isEqualTo(Map.of(ACKED, 1, LATE, 1));
     assertThat(deliverWindow(0, List.of(discarded))).isEqualTo(Map.of(LATE, 1));
     assertThat(cluster.getWindowLine(0).recordCount()).isEqualTo(2);
@@ -119,8 +118,8 @@ class AcknowledgementTest {
   private static List<FlowMessage> createSflowMessages(int window, int count, long payloadHash) {
     return IntStream.rangeClosed(1, count)
         .mapToObj(
-            sequence -> TestFabric.createCopy(ExportProtocol.SFLOW5, window, sequence, payloadHash, 1, 0))
+            sequence ->
+                TestFabric.createCopy(ExportProtocol.SFLOW5, window, sequence, payloadHash, 1, 0))
         .toList();
   }
-
 }

@@ -1,22 +1,24 @@
 package io.waveline.cluster.pipeline;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.SplittableRandom;
-import java.util.Map;
-import java.io.IOException;
-import io.waveline.flow.FlowMessage;
-import io.waveline.common.Windows;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.waveline.flow.ExportProtocol;
-import io.waveline.flow.MessageId;
-import java.util.HashMap;
-import java.util.random.RandomGenerator;
-import java.util.HashSet;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Windows;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.MessageId;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two senders with the same datagrams, of which one dates sFlow late and sometimes lacks templates,
@@ -37,11 +39,16 @@ class RelayPairTest {
   void eachWindowCountsTheRecordsThatItFirstAcknowledged(long seed) throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
     exportWindows(random, 0, 8);
-    byte[] backup = cluster.createBackup();
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    TestBackups.writeArchive(cluster, backup);
     exportWindows(random, 8, 12);
-    for (int id = 0; id < NODE_COUNT; id++) { cluster.restoreDisk(id, backup); }
+    for (int id = 0; id < NODE_COUNT; id++) {
+      TestBackups.restoreDisk(cluster, id, backup.toByteArray());
+    }
     IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
-    senders.forEach(sender -> sender.ackedBatches.removeIf(batch -> batch.windowStartMs() >= getWindowStartMs(8)));
+    senders.forEach(
+        sender ->
+            sender.ackedBatches.removeIf(batch -> batch.windowStartMs() >= getWindowStartMs(8)));
     exportWindows(random, 12, 20);
     int endWindow = 28 + GAP_WINDOW_COUNT;
     exportWindows(random, 20 + GAP_WINDOW_COUNT, endWindow);
@@ -50,11 +57,21 @@ class RelayPairTest {
     for (int window = 0; window < endWindow; window++) {
       long startMs = getWindowStartMs(window);
       Map<MessageId, Integer> recordCounts = new HashMap<>();
-      senders.stream().flatMap(sender -> sender.ackedBatches.stream()).filter(batch -> batch.windowStartMs() == startMs)
-         .forEach(batch -> FlowMessage.forEach(batch.messages(), message -> recordCounts.merge(message.getId(), message.getRecordCount(), Math::max)));
+      senders.stream()
+          .flatMap(sender -> sender.ackedBatches.stream())
+          .filter(batch -> batch.windowStartMs() == startMs)
+          .forEach(
+              batch ->
+                  FlowMessage.forEach(
+                      batch.messages(),
+                      message ->
+                          recordCounts.merge(
+                              message.getId(), message.getRecordCount(), Math::max)));
       recordCounts.keySet().removeAll(earlierIds);
       earlierIds.addAll(recordCounts.keySet());
-      assertThat(cluster.getWindowLine(window).recordCount()).as("window %d", window).isEqualTo(recordCounts.values().stream().mapToLong(count -> count).sum());
+      assertThat(cluster.getWindowLine(window).recordCount())
+          .as("window %d", window)
+          .isEqualTo(recordCounts.values().stream().mapToLong(count -> count).sum());
     }
     assertThat(earlierIds).hasSizeGreaterThan(24 * DATAGRAMS_PER_WINDOW);
   }
@@ -62,13 +79,23 @@ class RelayPairTest {
   private void exportWindows(RandomGenerator random, int firstWindow, int endWindow) {
     for (int window = firstWindow; window < endWindow; window++) {
       exportDatagrams(random, window, Math.min(endWindow - 1, window + random.nextInt(6)));
-      for (TestSender sender : senders) { sender.advanceWatermark(window + 1); }
+      for (TestSender sender : senders) {
+        sender.advanceWatermark(window + 1);
+      }
       cluster.simulation.runFor(random.nextInt(30));
-      if (window > 0) { injectFault(random); }
+      if (window > 0) {
+        injectFault(random);
+      }
       cluster.simulation.runFor(Windows.LENGTH_MS);
     }
     cluster.simulation.getNetwork().heal();
-    cluster.waitUntil(() -> senders.stream().allMatch(sender -> sender.isResolved() && sender.sender.getCommittedMs() == getWindowStartMs(endWindow)));
+    cluster.waitUntil(
+        () ->
+            senders.stream()
+                .allMatch(
+                    sender ->
+                        sender.isResolved()
+                            && sender.sender.getCommittedMs() == getWindowStartMs(endWindow)));
   }
 
   private void exportDatagrams(RandomGenerator random, int window, int delayedWindow) {
@@ -77,17 +104,41 @@ class RelayPairTest {
       int ipfixSequence = 3 * (int) ++payloadHash;
       int decodedCount = random.nextInt(4);
       sflowSequence++;
-      senders.getFirst().addMessage(TestFabric.createCopy(ExportProtocol.SFLOW5, window, sflowSequence, payloadHash, 1, 0));
-      senders.getLast().addMessage(TestFabric.createCopy(ExportProtocol.SFLOW5, delayedWindow, sflowSequence, payloadHash, 1, 0));
-      senders.getFirst().addMessage(TestFabric.createCopy(ExportProtocol.IPFIX, window, ipfixSequence, payloadHash, 3, 0));
-      senders.getLast().addMessage(TestFabric.createCopy(ExportProtocol.IPFIX, window, ipfixSequence, payloadHash, decodedCount, 50 * (3 - decodedCount)));
+      senders
+          .getFirst()
+          .addMessage(
+              TestFabric.createCopy(
+                  ExportProtocol.SFLOW5, window, sflowSequence, payloadHash, 1, 0));
+      senders
+          .getLast()
+          .addMessage(
+              TestFabric.createCopy(
+                  ExportProtocol.SFLOW5, delayedWindow, sflowSequence, payloadHash, 1, 0));
+      senders
+          .getFirst()
+          .addMessage(
+              TestFabric.createCopy(
+                  ExportProtocol.IPFIX, window, ipfixSequence, payloadHash, 3, 0));
+      senders
+          .getLast()
+          .addMessage(
+              TestFabric.createCopy(
+                  ExportProtocol.IPFIX,
+                  window,
+                  ipfixSequence,
+                  payloadHash,
+                  decodedCount,
+                  50 * (3 - decodedCount)));
     }
   }
 
   private void injectFault(RandomGenerator random) {
     int id = random.nextInt(NODE_COUNT);
     switch (random.nextInt(5)) {
-      case 0 -> { cluster.getMachine(id).kill(); cluster.startNode(id); }
+      case 0 -> {
+        cluster.getMachine(id).kill();
+        cluster.startNode(id);
+      }
       case 1 -> cluster.simulation.getNetwork().isolate(List.of("sender" + random.nextInt(2)));
       case 2 -> cluster.simulation.getNetwork().heal();
       default -> cluster.simulation.getNetwork().resetConnections(PipelineCluster.getHost(id));

@@ -4,18 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.state.Backup;
-import io.waveline.runtime.Disk;
-import io.waveline.runtime.simulation.Simulation;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,16 +22,7 @@ class RestoreTest {
   @BeforeEach
   void backUpTwoWindows() throws IOException {
     publishWindows(0, 2);
-    Analyzer leader = cluster.getAnalyzer(cluster.getLeaderId());
-    Backup.writeArchive(
-        leader.getState().encodeSnapshot(),
-        hash -> {
-          List<byte[]> blobs = new ArrayList<>();
-          leader.getBlobs().fetch(hash, blobs::add, Assertions::fail);
-          cluster.waitUntil(() -> !blobs.isEmpty());
-          return blobs.getFirst();
-        },
-        archive);
+    TestBackups.writeArchive(cluster, archive);
   }
 
   @Test
@@ -48,7 +32,7 @@ class RestoreTest {
     sender.ackedBatches.removeIf(
         batch -> batch.windowStartMs() >= PipelineCluster.getWindowStartMs(2));
     for (int id : NODE_IDS) {
-      restoreDisk(id, archive.toByteArray());
+      TestBackups.restoreDisk(cluster, id, archive.toByteArray());
     }
     NODE_IDS.forEach(cluster::startNode);
 
@@ -62,7 +46,7 @@ class RestoreTest {
 
   @Test
   void refusesARestoredNodeInAClusterThatWasNotRestored() throws IOException {
-    restoreDisk(0, archive.toByteArray());
+    TestBackups.restoreDisk(cluster, 0, archive.toByteArray());
     cluster.startNode(0);
     cluster.waitUntil(cluster.getAnalyzer(0).getRefusal()::isDone);
     assertThat(cluster.getAnalyzer(0).getRefusal().resultNow()).contains("runs without it");
@@ -73,7 +57,7 @@ class RestoreTest {
     sender.advanceWatermark(40);
     cluster.waitUntil(() -> sender.sender.getCommittedMs() == PipelineCluster.getWindowStartMs(40));
     for (int id : NODE_IDS) {
-      restoreDisk(id, archive.toByteArray());
+      TestBackups.restoreDisk(cluster, id, archive.toByteArray());
     }
     sender.sendWindows(38, 40);
 
@@ -88,24 +72,17 @@ class RestoreTest {
   @Test
   void refusesATruncatedArchiveAndOtherFiles() {
     assertThatThrownBy(
-            () -> restoreDisk(0, Arrays.copyOf(archive.toByteArray(), archive.size() / 2)))
+            () ->
+                TestBackups.restoreDisk(
+                    cluster, 0, Arrays.copyOf(archive.toByteArray(), archive.size() / 2)))
         .hasMessageContaining("truncated or corrupt");
     assertThat(cluster.getMachine(0).getDisk().exists("restore")).isFalse();
-    assertThatThrownBy(() -> restoreDisk(0, new byte[100])).hasMessageContaining("not written by");
+    assertThatThrownBy(() -> TestBackups.restoreDisk(cluster, 0, new byte[100]))
+        .hasMessageContaining("not written by");
   }
 
   private void publishWindows(int firstWindow, int endWindow) {
     sender.sendWindows(firstWindow, endWindow);
     cluster.waitUntil(sender::isResolved);
-  }
-
-  private void restoreDisk(int id, byte[] content) throws IOException {
-    cluster.getMachine(id).kill();
-    cluster.getMachine(id).getDisk().wipe();
-    Disk disk = cluster.getMachine(id).getDisk();
-    Backup.extractArchive(
-        new ByteArrayInputStream(content),
-        disk,
-        Simulation.START_WALL_CLOCK_MS + cluster.simulation.getNowMs());
   }
 }

@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.flow.ExportProtocol;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -10,6 +9,7 @@ import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
@@ -80,7 +80,7 @@ public final class TestFabric {
     return builder.build();
   }
 
-/** Returns one sender's version of a datagram of the first rack. */
+  /** Returns one sender's version of a datagram of the first rack. */
   static FlowMessage createCopy(
       ExportProtocol protocol,
       int window,
@@ -104,5 +104,4 @@ public final class TestFabric {
     }
     return writer.finish(payloadHash, 1, undecodedBytes);
   }
-
 }

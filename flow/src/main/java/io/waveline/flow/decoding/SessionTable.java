@@ -10,6 +10,7 @@ import io.waveline.flow.ExportProtocol;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ public final class SessionTable {
   private final ObjectOpenHashSet<Object> internedValues = new ObjectOpenHashSet<>();
   private final @Nullable Template[] recentTemplates = new Template[256];
   final TemplateValidity validity = new TemplateValidity();
+  private final LongOpenHashSet restoredKeys = new LongOpenHashSet();
   private long revision;
   private boolean hasSharedOptions;
 
@@ -64,6 +66,25 @@ public final class SessionTable {
     long stream = domain << 32 | (long) protocol.getCode() << 16 | sourcePort;
     return Hashing.komihash5_0()
         .hashLongLongLongToLong(datagram.sourceHigh, datagram.sourceLow, stream);
+  }
+
+  /** Saves {@code session} for a NetFlow v9 stream that has moved away from its templates' port. */
+  void putMovedSession(Datagram datagram, long domain, Session session) {
+    long key = computeMovedKey(datagram, domain);
+    if (!session.equals(get(key))) {
+      put(key, session);
+    }
+    restoredKeys.remove(key);
+  }
+
+  /** Returns what an earlier process passed to {@link #putMovedSession}, or an empty session. */
+  Session findMovedSession(Datagram datagram, long domain) {
+    long key = computeMovedKey(datagram, domain);
+    return restoredKeys.contains(key) ? get(key) : Session.EMPTY;
+  }
+
+  private static long computeMovedKey(Datagram datagram, long domain) {
+    return computeKey(datagram, ExportProtocol.NETFLOW9, domain, 0) + 1;
   }
 
   /** Returns the options that the domains of the exporter of {@code datagram} share. */
@@ -167,6 +188,7 @@ public final class SessionTable {
     }
     restored.forEach(this::put);
     validity.markAllRestored();
+    restoredKeys.addAll(restored.keySet());
   }
 
   private Template readTemplate(BinaryReader reader) {

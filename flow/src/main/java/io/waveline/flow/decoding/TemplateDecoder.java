@@ -129,8 +129,16 @@ final class TemplateDecoder {
     int templatePort =
         sourcePorts.selectTemplatePort(trackedStream, port, sequence, usesOwnTemplates);
     usesOwnTemplates &= templatePort == port;
-    return sessions.get(
-        SessionTable.computeKey(datagram, ExportProtocol.NETFLOW9, domain, templatePort));
+    Session session =
+        sessions.get(
+            SessionTable.computeKey(datagram, ExportProtocol.NETFLOW9, domain, templatePort));
+    if (!session.hasTemplates()) {
+      return sessions.findMovedSession(datagram, domain);
+    }
+    if (templatePort != port) {
+      sessions.putMovedSession(datagram, domain, session);
+    }
+    return session;
   }
 
   private void commitDefinitions() {

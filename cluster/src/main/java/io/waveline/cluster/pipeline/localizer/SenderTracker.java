@@ -66,6 +66,11 @@ public final class SenderTracker {
       return isRegistered() && !drained && watermarkMs < endMs;
     }
 
+    void resetTimeouts() {
+      usedGraceMs = 0;
+      stallMs = 0;
+    }
+
     boolean isLive() {
       return isRegistered() && silenceMs < LIVE_TIMEOUT_MS;
     }
@@ -225,6 +230,11 @@ public final class SenderTracker {
    */
   void advanceStalls(long elapsedMs, long endMs, long routingWatermarkMs) {
     frontierMs = Math.min(findHighestLiveWatermarkMs(), routingWatermarkMs);
+    if (routingWatermarkMs < Math.min(findHighestLiveWatermarkMs(), endMs + GRACE_PERIOD_MS)) {
+      // Publication would stop at the routes anyway, and a sender may be cut off with their feed.
+      senders.values().stream().filter(Sender::isRegistered).forEach(Sender::resetTimeouts);
+      return;
+    }
     if (frontierMs < endMs) {
       return;
     }

@@ -123,9 +123,7 @@ public final class WindowScheduler {
             frozenWindows.isEmpty() ? TICK_MS : 0,
             startMs + Windows.LENGTH_MS,
             state.getRoutingWatermarkMs());
-        if (state.isWindowRouted(startMs)) {
-          senders.expireSenders(startMs + Windows.LENGTH_MS);
-        }
+        senders.expireSenders(startMs + Windows.LENGTH_MS);
       }
     }
     if (frozenWindows.size() == 1) {

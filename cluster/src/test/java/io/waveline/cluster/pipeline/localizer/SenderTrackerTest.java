@@ -157,6 +157,19 @@ class SenderTrackerTest {
   }
 
   @Test
+  void waitsForSenderThatReturnsShortlyAfterItsRouteFeed() {
+    for (long nowMs = 8_000; nowMs < 66_000; nowMs += 1_000) {
+      sendHeartbeat(1, Windows.getStartMs(nowMs - 4_000), SenderState.ACTIVE);
+      tracker.advanceTime(1_000);
+      tracker.advanceGracePeriods(1_000);
+      tracker.advanceStalls(1_000, 5_000, nowMs < 58_000 ? 8_000 : nowMs);
+      tracker.expireSenders(5_000);
+    }
+
+    assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
+  }
+
+  @Test
   void waitsForSenderBehindOneWhoseClockIsAhead() {
     measureLagsMs(0, _ -> 2, nowMs -> nowMs + 3_600_000);
 

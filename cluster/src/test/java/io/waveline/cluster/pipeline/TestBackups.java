@@ -1,0 +1,39 @@
+package io.waveline.cluster.pipeline;
+
+import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.Backup;
+import io.waveline.runtime.Disk;
+import io.waveline.runtime.simulation.Simulation;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
+
+final class TestBackups {
+  private TestBackups() {}
+
+  static void writeArchive(PipelineCluster cluster, OutputStream archive) throws IOException {
+    Analyzer leader = cluster.getAnalyzer(cluster.getLeaderId());
+    Backup.writeArchive(
+        leader.getState().encodeSnapshot(),
+        hash -> {
+          List<byte[]> blobs = new ArrayList<>();
+          leader.getBlobs().fetch(hash, blobs::add, Assertions::fail);
+          cluster.waitUntil(() -> !blobs.isEmpty());
+          return blobs.getFirst();
+        },
+        archive);
+  }
+
+  static void restoreDisk(PipelineCluster cluster, int id, byte[] content) throws IOException {
+    cluster.getMachine(id).kill();
+    cluster.getMachine(id).getDisk().wipe();
+    Disk disk = cluster.getMachine(id).getDisk();
+    Backup.extractArchive(
+        new ByteArrayInputStream(content),
+        disk,
+        Simulation.START_WALL_CLOCK_MS + cluster.simulation.getNowMs());
+  }
+}
