@@ -1,6 +1,5 @@
 package io.waveline.analysis.detection;
 
-import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.Details;
@@ -22,20 +21,15 @@ final class AlarmAnnotator {
   private final Set<String> congestedLinks = new HashSet<>();
 
   /** {@code isImpaired} selects the links with an open alarm or advisory after this window. */
-  AlarmAnnotator(Observation observation, IntPredicate isImpaired) {
+  AlarmAnnotator(Observation observation, DrainLoads drainLoads, IntPredicate isImpaired) {
     routing = observation.context().routing();
     this.isImpaired = isImpaired;
     loads =
         new DrainSafety.Loads(
-            directedLink ->
-                observation.counts().getLoadBytes(directedLink)
-                    / LinkBaselines.getWindowCapacityBytes(
-                        routing.getTopology(), directedLink >> 1),
-            observation.baselines()::getMeanUtilization,
+            drainLoads::getLatestUtilization,
+            drainLoads::getUsualUtilization,
             link -> congestedLinks.contains(routing.getTopology().getLinkId(link)),
-            link ->
-                observation.capacities().isLoadTrusted(link)
-                    && observation.coverage().isCovered(link));
+            drainLoads::isKnown);
   }
 
   Detection annotateDetection(Detection detection) {

@@ -68,6 +68,7 @@ public final class Detector {
   private final Parallelism parallelism;
   private final DetectorState state;
   private final NullModel model;
+  private final OutsideLoad outsideLoad;
 
   private final BitSet slowHostLinks;
   private final byte[] firstQuery;
@@ -101,6 +102,7 @@ public final class Detector {
     this.state = DetectorState.readFrom(previous, context);
     model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
     slowHostLinks = model.findSlowHostLinks();
+    outsideLoad = OutsideLoad.readFrom(previous);
     CountQuery latestQuery = createCountQuery();
     byte[] latestModel = latestQuery.encode();
     // Each window of the warm-up changes the model so much that the next one must have it.
@@ -176,6 +178,7 @@ public final class Detector {
 
   public void writeTo(Checkpoint checkpoint) {
     state.writeTo(checkpoint, parallelism);
+    outsideLoad.writeTo(checkpoint);
     nextModel.ifPresent(
         encoded -> checkpoint.writeSection(NEXT_MODEL, writer -> writer.writeBytes(encoded)));
   }
@@ -316,8 +319,10 @@ public final class Detector {
     Details details =
         reports.createDetails(results.getValue()).withFindings(allFindings, slowHostLinks);
 
+    outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
     Detection result =
-        new AlarmAnnotator(observation, lifecycle::isImpaired)
+        new AlarmAnnotator(
+                observation, new DrainLoads(observation, outsideLoad), lifecycle::isImpaired)
             .annotateDetection(
                 new Detection(
                     lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));

@@ -4,8 +4,11 @@ import io.waveline.analysis.detection.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -87,7 +90,7 @@ public final class DrainSafety {
       return new Advice(
           false, "It is congested, and a drain would move the congestion to other links.");
     }
-    if (routing.listGroups(selectLimitingDirection()).stream()
+    if (listGroups(selectLimitingDirection()).stream()
         .flatMapToInt(Arrays::stream)
         .anyMatch(member -> loads.isCongested.test(member >> 1))) {
       return new Advice(false, "A link that would take its traffic is congested already.");
@@ -95,7 +98,7 @@ public final class DrainSafety {
     if (!loads.isKnown.test(link)) {
       return new Advice(
           false,
-          "Its load is not known, because nearby records are missing or unreliable; 'waveline doctor' says why.");
+          "Its load is not known, because records are missing or unreliable; 'waveline doctor' says why.");
     }
     double projected =
         IntStream.of(2 * link, 2 * link + 1)
@@ -105,14 +108,71 @@ public final class DrainSafety {
             .max()
             .orElseThrow();
     int directedLink = selectLimitingDirection();
-    return new Advice(
-        projected <= MAX_UTILIZATION,
-        "%s would keep %s healthy links for its traffic, at about %s load (limit %s)."
-            .formatted(
-                topology.getDeviceName(topology.getSourceDevice(directedLink)),
-                countRemainingLinks(directedLink),
-                formatPercent(projected),
-                formatPercent(MAX_UTILIZATION)));
+    Advice advice =
+        new Advice(
+            projected <= MAX_UTILIZATION,
+            "%s would keep %s healthy links for its traffic, at about %s load (limit %s)."
+                .formatted(
+                    topology.getDeviceName(topology.getSourceDevice(directedLink)),
+                    countRemainingLinks(directedLink),
+                    formatPercent(projected),
+                    formatPercent(MAX_UTILIZATION)));
+    return advice.isSafe
+        ? findUpperOverload(loads, 0).or(() -> findUpperOverload(loads, 1)).orElse(advice)
+        : advice;
+  }
+
+  /**
+   * Follows the traffic of {@code direction}, 0 for upward, from the link's siblings through the
+   * tiers above. Its destinations are not known, so all of it is assumed to reach the top.
+   */
+  private Optional<Advice> findUpperOverload(Loads loads, int direction) {
+    int lowerSwitch = topology.getSourceDevice(2 * link);
+    int[] siblings = listUplinks(lowerSwitch, direction);
+    if (Arrays.stream(siblings).noneMatch(sibling -> sibling >> 1 == link)) {
+      return Optional.empty();
+    }
+    SequencedMap<Integer, Double> addedGbpsBySwitch = new LinkedHashMap<>();
+    divideTraffic(getTotalGbps(loads, siblings) / siblings.length, siblings, addedGbpsBySwitch);
+    while (!addedGbpsBySwitch.isEmpty()) {
+      Map.Entry<Integer, Double> added = addedGbpsBySwitch.pollFirstEntry();
+      int[] uplinks = listUplinks(added.getKey(), direction);
+      if (uplinks.length == 0) {
+        continue;
+      }
+      double utilization =
+          (getTotalGbps(loads, uplinks) + added.getValue()) / sumRatesGbps(_ -> 1, uplinks);
+      if (utilization > MAX_UTILIZATION) {
+        return Optional.of(
+            new Advice(
+                false,
+                "With its traffic, the uplinks of %s could reach %s load (limit %s)."
+                    .formatted(
+                        topology.getDeviceName(added.getKey()),
+                        formatPercent(utilization),
+                        formatPercent(MAX_UTILIZATION))));
+      }
+      divideTraffic(added.getValue(), uplinks, addedGbpsBySwitch);
+    }
+    return Optional.empty();
+  }
+
+  private void divideTraffic(double gbps, int[] uplinks, Map<Integer, Double> addedGbpsBySwitch) {
+    int[] remaining = Arrays.stream(uplinks).filter(this::isRemaining).toArray();
+    for (int uplink : remaining) {
+      addedGbpsBySwitch.merge(
+          topology.getTargetDevice(uplink & ~1), gbps / remaining.length, Double::sum);
+    }
+  }
+
+  private int[] listUplinks(int device, int direction) {
+    return Arrays.stream(routing.listRoutedLinks(device, topology.getTier(device) + 1))
+        .map(uplink -> uplink ^ direction)
+        .toArray();
+  }
+
+  private double getTotalGbps(Loads loads, int[] group) {
+    return Math.max(sumRatesGbps(loads.latest, group), sumRatesGbps(loads.baseline, group));
   }
 
   /**
@@ -129,8 +189,21 @@ public final class DrainSafety {
         : upward;
   }
 
+  /** If only the other end routes over the link, its group is the source's links to that tier. */
+  private List<int[]> listGroups(int directedLink) {
+    List<int[]> groups = routing.listGroups(directedLink);
+    if (!groups.isEmpty()) {
+      return groups;
+    }
+    int[] siblings =
+        routing.listRoutedLinks(
+            topology.getSourceDevice(directedLink),
+            topology.getTier(topology.getTargetDevice(directedLink)));
+    return List.of(IntStream.concat(IntStream.of(directedLink), IntStream.of(siblings)).toArray());
+  }
+
   private long countRemainingLinks(int directedLink) {
-    return routing.listGroups(directedLink).stream()
+    return listGroups(directedLink).stream()
         .mapToLong(group -> Arrays.stream(group).filter(this::isRemaining).distinct().count())
         .min()
         .orElse(0);
@@ -141,7 +214,7 @@ public final class DrainSafety {
     List<int[]> groups = routing.listGroups(directedLink);
     return groups.isEmpty() || countRemainingLinks(directedLink) > 0
         ? groups
-        : routing.listGroups(directedLink ^ 1).stream()
+        : listGroups(directedLink ^ 1).stream()
             .map(group -> Arrays.stream(group).map(member -> member ^ 1).toArray())
             .toList();
   }
@@ -152,8 +225,7 @@ public final class DrainSafety {
    * baseline counts when it is higher.
    */
   private double projectUtilization(int[] group, Loads loads) {
-    double totalGbps =
-        Math.max(sumRatesGbps(loads.latest, group), sumRatesGbps(loads.baseline, group));
+    double totalGbps = getTotalGbps(loads, group);
     int[] remaining = Arrays.stream(group).filter(this::isRemaining).toArray();
     double maxUtilization = 0;
     for (int member : Arrays.stream(remaining).distinct().toArray()) {

@@ -8,6 +8,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
+import io.waveline.fabric.Prefix;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
@@ -15,6 +16,9 @@ import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,7 +106,61 @@ class DrainSafetyTest {
         .isEqualTo(expectedSafe);
   }
 
+  @Test
+  void countsTheUplinksOfARackThatNoLongerRoutesOverTheLink() {
+    Topology topology = buildLeafSpine(4).build();
+    RoutingView routing =
+        createRouting(
+            topology, new RouteUpdate(1, "r0", Prefix.parse("10.0.1.1/32"), new int[] {1, 2, 3}));
+    int link = topology.findLink("r0-s0");
+    assertThat(routing.isRouted(2 * link)).isFalse();
+
+    DrainSafety.Advice advice =
+        new DrainSafety(routing, link, _ -> false)
+            .assessLoad(new DrainSafety.Loads(_ -> 0.3, _ -> 0, _ -> false, _ -> true));
+
+    assertThat(advice.reason()).startsWith("r0 would keep 3 healthy links");
+    assertThat(advice.isSafe()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.6, true, about 40% load", "0.75, false, uplinks of s1 could reach 85% load"})
+  void addsTheMovedTrafficToTheTiersAbove(
+      double upperUtilization, boolean expectedSafe, String expectedReason) {
+    TopologyBuilder builder =
+        buildLeafSpine(4)
+            .addDevice(createSwitch("core"))
+            .addDevice(createSwitch("s4"))
+            .addDevice(createSwitch("r2"))
+            .addDevice(Device.ofHost("h2", "", IpAddress.parse("10.0.2.1")))
+            .addLink(new Link("h2", "h2", 1, "r2", 100, 25))
+            .addLink(new Link("r2-s4", "r2", 1, "s4", 1, 100));
+    for (int spine = 0; spine <= 4; spine++) {
+      builder.addLink(new Link("core" + spine, "s" + spine, 50, "core", spine, 100));
+    }
+    Topology topology = builder.build();
+
+    DrainSafety.Advice advice =
+        new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
+            .assessLoad(
+                new DrainSafety.Loads(
+                    directedLink ->
+                        topology.getLinkId(directedLink >> 1).startsWith("core")
+                            ? upperUtilization
+                            : 0.3,
+                    _ -> 0,
+                    _ -> false,
+                    _ -> true));
+
+    assertThat(advice.reason()).contains(expectedReason);
+    assertThat(advice.isSafe()).isEqualTo(expectedSafe);
+  }
+
   private static RoutingView createLeafSpine(int spineCount) {
+    return createRouting(buildLeafSpine(spineCount).build());
+  }
+
+  private static TopologyBuilder buildLeafSpine(int spineCount) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int spine = 0; spine < spineCount; spine++) {
       builder.addDevice(createSwitch("s" + spine));
@@ -117,9 +175,17 @@ class DrainSafetyTest {
             new Link("r" + rack + "-s" + spine, "r" + rack, spine, "s" + spine, rack, 100));
       }
     }
-    Topology topology = builder.build();
+    return builder;
+  }
+
+  private static RoutingView createRouting(Topology topology, RouteUpdate... changes) {
+    List<RouteUpdate> updates = new ArrayList<>(new ShortestPathRoutes(topology).deriveUpdates(0));
+    for (RouteUpdate change : changes) {
+      updates.removeIf(update -> update.deviceName().equals(change.deviceName()));
+      updates.add(change);
+    }
     RoutingHistory history = new RoutingHistory();
-    history.apply(RouteBatch.of(new ShortestPathRoutes(topology).deriveUpdates(0), 2_000_000));
+    history.apply(RouteBatch.of(updates, 2_000_000));
     return WindowContext.create(1_000_000, topology, topology, history, AnalysisSettings.DEFAULT)
         .routing();
   }

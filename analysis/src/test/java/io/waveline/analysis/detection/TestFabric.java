@@ -69,6 +69,9 @@ final class TestFabric {
   /** A rack whose records are not delivered, or -1. */
   int silentRack = -1;
 
+  /** A rack that the inventory lists without export, or -1. */
+  int unexportedRack = -1;
+
   /** The number of idle hosts in the first rack, which shifts the indexes of all other links. */
   int idleHostCount;
 
@@ -392,8 +395,8 @@ final class TestFabric {
               getExporterAddress(rack),
               statedHash,
               rack + statedSeedOffset,
-              samplingMode,
-              samplingInterval));
+              rack == unexportedRack ? SamplingMode.NONE : samplingMode,
+              rack == unexportedRack ? 0 : samplingInterval));
       for (int spine = 0; spine < SPINE_COUNT; spine++) {
         if (!getUplinkId(rack, spine).equals(removedLink)) {
           builder.addLink(

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The routes of one topology over an inclusive span of time. Immutable and thread-safe. */
 public final class RoutingView {
@@ -99,6 +100,16 @@ public final class RoutingView {
                     .toArray())
         .filter(group -> IntArrayList.wrap(group).contains(directedLink))
         .toList();
+  }
+
+  /** Returns the routed directed links from {@code device} to the devices of {@code targetTier}. */
+  public int[] listRoutedLinks(int device, int targetTier) {
+    return IntStream.range(0, topology.getPortCount(device))
+        .map(port -> topology.getEgressLink(device, port))
+        .filter(
+            link ->
+                topology.getTier(topology.getTargetDevice(link)) == targetTier && isRouted(link))
+        .toArray();
   }
 
   public Forwarding getForwarding() {

@@ -71,6 +71,10 @@ public final class Capacities {
         && !unknownLoadSwitches.get(topology.getTargetDevice(2 * link));
   }
 
+  public BitSet copyUnknownLoadSwitches() {
+    return (BitSet) unknownLoadSwitches.clone();
+  }
+
   /** Reports the speeds that are in another unit, or that the usual loads contradict. */
   public void addProblems(InputProblem.Collector problems) {
     long overloadedCount =

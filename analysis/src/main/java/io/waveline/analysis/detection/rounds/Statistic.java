@@ -27,6 +27,8 @@ public enum Statistic {
   SAMPLED_LOAD_BYTES,
   /** Their source and destination ports, by port. */
   SAMPLED_PORT,
+  /** The octets of flows with an unknown host, by {@link OutsideTraffic#getCounterIndex}. */
+  OUTSIDE_LOAD_BYTES,
 
   /** Scored records of a sample of the flows, by flow hash. */
   FLOW_SKETCH;

@@ -51,6 +51,7 @@ public final class CountScan {
   private final OutlierRecorder outliers;
   private final DeficitSampler deficits;
   private final InterfaceScan interfaces;
+  private final OutsideScan outside;
   private final TrafficSample trafficSample = new TrafficSample();
 
   /** By row: what a record adds to its host links. All zero for one that does not count. */
@@ -81,6 +82,7 @@ public final class CountScan {
     columns = chunks.columns;
     GroupTable groups = new GroupTable(query.thresholds());
     traits = new RecordTraits(context.routing(), chunks, query.isLonePacketStalled());
+    outside = new OutsideScan(context.topology(), chunks, traits);
     scorer = new RecordScorer(columns, traits, query.servicePorts(), groups);
     points = new MeteringPoints(context.topology(), corrections, chunks, traits, scorer);
     traced = new TracedRecords(context, query, chunks, traits, scorer, points);
@@ -122,6 +124,7 @@ public final class CountScan {
     chunks.flushChunk();
     CounterMap statistics = interfaces.addStatistics(tally.finishStatistics());
     trafficSample.addStatistics(statistics);
+    outside.addStatistics(statistics);
     CountSummary summary = encoder.createSummary(statistics, retained.groups.createHistograms());
     isSummarized = true;
     if (!retained.outliers.hasOverflowed()) {
@@ -238,6 +241,7 @@ public final class CountScan {
       int row = points.laterRows[position];
       if (!traits.hasTrait(row, KNOWN_HOSTS)) {
         tally.unknownHostCount++;
+        outside.addRecord(row);
         evidenceCounts[row] = 0;
         removeLoad(row);
       } else if (points.isRepetition(row)) {

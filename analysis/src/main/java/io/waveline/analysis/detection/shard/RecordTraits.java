@@ -80,8 +80,10 @@ final class RecordTraits {
 
   final int[] receiverLinks = new int[CAPACITY];
 
-  private final int[] sourceHosts = new int[CAPACITY];
-  private final int[] destinationHosts = new int[CAPACITY];
+  /** Device indexes; below the switch count for an address that is not a host's. */
+  final int[] sourceHosts = new int[CAPACITY];
+
+  final int[] destinationHosts = new int[CAPACITY];
   private final RoutingView routing;
   private final FabricLayout layout;
   final RecordColumns columns;
