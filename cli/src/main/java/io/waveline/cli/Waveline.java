@@ -7,6 +7,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -53,6 +54,8 @@ public final class Waveline {
   private Waveline() {}
 
   public static void main(String[] arguments) {
+    // Digests cover formatted numbers, whose digits and separators depend on the locale.
+    Locale.setDefault(Locale.ROOT);
     System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,46 @@ class NodeExitTest {
         output.write(new byte[1 << 30]);
       }
     }
+  }
+
+  /** Starts as a JVM does whose locale has other digits. */
+  static final class ArabicLauncher {
+    private ArabicLauncher() {}
+
+    static void main(String[] arguments) {
+      Locale.setDefault(Locale.forLanguageTag("ar-EG"));
+      Waveline.main(arguments);
+    }
+  }
+
+  @Test
+  void verdictsDoNotDependOnTheLocale() throws Exception {
+    Path scenario =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            """
+            version: 1
+            extends: tiny
+            duration_s: 110
+            events: [{type: loss, start_s: 50, direction: both, loss_rate: 0.1, target: {link: L101}}]
+            """);
+    Path dataset = directory.resolve("dataset");
+    Path output = directory.resolve("arabic");
+    Commands.runCommand(0, "simulate", scenario, "--output", dataset);
+    Commands.runCommand(0, "analyze", dataset, "--verdicts", "--output", directory);
+
+    Process analysis =
+        startJvm(
+            ArabicLauncher.class,
+            "analyze",
+            dataset.toString(),
+            "--verdicts",
+            "--output",
+            output.toString());
+
+    assertThat(analysis.waitFor()).isZero();
+    assertThat(output.resolve("windows.jsonl"))
+        .hasSameTextualContentAs(directory.resolve("windows.jsonl"));
   }
 
   @Test
