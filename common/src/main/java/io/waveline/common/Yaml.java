@@ -2,9 +2,12 @@ package io.waveline.common;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.invoke.MethodType;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,6 +28,7 @@ import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLParser;
 
 /** Maps YAML files with snake_case keys to records, which validate themselves when constructed. */
 public final class Yaml {
@@ -50,8 +54,16 @@ public final class Yaml {
     return parse(file.toString(), Files.readAllBytes(file), type);
   }
 
+  /** Jackson's own UTF-8 reader splits surrogate pairs between reads, which fails the scanner. */
+  public static JsonParser createParser(byte[] content) {
+    return MAPPER.createParser(
+        new InputStreamReader(
+            new ByteArrayInputStream(content), StandardCharsets.UTF_8.newDecoder()));
+  }
+
   public static <T> T parse(String source, byte[] content, Class<T> type) {
-    try (JsonParser parser = MAPPER.createParser(content)) {
+    try (JsonParser parser = createParser(content)) {
+      requireNoAlias(source, content);
       T value =
           parser.nextToken() == null
               ? null
@@ -77,15 +89,36 @@ public final class Yaml {
                 ? path.appendIndex(step.getIndex())
                 : path.appendProperty(step.getPropertyName());
       }
-      String key = path.matches() ? "" : path.toString().substring(1).replace('/', '.') + ": ";
       throw new InvalidInputException(
-          source, findLineNumber(content, path), key + describeFailure(failure));
+          source, findLineNumber(content, path), formatKey(path) + describeFailure(failure));
     }
+  }
+
+  /** Jackson would read an alias as the name of its anchor. */
+  private static void requireNoAlias(String source, byte[] content) {
+    try (YAMLParser parser = (YAMLParser) createParser(content)) {
+      while (parser.nextToken() != null) {
+        if (parser.isCurrentAlias()) {
+          throw new InvalidInputException(
+              source,
+              parser.currentTokenLocation().getLineNr(),
+              formatKey(parser.streamReadContext().pathAsPointer())
+                  + "aliases are not supported; replace *%s with its value"
+                      .formatted(parser.getString()));
+        }
+      }
+    } catch (JacksonException _) {
+      // Mapping the document reports the same syntax error, with its key.
+    }
+  }
+
+  private static String formatKey(JsonPointer path) {
+    return path.matches() ? "" : path.toString().substring(1).replace('/', '.') + ": ";
   }
 
   /** Records are built from buffered tokens, so a failure's own location is not that of its key. */
   private static int findLineNumber(byte[] content, JsonPointer path) {
-    try (JsonParser parser = MAPPER.createParser(content)) {
+    try (JsonParser parser = createParser(content)) {
       int lineNumber = 0;
       while (parser.nextToken() != null) {
         if (lineNumber == 0 && parser.streamReadContext().pathAsPointer().equals(path)) {

@@ -56,6 +56,27 @@ class YamlTest {
         .hasMessageStartingWith("test.yaml:1: " + expectedCause);
   }
 
+  @Test
+  void refusesAnAlias() {
+    assertThatThrownBy(() -> parse("port: &site 80\nhost_name: *site"))
+        .hasMessageStartingWith("test.yaml:2: host_name: aliases are not supported");
+    assertThat(parse("port: 80\nhost_name: '*site'").hostName()).isEqualTo("*site");
+  }
+
+  @Test
+  void readsSurrogatePairsAtEveryOffset() {
+    for (String prefix : List.of("a", "ab")) {
+      String name = prefix + Character.toString(0x1f6a8).repeat(9000);
+      assertThat(parse("port: 80\nhost_name: " + name).hostName()).isEqualTo(name);
+    }
+  }
+
+  @Test
+  void refusesInvalidUtf8() {
+    assertThatThrownBy(() -> Yaml.parse("test.yaml", new byte[] {'#', -1}, Server.class))
+        .hasMessageContaining("not valid UTF-8");
+  }
+
   private static Listener parse(String text) {
     return Yaml.parse("test.yaml", text.getBytes(UTF_8), Listener.class);
   }

@@ -137,7 +137,7 @@ public final class ScenarioLoader {
   private static int findLine(byte[] content, String path) {
     int lineNumber = 1;
     int matchLength = 0;
-    try (JsonParser parser = Yaml.MAPPER.createParser(content)) {
+    try (JsonParser parser = Yaml.createParser(content)) {
       while (parser.nextToken() != null) {
         String current = parser.streamReadContext().pathAsPointer().toString();
         if (current.length() > matchLength && (path + "/").startsWith(current + "/")) {
