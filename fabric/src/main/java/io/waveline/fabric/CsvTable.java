@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -35,7 +37,10 @@ final class CsvTable {
    */
   private static final Pattern ZERO_FRACTION = Pattern.compile("[.,]00?$");
 
-  private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9][0-9]{0,2},[0-9]{3}");
+  private static final Pattern AMBIGUOUS_NUMBER = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+
+  /** Quotes, spaces and a byte order mark around a normalized column name. */
+  private static final Pattern NAME_PADDING = Pattern.compile("^[^a-z]+|[^a-z]+$");
 
   static final CsvFactory FACTORY =
       CsvFactory.builder()
@@ -45,6 +50,7 @@ final class CsvTable {
               StreamReadConstraints.builder().maxStringLength(MAX_FIELD_LENGTH).build())
           .build();
 
+  private final String sourceName;
   private final List<String> columnNames;
   private final List<String> fields = new ArrayList<>();
   private final int[] fieldIndexes;
@@ -52,7 +58,14 @@ final class CsvTable {
   private List<String> header = List.of();
   private int lineNumber = 1;
 
-  private CsvTable(List<String> columnNames) {
+  /** In a file with semicolons or decimal commas, a point could separate thousands. */
+  private boolean mayHaveThousandsPoints;
+
+  private @Nullable InvalidInputException ambiguousNumberError;
+
+  private CsvTable(String sourceName, List<String> columnNames, char separator) {
+    this.sourceName = sourceName;
+    this.mayHaveThousandsPoints = separator == ';';
     this.columnNames = columnNames;
     this.fieldIndexes = new int[columnNames.size()];
   }
@@ -69,9 +82,9 @@ final class CsvTable {
       throws IOException {
 
     BufferedInputStream buffered = new BufferedInputStream(input);
-    CsvTable table = new CsvTable(columnNames);
-    CsvSchema schema =
-        CsvSchema.emptySchema().withColumnSeparator(findSeparator(buffered, columnNames));
+    char separator = findSeparator(buffered, columnNames);
+    CsvTable table = new CsvTable(sourceName, columnNames, separator);
+    CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
     ObjectReadContext context =
         new ObjectReadContext.Base() {
           @Override
@@ -134,11 +147,18 @@ final class CsvTable {
   /** Parses a number with a decimal point or a decimal comma. */
   double getNumber(String columnName, String expected) {
     String text = getText(columnName);
-    if (text.indexOf(',') >= 0 && AMBIGUOUS_NUMBER.matcher(text).matches()) {
-      throw createFieldError(
-          columnName,
-          "%s or %s, because the comma could separate thousands or decimals"
-              .formatted(text.replace(",", ""), text.replace(',', '.')));
+    mayHaveThousandsPoints |= text.indexOf(',') >= 0;
+    if (ambiguousNumberError == null && AMBIGUOUS_NUMBER.matcher(text).matches()) {
+      ambiguousNumberError =
+          new InvalidInputException(
+              sourceName,
+              lineNumber,
+              "%s is '%s'; expected %s or %s0, because the separator could mark thousands or decimals"
+                  .formatted(
+                      columnName, text, text.replaceAll("[.,]", ""), text.replace(',', '.')));
+    }
+    if (ambiguousNumberError != null && mayHaveThousandsPoints) {
+      throw ambiguousNumberError;
     }
     try {
       // Double.parseDouble would also accept "NaN" and a type suffix, as in "100f".
@@ -153,25 +173,30 @@ final class CsvTable {
         columnName + " is '" + getText(columnName) + "'; expected " + expected);
   }
 
-  /** Returns the first comma, semicolon or tab of the line with the most column names. */
+  /** Returns the comma, semicolon or tab that splits a line into the most column names. */
   private static char findSeparator(BufferedInputStream input, List<String> columnNames)
       throws IOException {
     input.mark(SEPARATOR_SEARCH_LENGTH);
     String start =
         new String(input.readNBytes(SEPARATOR_SEARCH_LENGTH), StandardCharsets.ISO_8859_1);
     input.reset();
-    return (char)
-        start
-            .lines()
-            .map(CsvTable::normalizeName)
-            .max(
-                Comparator.comparingLong(
-                    line -> columnNames.stream().filter(line::contains).count()))
-            .orElse("")
-            .chars()
-            .filter(character -> ",;\t".indexOf(character) >= 0)
-            .findFirst()
-            .orElse(',');
+    return Stream.of(',', ';', '\t')
+        .max(Comparator.comparingLong(separator -> countColumnNames(start, separator, columnNames)))
+        .orElseThrow();
+  }
+
+  /** Returns the most fields of any line of {@code text} that are column names. */
+  private static long countColumnNames(String text, char separator, List<String> columnNames) {
+    return normalizeName(text)
+        .lines()
+        .mapToLong(
+            line ->
+                Stream.of(line.split(String.valueOf(separator)))
+                    .map(field -> NAME_PADDING.matcher(field).replaceAll(""))
+                    .filter(columnNames::contains)
+                    .count())
+        .max()
+        .orElse(0);
   }
 
   private int readHeader(JsonParser parser) {

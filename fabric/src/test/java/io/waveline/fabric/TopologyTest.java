@@ -91,6 +91,35 @@ final class TopologyTest {
   }
 
   @Test
+  void refusesAPointThatCouldSeparateThousands() {
+    String links = LINKS.replace("2.5", "1.600");
+    assertThat(parse(DEVICES, links).encode())
+        .isEqualTo(parse(DEVICES, LINKS.replace("2.5", "1.6")).encode());
+    assertThatThrownBy(() -> parse(DEVICES, links.replace(',', ';').replace("s;1", "s,1")))
+        .hasMessageContaining("speed_gbps is '1.600'; expected 1600 or 1.6000");
+    String tabbedLinks =
+        """
+        id a_device a_ifindex b_device b_ifindex speed_gbps
+        first a 1 b 1 1.600
+        second a 2 b 2 2,5
+        """
+            .replace(' ', '\t');
+    String devices =
+        DEVICES.lines().findFirst().orElseThrow() + "\na,spine,r,,opaque\nb,spine,r,,opaque";
+    assertThatThrownBy(() -> parse(devices, tabbedLinks))
+        .hasMessageContaining("links.csv:2: speed_gbps is '1.600'");
+  }
+
+  @Test
+  void findsTheSeparatorAfterAColumnNameWithAComma() {
+    String links = LINKS.replace(',', ';').replace("s;1", "s,1");
+    for (String name : List.of("\"Site, hall\";", "Site, hall;")) {
+      assertThat(parse(DEVICES, links.replaceAll("(?m)^", name)).encode())
+          .isEqualTo(parse(DEVICES, LINKS).encode());
+    }
+  }
+
+  @Test
   void acceptsSemicolonsTabsAndIntegersWithAPoint() {
     String devices = DEVICES.replace(',', '\t').replace("s\t1", "s,1").replace("64", "64.0");
     String links = LINKS.replace(',', ';').replace("s;1", "s,1");
