@@ -8,6 +8,7 @@ import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.LinkedHashMap;
@@ -48,21 +49,31 @@ public final class ResultFiles implements Closeable {
     }
   }
 
-  /** Replaces the earlier results. */
+  /** Replaces the earlier results, once every file is completely written. */
   public void commit() throws IOException {
     for (Map.Entry<String, BufferedWriter> entry : writerByName.entrySet()) {
       entry.getValue().close();
-      Files.move(
-          getTemporaryFile(entry.getKey()),
-          directory.resolve(entry.getKey()),
-          StandardCopyOption.ATOMIC_MOVE);
+      Path file = directory.resolve(entry.getKey());
+      if (Files.isDirectory(file, LinkOption.NOFOLLOW_LINKS)) {
+        throw new IOException(file + ": expected a file, got a directory");
+      }
+    }
+    if (!writerByName.containsKey(VERDICTS)) {
+      Files.deleteIfExists(directory.resolve(VERDICTS));
+    }
+    for (String name : writerByName.keySet()) {
+      Files.move(getTemporaryFile(name), directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
   @Override
   public void close() throws IOException {
     for (Map.Entry<String, BufferedWriter> entry : writerByName.entrySet()) {
-      entry.getValue().close();
+      try {
+        entry.getValue().close();
+      } catch (IOException _) {
+        // A writer that is still open belongs to a failed run, whose output is discarded.
+      }
       Files.deleteIfExists(getTemporaryFile(entry.getKey()));
     }
   }

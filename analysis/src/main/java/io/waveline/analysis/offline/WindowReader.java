@@ -1,6 +1,7 @@
 package io.waveline.analysis.offline;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.DatagramSource;
@@ -11,6 +12,8 @@ import io.waveline.flow.admission.ProblemSummary;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -22,6 +25,9 @@ final class WindowReader implements Closeable {
   record ClosedWindow(long startMs, List<List<BinaryWriter>> batchesByWorker) {}
 
   private static final long NOT_STARTED = Long.MIN_VALUE;
+
+  /** Every window of a gap is analyzed and written, which takes about 4 MB for each day. */
+  private static final Duration MAX_GAP = Duration.ofDays(31);
 
   private final Topology topology;
   private final int threadCount;
@@ -58,6 +64,9 @@ final class WindowReader implements Closeable {
     long startMs = nextStartMs;
     nextStartMs += Windows.LENGTH_MS;
     WindowMessages messages = openWindows.remove(startMs);
+    if (messages == null) {
+      requireBoundedGap(startMs);
+    }
     int workerCount = maxWorkerCount;
     maxWorkerCount = Math.min(threadCount, 2 * maxWorkerCount);
     return new ClosedWindow(
@@ -76,6 +85,17 @@ final class WindowReader implements Closeable {
   @Override
   public void close() throws IOException {
     feed.close();
+  }
+
+  private void requireBoundedGap(long startMs) {
+    long endMs = openWindows.keySet().longStream().min().orElse(startMs);
+    if (endMs - startMs > MAX_GAP.toMillis()) {
+      throw new InvalidInputException(
+          ("the captures have no messages from %s to %s, which is over %d days; remove packets"
+                  + " with a wrong capture time, or analyze the periods separately")
+              .formatted(
+                  Instant.ofEpochMilli(startMs), Instant.ofEpochMilli(endMs), MAX_GAP.toDays()));
+    }
   }
 
   private boolean isNextWindowClosed() {
