@@ -121,6 +121,23 @@ class ExporterBehaviorTest {
   }
 
   @Test
+  void namesTheSwitchWhoseRecordsLackPortsOnlyAfterTheFirstOfAMessage() {
+    fabric.rackExport =
+        (rack, record, writer) -> {
+          if (rack == RACK && writer.getRecordCount() > 0) {
+            record.sourcePort = 0;
+            record.destinationPort = 0;
+          }
+          writer.addRecord(record);
+        };
+    fabric.runWindows(3, HEALTHY);
+    assertThat(listSubjects(Kind.MISSING_FIELDS))
+        .extracting(InputProblem.Subject::name)
+        .containsExactly("rack" + RACK);
+    assertThat(getDiagnostics().contradictions()).isEmpty();
+  }
+
+  @Test
   void dividesCountersThatASwitchHasMultiplied() {
     changeRecords(
         (rack, record) -> {

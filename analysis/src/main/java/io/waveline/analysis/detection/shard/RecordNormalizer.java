@@ -77,10 +77,7 @@ final class RecordNormalizer {
 
   /** Normalizes the rows from {@code firstRow} on, which are one message of {@code exporter}. */
   void normalizeRows(RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
-    // A field is missing from a whole template, so the first record stands for the others.
-    if (firstRow < columns.size
-        && message.getProtocol() != ExportProtocol.SFLOW5
-        && isIncomplete(columns, firstRow)) {
+    if (message.getProtocol() != ExportProtocol.SFLOW5) {
       markIncompleteRecords(columns, firstRow, exporter);
     }
 
