@@ -155,4 +155,16 @@ class CaptureMergerTest {
                     .isInstanceOf(InvalidInputException.class)
                     .hasMessageContainingAll("flows.pcap", cause));
   }
+
+  @Test
+  void distinguishesACorruptLengthFromTruncation() throws IOException {
+    byte[] pcap = buildPcap(1, FRAME, FRAME);
+    pcap[24 + 10] ^= 0x10;
+    assertThatThrownBy(() -> readFile(pcap)).hasMessageContaining("byte 24: corrupt packet length");
+    byte[] pcapng = buildPcapng(FRAME);
+    assertThat(readFile(Arrays.copyOf(pcapng, pcapng.length - 1))).isEmpty();
+    pcapng[76 + 6] ^= 0x10;
+    assertThatThrownBy(() -> readFile(pcapng))
+        .hasMessageContaining("byte 76: corrupt block length");
+  }
 }

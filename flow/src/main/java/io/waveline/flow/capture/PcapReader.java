@@ -39,7 +39,10 @@ final class PcapReader extends FrameReader {
       return false;
     }
     frameLength = getInt(8);
-    if (frameLength < 0 || frameLength > MAX_BLOCK_BYTES) {
+    int originalLength = getInt(12);
+    if (frameLength < 0
+        || frameLength > MAX_BLOCK_BYTES
+        || (originalLength > 0 && frameLength > originalLength)) {
       throw createError("corrupt packet length " + Integer.toUnsignedString(frameLength));
     }
     if (!requestBlock(RECORD_HEADER_LENGTH + frameLength)) {

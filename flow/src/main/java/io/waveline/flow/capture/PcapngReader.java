@@ -37,7 +37,7 @@ final class PcapngReader extends FrameReader {
         isBigEndian = !isBigEndian;
       }
       int length = getInt(4);
-      if (length < MIN_BLOCK_LENGTH || length > MAX_BLOCK_BYTES) {
+      if (length < MIN_BLOCK_LENGTH || length > MAX_BLOCK_BYTES || !matchesTrailer(type, length)) {
         throw createError("corrupt block length " + Integer.toUnsignedString(length));
       }
       if (!requestBlock(length)) {
@@ -59,6 +59,27 @@ final class PcapngReader extends FrameReader {
       }
     }
     return false;
+  }
+
+  /** A block ends with its length, so a truncated block has no such word after its packet. */
+  private boolean matchesTrailer(int type, int length) throws IOException {
+    if (input.request(length)) {
+      return getInt(length - 4) == length;
+    }
+    int availableBytes = input.getAvailableBytes();
+    boolean hasPacket =
+        (type == ENHANCED_PACKET || type == OBSOLETE_PACKET)
+            && availableBytes >= PACKET_DATA_OFFSET;
+    long start =
+        hasPacket
+            ? PACKET_DATA_OFFSET + ((Integer.toUnsignedLong(getInt(20)) + 3) & ~3L)
+            : MIN_BLOCK_LENGTH;
+    for (long offset = start; offset + 4 <= availableBytes; offset += 4) {
+      if (getInt((int) offset) == offset + 4) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void readSectionHeader(int length) {
