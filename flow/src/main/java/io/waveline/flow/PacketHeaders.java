@@ -55,13 +55,17 @@ public final class PacketHeaders {
       type = BigEndian.getUnsignedShort(data, position + 2);
       position += 4;
     }
-    if (type == MPLS) {
-      boolean isBottomLabel = false;
-      for (; !isBottomLabel && position + 4 <= limit; position += 4) {
-        isBottomLabel = (data[position + 2] & 1) != 0;
-      }
+    return type == MPLS
+        ? parseMpls(data, position, limit)
+        : (type == IPV4 || type == IPV6) && parseIp(data, position, limit);
+  }
+
+  public boolean parseMpls(byte[] data, int offset, int limit) {
+    int position = offset;
+    for (boolean isBottomLabel = false; !isBottomLabel && position + 4 <= limit; position += 4) {
+      isBottomLabel = (data[position + 2] & 1) != 0;
     }
-    return (type == IPV4 || type == IPV6 || type == MPLS) && parseIp(data, position, limit);
+    return parseIp(data, position, limit);
   }
 
   public boolean parseIp(byte[] data, int offset, int limit) {

@@ -101,4 +101,32 @@ class SflowDecodingTest {
     assertThat(second.hasSameId(first)).isTrue();
     assertThat(first.compareCopies(second)).isNegative();
   }
+
+  @Test
+  void skipsXdrPaddingAfterAVendorRecord() {
+    byte[] vendorRecord = concat(encode(4, 9 << 12 | 1, 5), new byte[8]);
+    byte[] header = buildSampledHeader(buildEthernet(0x0800, buildIpv4(6, 0, TCP_HEADER)));
+    byte[] sample =
+        buildSflowStructure(1, encode(4, 1, 0, 4096, 0, 0, 7, 8, 2), vendorRecord, header);
+    admission.accept(createDatagram(NOW_US, buildSflow(sample)));
+    assertThat(sink.records).extracting("sourcePort").containsExactly(5000);
+  }
+
+  @Test
+  void readsAHeaderThatStartsWithMplsLabels() {
+    byte[] frame = concat(encode(4, 0x11040, 0x12140), buildIpv4(6, 0, TCP_HEADER));
+    byte[] header = buildSflowStructure(1, encode(4, 13, 1518, 4, frame.length), frame);
+    admission.accept(createDatagram(NOW_US, buildSflow(buildSample(8, header))));
+    assertThat(sink.records).extracting("sourcePort").containsExactly(5000);
+  }
+
+  @Test
+  void countsARiseOfDropsFromZeroOnceDespiteReordering() {
+    for (long[] poolAndDrops : new long[][] {{900, 0}, {1000, 40}, {950, 0}, {1001, 40}}) {
+      byte[] sample =
+          buildSflowStructure(1, encode(4, 1, 7, 1), encode(4, poolAndDrops), encode(4, 7, 8, 0));
+      admission.accept(createDatagram(NOW_US, buildSflow(sample)));
+    }
+    assertThat(sink.messages).extracting("droppedSampleCount").containsExactly(0, 40, 0, 0);
+  }
 }

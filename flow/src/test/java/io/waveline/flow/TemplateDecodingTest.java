@@ -295,4 +295,71 @@ class TemplateDecodingTest {
     assertThat(sink.refusals).extracting(Refusal::reason).containsExactly(Reason.MALFORMED);
     assertThat(sink.getOctets()).containsExactly(1000L);
   }
+
+  @ParameterizedTest
+  @CsvSource({"152", "153"})
+  void recordWithOnlyOneTimeHasUnknownTimes(int element) {
+    byte[] template = buildIpfixTemplate(256, element, 8);
+    assertThat(
+            decodeRecord(buildIpfix(template, buildSet(256, encode(8, NOW_MS)))).timeResolutionUs)
+        .isZero();
+  }
+
+  @Test
+  void readsTcpAndUdpPortsOfOneTemplate() {
+    send(
+        buildIpfix(
+            buildIpfixTemplate(256, 182, 2, 183, 2, 180, 2, 181, 2),
+            buildSet(256, encode(2, 1, 2, 0, 0, 0, 0, 3, 4))));
+    assertThat(sink.records)
+        .extracting("sourcePort", "destinationPort")
+        .containsExactly(tuple(1, 2), tuple(3, 4));
+  }
+
+  @Test
+  void delayedDuplicateDoesNotRevertATemplate() {
+    byte[] oldTemplate = buildIpfix(OCTETS_TEMPLATE);
+    send(oldTemplate);
+    sendAtSecond(1, 0, SWAPPED_TEMPLATE);
+    admission.accept(createDatagram(NOW_US + 40_000_000, oldTemplate));
+    sendAtSecond(41, 0, DATA);
+    assertThat(sink.getOctets()).containsExactly(3L);
+  }
+
+  @Test
+  void netflow9TemplateExpiresADayAfterItsLastRefresh() {
+    byte[] template = buildNetflow9Template(256, 1, 4, 2, 4);
+    sendNetflow9AtSecond(0, template);
+    sendNetflow9AtSecond(80_000, template);
+    sendNetflow9AtSecond(160_000, DATA);
+    sendNetflow9AtSecond(170_000, DATA);
+    sendNetflow9AtSecond(170_060, concat(buildNetflow9Template(256, 2, 4, 1, 4), DATA));
+    assertThat(sink.getOctets()).containsExactly(1000L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void intervalExpiresWhileOnlyOthersAreAnnounced(int dataDomain) {
+    byte[] records = concat(buildIpfixTemplate(256, 10, 4), buildSet(256, encode(4, 7)));
+    byte[] domainOptions =
+        concat(buildIpfixOptionsTemplate(301, 149, 4, 34, 4), buildSet(301, encode(4, 0, 256)));
+    sendAtSecond(
+        0, 0, buildIpfixOptionsTemplate(300, 10, 4, 34, 4), buildSet(300, encode(4, 7, 4096)));
+    for (int second : new int[] {5000, 8000, 9000}) {
+      sendAtSecond(second, 0, domainOptions);
+      sendAtSecond(second, dataDomain, records);
+    }
+    assertThat(sink.records).extracting("samplingInterval").containsExactly(4096, 4096, 256);
+  }
+
+  private void sendAtSecond(long second, long domain, byte[]... sets) {
+    admission.accept(
+        createDatagram(
+            NOW_US + second * 1_000_000, buildIpfix(NOW_SECONDS + second, second, domain, sets)));
+  }
+
+  private void sendNetflow9AtSecond(long second, byte[] sets) {
+    byte[] header = concat(encode(2, 9, 1), encode(4, 0, NOW_SECONDS + second, second, 0));
+    admission.accept(createDatagram(NOW_US + second * 1_000_000, concat(header, sets)));
+  }
 }

@@ -13,7 +13,9 @@ record AddressFields(
     Field destinationHigh,
     Field destinationLow,
     Field sourcePort,
-    Field destinationPort) {
+    Field destinationPort,
+    Field udpSourcePort,
+    Field udpDestinationPort) {
 
   static AddressFields select(FieldIndex fields) {
     return new AddressFields(
@@ -30,7 +32,9 @@ record AddressFields(
         fields
             .get(InformationElement.DESTINATION_TRANSPORT_PORT)
             .orElse(fields.get(InformationElement.TCP_DESTINATION_PORT))
-            .orElse(fields.get(InformationElement.UDP_DESTINATION_PORT)));
+            .orElse(fields.get(InformationElement.UDP_DESTINATION_PORT)),
+        fields.get(InformationElement.UDP_SOURCE_PORT),
+        fields.get(InformationElement.UDP_DESTINATION_PORT));
   }
 
   void readInto(byte[] data, int offset, FlowRecord record) {
@@ -54,5 +58,10 @@ record AddressFields(
     }
     record.sourcePort = (int) sourcePort.read(data, offset);
     record.destinationPort = (int) destinationPort.read(data, offset);
+    // Likewise, a template may have both TCP and UDP ports.
+    if (udpSourcePort.isPresent() && (record.sourcePort | record.destinationPort) == 0) {
+      record.sourcePort = (int) udpSourcePort.read(data, offset);
+      record.destinationPort = (int) udpDestinationPort.read(data, offset);
+    }
   }
 }

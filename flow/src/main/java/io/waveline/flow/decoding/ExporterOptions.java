@@ -3,6 +3,7 @@ package io.waveline.flow.decoding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable result of a session's options records: sampling intervals and the boot time. */
@@ -124,6 +125,23 @@ final class ExporterOptions {
       resolved.put(key | ANNOUNCER, isAgreed ? announcer : Long.MAX_VALUE);
     }
     return withUpdates(resolved);
+  }
+
+  static boolean isIntervalKey(long key) {
+    return key != BOOT_TIME_MS && (key & ANNOUNCER) == 0;
+  }
+
+  long[] listIntervalKeys() {
+    return values.keySet().longStream().filter(ExporterOptions::isIntervalKey).toArray();
+  }
+
+  ExporterOptions withoutKeys(LongList keys) {
+    Long2LongOpenHashMap remaining = values.clone();
+    for (long key : keys) {
+      remaining.remove(key);
+      remaining.remove(key | ANNOUNCER);
+    }
+    return new ExporterOptions(remaining);
   }
 
   /** Returns true if a value of {@code earlier} is different here. */

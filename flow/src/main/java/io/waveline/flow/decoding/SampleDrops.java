@@ -6,24 +6,27 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 /** Turns the cumulative {@code drops} of each sFlow data source into newly dropped samples. */
 final class SampleDrops {
   private static final int MAX_ENTRY_COUNT = 1 << 21;
-  private static final long ABSENT = 0;
+  private static final long ABSENT = -1;
 
   /** By data source, and by agent for its latest sample: the drops, then the sample pool. */
   private final Long2LongOpenHashMap counters = new Long2LongOpenHashMap();
 
   /**
-   * Returns the samples dropped since the source's last sample. The first value above 0 is only a
-   * baseline, since the drops may be of any age.
+   * Returns the samples dropped since the source's last sample. The first value is only a baseline,
+   * since the drops may be of any age.
    */
   int countNewDrops(long agentKey, long sourceId, int drops, int samplePool, int interval) {
     if (counters.size() >= MAX_ENTRY_COUNT) {
       counters.clear();
     }
     long sourceKey = agentKey + HashCommon.mix(sourceId + 1);
-    long previous = counters.get(sourceKey);
+    long previous = counters.getOrDefault(sourceKey, ABSENT);
     int dropCount = drops - (int) (previous >> Integer.SIZE);
-    if (previous != ABSENT && dropCount < 0 && -(long) dropCount < Integer.toUnsignedLong(drops)) {
-      // A reordered sample; after a restart the counter is far lower.
+    if (previous != ABSENT
+        && dropCount < 0
+        && (isOverHalf(drops, (int) (previous >> Integer.SIZE))
+            || (samplePool - (int) previous < 0 && isOverHalf(samplePool, (int) previous)))) {
+      // A reordered sample; after a restart both counters are far lower.
       return 0;
     }
     long present = (long) drops << Integer.SIZE | Integer.toUnsignedLong(samplePool);
@@ -36,5 +39,9 @@ final class SampleDrops {
     long sampleCount = Integer.toUnsignedLong(samplePool - (int) previous) / Math.max(1, interval);
     boolean isShared = dropCount > 2 * sampleCount && agentDropCount >= 0;
     return isShared ? Math.min(dropCount, agentDropCount) : dropCount;
+  }
+
+  private static boolean isOverHalf(int counter, int previousCounter) {
+    return 2 * Integer.toUnsignedLong(counter) > Integer.toUnsignedLong(previousCounter);
   }
 }

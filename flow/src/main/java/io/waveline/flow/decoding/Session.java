@@ -21,10 +21,12 @@ record Session(
 
   /**
    * A definition that a message replaced. It still applies to reordered and duplicated messages
-   * that were exported before that one, but not for long: the exporter's clock may have been reset.
+   * that were exported before that one. After a short time the sequence number must confirm that
+   * order, because the exporter's clock may have been reset.
    */
   record Replaced<T>(T definition, long exportTimeMs, int sequence, long captureTimeUs) {
-    private static final long RETENTION_US = 10_000_000;
+    private static final long REORDER_PERIOD_US = 10_000_000;
+    private static final long RETENTION_US = 600_000_000;
 
     boolean isExpired(long nowUs) {
       return nowUs - captureTimeUs > RETENTION_US;
@@ -34,7 +36,14 @@ record Session(
       return !isExpired(nowUs)
           && (messageTimeMs == exportTimeMs
               ? messageSequence - sequence < 0
-              : messageTimeMs < exportTimeMs);
+              : messageTimeMs < exportTimeMs)
+          && (nowUs - captureTimeUs <= REORDER_PERIOD_US
+              || isDelayedMessage(messageTimeMs, messageSequence));
+    }
+
+    private boolean isDelayedMessage(long messageTimeMs, int messageSequence) {
+      long ageUs = captureTimeUs - 1000 * messageTimeMs;
+      return messageSequence - sequence <= 0 && ageUs > -REORDER_PERIOD_US && ageUs < RETENTION_US;
     }
   }
 }

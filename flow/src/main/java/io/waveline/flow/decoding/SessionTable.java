@@ -51,6 +51,7 @@ public final class SessionTable {
   private final LongOpenHashSet restoredKeys = new LongOpenHashSet();
   private long revision;
   private boolean hasSharedOptions;
+  final IntervalExpiry intervalExpiry = new IntervalExpiry();
 
   SessionTable() {
     sessions.defaultReturnValue(Session.EMPTY);
@@ -95,6 +96,9 @@ public final class SessionTable {
   void updateSharedOptions(Datagram datagram, long domain, Long2LongOpenHashMap updates) {
     long key = computeSharedKey(datagram);
     ExporterOptions options = get(key).options().withSharedUpdates(updates, domain);
+    options =
+        intervalExpiry.removeExpiredIntervals(
+            key, options, updates.keySet(), datagram.captureTimeUs);
     if (options.equals(get(key).options())) {
       markRefreshed(key);
     } else {

@@ -3,6 +3,7 @@ package io.waveline.flow.decoding;
 import io.waveline.flow.decoding.Session.Replaced;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ final class SessionTransaction {
   private final SessionTable sessions;
   private final Int2ObjectLinkedOpenHashMap<Template> stagedTemplates =
       new Int2ObjectLinkedOpenHashMap<>();
+  private final LongOpenHashSet announcedKeys = new LongOpenHashSet();
   private long sessionKey;
   private Session session = Session.EMPTY;
   private @Nullable ExporterOptions stagedOptions;
@@ -39,6 +41,7 @@ final class SessionTransaction {
     this.session = session;
     stagedTemplates.clear();
     stagedOptions = null;
+    announcedKeys.clear();
     hasTemplateSet = false;
   }
 
@@ -65,6 +68,7 @@ final class SessionTransaction {
 
   void stageOptions(Long2LongOpenHashMap updates) {
     stagedOptions = getOptions().withUpdates(updates);
+    announcedKeys.addAll(updates.keySet());
   }
 
   /** Returns true if the message has templates or options records, so that it needs a commit. */
@@ -75,7 +79,10 @@ final class SessionTransaction {
   /** Applies the staged definitions that no later message has replaced; returns the templates. */
   List<Template> commit() {
     ExporterOptions options =
-        findApplicable(session.replacedOptions()) == null ? getOptions() : session.options();
+        findApplicable(session.replacedOptions()) == null
+            ? sessions.intervalExpiry.removeExpiredIntervals(
+                sessionKey, getOptions(), announcedKeys, captureTimeUs)
+            : session.options();
     if (stagedTemplates.isEmpty()
         && options.equals(session.options())
         && session.equals(sessions.get(sessionKey))) {

@@ -26,6 +26,7 @@ final class Sflow5Decoder {
   private static final int ETHERNET_HEADER = 1;
   private static final int IPV4_HEADER = 11;
   private static final int IPV6_HEADER = 12;
+  private static final int MPLS_HEADER = 13;
   private static final int INTERNAL_INTERFACE = 0x3fffffff;
   private static final int SCTP = 132;
   private static final int FIELDS_LENGTH = 28;
@@ -138,9 +139,7 @@ final class Sflow5Decoder {
     int rateOffset = offset + 4 + width;
     record.samplingInterval = Math.max(0, BigEndian.getInt(data, rateOffset));
     int drops = BigEndian.getInt(data, rateOffset + 8);
-    if (drops != 0) {
-      countDrops(sourceId, drops, BigEndian.getInt(data, rateOffset + 4));
-    }
+    countDrops(sourceId, drops, BigEndian.getInt(data, rateOffset + 4));
     int input = readInterface(rateOffset + 12, isExpanded);
     int output = readInterface(rateOffset + 12 + width, isExpanded);
     record.ingressIfindex = input;
@@ -189,6 +188,7 @@ final class Sflow5Decoder {
         switch (headerProtocol) {
           case ETHERNET_HEADER -> headers.parseEthernet(data, start, position);
           case IPV4_HEADER, IPV6_HEADER -> headers.parseIp(data, start, position);
+          case MPLS_HEADER -> headers.parseMpls(data, start, position);
           default -> false;
         };
     if (!isIp) {
@@ -238,8 +238,9 @@ final class Sflow5Decoder {
     return (int) (typeAndLength >>> Integer.SIZE);
   }
 
+  /** XDR pads a structure to a multiple of 4 bytes, which its length need not include. */
   private void leaveStructure(int outerLimit) {
-    position = limit;
+    position = Math.min(outerLimit, limit + ((datagram.offset - limit) & 3));
     limit = outerLimit;
   }
 

@@ -1,7 +1,10 @@
 package io.waveline.flow.decoding;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.waveline.flow.BigEndian;
 import io.waveline.flow.Datagram;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.stream.IntStream;
@@ -13,6 +16,14 @@ import java.util.stream.IntStream;
 final class TemplateValidity {
   private static final int MAX_ENTRY_COUNT = 1 << 21;
 
+  /**
+   * NetFlow v9 requires a lifetime (RFC 3954, section 9), unlike IPFIX. This one exceeds any usual
+   * refresh period.
+   */
+  private static final long LIFETIME_US = 86_400_000_000L;
+
+  private static final int NETFLOW9_VERSION = 9;
+
   /** Shorter padding is not zero at every exporter. */
   private static final int MIN_CHECKED_PADDING_BYTES = 4;
 
@@ -23,19 +34,28 @@ final class TemplateValidity {
     RESTORED,
     /** Received by this process, but a later data set did not fit it. */
     MISMATCHED,
-    /** Restored, and a data set did not fit it. It decodes nothing. */
+    /** Expired, or restored and a data set did not fit it. It decodes nothing. */
     STALE
   }
 
   private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
+  private final Long2LongMap refreshTimesUs = new Long2LongOpenHashMap();
   private State defaultState = State.CONFIRMED;
+  private long earliestTimeUs = Long.MAX_VALUE;
 
   void markAllRestored() {
     defaultState = State.RESTORED;
   }
 
   void confirmTemplate(Datagram datagram, long domain, Template template) {
-    setState(computeKey(datagram, domain, template), State.CONFIRMED);
+    long key = computeKey(datagram, domain, template);
+    setState(key, State.CONFIRMED);
+    refreshTimesUs.put(key, datagram.captureTimeUs);
+    earliestTimeUs = Math.min(earliestTimeUs, datagram.captureTimeUs);
+    if (refreshTimesUs.size() >= MAX_ENTRY_COUNT) {
+      refreshTimesUs.clear();
+      earliestTimeUs = datagram.captureTimeUs;
+    }
   }
 
   /** Returns the template's state after the data set from {@code offset} to {@code limit}. */
@@ -44,12 +64,25 @@ final class TemplateValidity {
         states.isEmpty()
             ? defaultState
             : states.getOrDefault(computeKey(datagram, domain, template), defaultState);
+    if (isExpired(datagram, domain, template)) {
+      return State.STALE;
+    }
     if ((state == State.CONFIRMED || state == State.RESTORED)
         && hasPartialRecord(template, datagram.data, offset, limit)) {
       state = state == State.RESTORED ? State.STALE : State.MISMATCHED;
       setState(computeKey(datagram, domain, template), state);
     }
     return state;
+  }
+
+  /** A restored template counts as refreshed at the first data set of this process. */
+  private boolean isExpired(Datagram datagram, long domain, Template template) {
+    earliestTimeUs = Math.min(earliestTimeUs, datagram.captureTimeUs);
+    long limitUs = datagram.captureTimeUs - LIFETIME_US;
+    return earliestTimeUs < limitUs
+        && BigEndian.getUnsignedShort(datagram.data, datagram.offset) == NETFLOW9_VERSION
+        && refreshTimesUs.getOrDefault(computeKey(datagram, domain, template), earliestTimeUs)
+            < limitUs;
   }
 
   private void setState(long key, State state) {

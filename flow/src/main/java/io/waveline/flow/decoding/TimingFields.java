@@ -4,7 +4,10 @@ import io.waveline.flow.FlowRecord;
 import io.waveline.flow.InformationElement;
 import io.waveline.flow.decoding.TimeField.Encoding;
 
-/** The times of a flow record. A duration stands in for a missing start or end. */
+/**
+ * The times of a flow record. A duration stands in for a missing start or end; one time alone
+ * counts as none.
+ */
 record TimingFields(
     TimeField start,
     TimeField end,
@@ -58,11 +61,11 @@ record TimingFields(
     record.timeResolutionUs = resolutionUs;
     if (startUs == 0 || endUs == 0) {
       long durationUs = duration.read(data, offset) * durationUnitUs;
+      record.timeResolutionUs = duration.isPresent() ? resolutionUs : 0;
       if (startUs != 0) {
         endUs = startUs + durationUs;
       } else if (endUs == 0) {
         endUs = exportTimeMs * 1000;
-        record.timeResolutionUs = duration.isPresent() ? resolutionUs : 0;
         record.flags |= duration.isPresent() ? FlowRecord.ESTIMATED_TIME : 0;
       }
       startUs = endUs - durationUs;
