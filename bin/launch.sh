@@ -23,12 +23,25 @@ create_cache() {
   mv -f "$cache.tmp" "$cache"
 }
 
+# Copies this platform's native libraries from JAR to the directory "native" beside it. Otherwise they are
+# loaded from the temporary directory, which may be mounted noexec. usage: extract_native_libraries JAR_TOOL JAR
+extract_native_libraries() (
+  local jar_tool=$1 jar=$2 machine
+  machine=$(uname -m)
+  rm -rf "${jar%/*}/native"
+  mkdir -p "${jar%/*}/native/extracted"
+  cd "${jar%/*}/native" || return
+  "$jar_tool" --extract --file "$jar" --dir extracted "linux/${machine/x86_64/amd64}/" META-INF/native/
+  find extracted \( -name 'libzstd-jni*' -o -name "*_${machine/aarch64/aarch_64}.so" \) -exec mv {} . \;
+  rm -r extracted
+)
+
 # Replaces this process with Waveline. usage: launch_waveline JAVA JAR [ARGUMENT...]
 launch_waveline() {
   local java=$1 jar=$2 cache=${2%.jar}.aot options user_options
   shift 2
   read -r -a user_options <<<"${WAVELINE_JAVA_OPTIONS:-}"
-  options=("@$options_file")
+  options=("@$options_file" "-Djava.library.path=${jar%/*}/native")
   if [[ -s $cache ]] && is_cache_current "$jar"; then
     # Replaying its method profiles would compile more and start later; see journal/node-start.md.
     options+=("-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
