@@ -22,4 +22,4 @@ One more peer channel. A node's first batch has no samples, so it can still be a
 
 ## Test
 
-`RouteRequestsTest.watermarkFromOneSteppedClockIsRewoundAndNotAdmittedAgain` and `oneClockThatIsBehindRewindsNothing`; `RouteFeedModelTest.liveFeedEndsWhenItsClockStepsBack`.
+`RouteRequestsTest.watermarkFromOneSteppedClockIsRewoundAndNotAdmittedAgain` and `oneClockThatIsBehindNeitherRewindsNorAdvancesTheWatermark`; `RouteFeedModelTest.liveFeedEndsWhenItsClockStepsBack`.

@@ -122,6 +122,16 @@ final class RouteFeedTest {
   }
 
   @Test
+  void skipsARouteOfIpv4MappedAddresses() throws IOException {
+    String line =
+        """
+        {"time_ms":1000,"device":"t1","prefix":"::ffff:0:0/96","next_hops":[11]}
+        """;
+    assertThat(openFeed(line + line + FEED).readThrough(9000).getUpdates())
+        .isEqualTo(openFeed(FEED).readThrough(9000).getUpdates());
+  }
+
+  @Test
   void refusesBinaryInput() {
     assertThatThrownBy(() -> openFeed("\0\0\0{zzzz").readBatch())
         .isInstanceOf(InvalidInputException.class);

@@ -3,10 +3,13 @@ package io.waveline.fabric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,27 @@ final class RouteRetentionTest {
     commitBatch(2_000, createUpdate(0, RACK_PREFIX, 12));
 
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 12));
+  }
+
+  @Test
+  void routeThatChangedSinceTheBackupIsUnknownUntilTheDateOfTheTables() {
+    LeafSpine fabric = new LeafSpine(EcmpHash.MURMUR3);
+    history = fabric.createHistory();
+    history.markRestored();
+    fabric.addRoute(0, "t1", RACK_PREFIX, 12);
+
+    commitBatch(
+        1_000,
+        fabric.updates.stream()
+            .map(update -> update.withTimeMs(5_000))
+            .toArray(RouteUpdate[]::new));
+    commitBatch(6_000, new RouteUpdate(5_500, "t2", Prefix.parse("10.9.0.0/16"), new int[] {11}));
+
+    Tracer tracer = new Tracer(history.getView(topology, 0, 6_000));
+    FlowKey key = LeafSpine.createKey(1);
+    assertThat(tracer.traceFlow(key, 3_000, 3_000).status()).isEqualTo(TraceStatus.UNTRACEABLE);
+    assertThat(tracer.traceFlow(key.reverse(), 3_000, 3_000).status()).isEqualTo(TraceStatus.EXACT);
+    assertThat(tracer.traceFlow(key, 5_000, 6_000).status()).isEqualTo(TraceStatus.EXACT);
   }
 
   @Test

@@ -201,15 +201,17 @@ public final class RouteAdmission {
   }
 
   /**
-   * Returns whether this node's clock admits a new watermark that most clocks do not. Other nodes
-   * then decide.
+   * Returns whether this node's clock, by being ahead or behind, admits a time that most clocks do
+   * not. Other nodes then decide.
    */
   private boolean dependsOnDeviatingClock(Request request) {
-    long watermarkMs = request.batch().getWatermarkMs();
+    long timeMs = request.batch().findLatestTimeMs();
+    long watermarkMs = Math.max(0, state.getRoutingWatermarkMs());
     return !request.isFutureDataset()
-        && watermarkMs > state.getRoutingWatermarkMs()
-        && watermarkMs <= loop.getWallClockMs() + MAX_LEAD_MS
-        && clocks.isMajorityBefore(watermarkMs - MAX_LEAD_MS, Long.MAX_VALUE);
+        && timeMs > watermarkMs
+        && clocks.isMajorityBefore(timeMs - MAX_LEAD_MS, Long.MAX_VALUE)
+        && (timeMs <= loop.getWallClockMs() + MAX_LEAD_MS
+            || !clocks.isMajorityBefore(watermarkMs - MAX_LEAD_MS, Long.MAX_VALUE));
   }
 
   private Optional<String> findTimeError(RouteBatch batch, boolean isFutureDataset) {

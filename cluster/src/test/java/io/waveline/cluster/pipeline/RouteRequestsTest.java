@@ -107,13 +107,15 @@ class RouteRequestsTest {
   }
 
   @Test
-  void oneClockThatIsBehindRewindsNothing() {
+  void oneClockThatIsBehindNeitherRewindsNorAdvancesTheWatermark() {
     long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
     appendRoutes(List.of(), nowMs);
     cluster.getMachine(0).jumpWallClock(-300_000);
     cluster.simulation.runFor(1_000);
 
     appendRoutes(List.of(), nowMs - 300_000);
+    assertThat(submitRoutes(0, RouteBatch.of(List.of(), nowMs + 300_000)))
+        .isEqualTo(CommandResult.UNKNOWN);
 
     assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(nowMs);
   }

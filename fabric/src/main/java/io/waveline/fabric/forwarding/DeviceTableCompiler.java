@@ -117,6 +117,9 @@ final class DeviceTableCompiler {
   }
 
   private int[] resolveGroup(NextHops nextHops) {
+    if (nextHops.equals(NextHops.UNKNOWN)) {
+      return new int[] {Topology.NONE};
+    }
     int[] links = new int[nextHops.ifindexes.length];
     boolean isUniform = links.length > 1;
     for (int member = 0; member < links.length; member++) {

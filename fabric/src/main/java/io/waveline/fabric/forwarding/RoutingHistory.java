@@ -14,10 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +154,7 @@ public final class RoutingHistory {
     }
     discardWithdrawals();
     if (restorePhase != RestorePhase.NONE) {
-      pendingUpdates.addBatch(createRestoreWithdrawals(batch));
+      pendingUpdates.addBatch(replaceRestoredTables(batch));
     }
     pendingUpdates.addBatch(batch);
     mergePendingUpdates(watermarkMs + 1);
@@ -278,40 +276,30 @@ public final class RoutingHistory {
     }
   }
 
-  /**
-   * Returns withdrawals of the restored routes that the full tables in {@code batch} omit. Full
-   * tables are recognized by a line that repeats a restored route.
-   */
-  private RouteBatch createRestoreWithdrawals(RouteBatch batch) {
-    RouteColumns columns = batch.getColumns();
-    List<RouteUpdate> withdrawals = new ArrayList<>();
+  /** Returns the updates that the full tables in {@code batch} imply for restored routes. */
+  private RouteBatch replaceRestoredTables(RouteBatch batch) {
+    List<RestoredTable> tables = new ArrayList<>();
     groupRows(
-        columns,
+        batch.getColumns(),
         (slot, rows, start, end) -> {
-          Set<Prefix> omitted = new LinkedHashSet<>(slot.updateTimes.listRestoredPrefixes());
-          long tableTimeMs = Long.MAX_VALUE;
-          for (int row : Arrays.copyOfRange(rows, start, end)) {
-            Prefix prefix = columns.prefixes.get(row);
-            tableTimeMs = Math.min(tableTimeMs, columns.timesMs.get(row));
-            if (omitted.remove(prefix)
-                && columns.nextHops.get(row).equals(slot.routes.findLatestNextHops(prefix))) {
-              restorePhase = RestorePhase.RECEIVING_TABLES;
-            }
-          }
-          for (Prefix prefix : omitted) {
-            // Every line of a feed has a later stated time.
-            withdrawals.add(
-                new RouteUpdate(
-                    tableTimeMs,
-                    slot.deviceName,
-                    prefix,
-                    new int[0],
-                    UpdateTimes.RESTORED_TIME_MS + 1));
+          List<Prefix> restored = slot.updateTimes.listRestoredPrefixes();
+          if (!restored.isEmpty()) {
+            tables.add(
+                RestoredTable.compareRows(
+                    slot, restored, batch.getColumns(), Arrays.copyOfRange(rows, start, end)));
           }
         });
-    return RouteBatch.of(
-        restorePhase == RestorePhase.RECEIVING_TABLES ? withdrawals : List.of(),
-        batch.getWatermarkMs());
+    if (tables.stream().anyMatch(RestoredTable::hasRepeatedRoute)) {
+      restorePhase = RestorePhase.RECEIVING_TABLES;
+    }
+    List<RouteUpdate> updates = new ArrayList<>();
+    if (restorePhase == RestorePhase.RECEIVING_TABLES) {
+      for (RestoredTable table : tables) {
+        updates.addAll(table.createUpdates(watermarkMs));
+        table.slot().updateTimes.clearRestored();
+      }
+    }
+    return RouteBatch.of(updates, batch.getWatermarkMs());
   }
 
   private RouteSlot getSlot(String deviceName) {

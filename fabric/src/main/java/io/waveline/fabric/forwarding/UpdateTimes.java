@@ -115,6 +115,10 @@ final class UpdateTimes {
     retainedFromMs = Long.MIN_VALUE;
   }
 
+  void clearRestored() {
+    Arrays.setAll(timesMs, index -> Math.max(timesMs[index], RESTORED_TIME_MS + 1));
+  }
+
   List<Prefix> listRestoredPrefixes() {
     return IntStream.range(0, size())
         .filter(index -> timesMs[index] == RESTORED_TIME_MS)

@@ -7,6 +7,9 @@ import java.util.Arrays;
 public final class NextHops {
   public static final NextHops WITHDRAWN = new NextHops(new int[0]);
 
+  /** A reserved list for a route that is not known, whose flows are untraceable. */
+  public static final NextHops UNKNOWN = new NextHops(new int[] {-1, 0, -2, -1});
+
   public final int[] ifindexes;
   public final long contentHash;
 

@@ -1,6 +1,7 @@
 package io.waveline.fabric.routes;
 
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -32,6 +35,8 @@ public final class RouteFeedReader implements Closeable {
   private static final long MAX_DISORDER_MS = 10_000;
 
   private static final String FABRIC_VRF = "default";
+  private static final Pattern LONG_IPV6_PREFIX =
+      Pattern.compile("([0:]+ffff:[^/]+)/(9[6-9]|1[01]\\d|12[0-8])", Pattern.CASE_INSENSITIVE);
 
   private final TimedJsonLines lines;
   private final @Nullable Topology topology;
@@ -44,6 +49,7 @@ public final class RouteFeedReader implements Closeable {
   private @Nullable Prefix prefix;
   private boolean hasNextHops;
   private boolean isOtherVrf;
+  private boolean isMappedPrefix;
   private @Nullable String fieldError;
   private long statedTimeMs;
 
@@ -159,6 +165,7 @@ public final class RouteFeedReader implements Closeable {
       prefix = null;
       hasNextHops = false;
       isOtherVrf = false;
+      isMappedPrefix = false;
       fieldError = null;
       statedTimeMs = Long.MAX_VALUE;
       if (!lines.readLine(fieldReader)) {
@@ -166,7 +173,7 @@ public final class RouteFeedReader implements Closeable {
       }
       if (isOtherVrf && !lines.isWatermark()) {
         otherVrfUpdateCount++;
-      } else {
+      } else if (!isMappedPrefix || lines.isWatermark()) {
         pendingUpdate = createUpdate();
         hasPendingLine = true;
       }
@@ -213,7 +220,7 @@ public final class RouteFeedReader implements Closeable {
         }
         prefix =
             prefixByText.computeIfAbsent(
-                TimedJsonLines.readString(name, parser), text -> Prefix.parse(text.strip()));
+                TimedJsonLines.readString(name, parser), text -> parsePrefix(text.strip()));
       }
       case "next_hops" -> readNextHops(parser);
       case "stated_time_ms" ->
@@ -224,6 +231,13 @@ public final class RouteFeedReader implements Closeable {
       }
       default -> {}
     }
+  }
+
+  /** Returns null for an IPv6 prefix of IPv4-mapped addresses, which no packet has. */
+  private @Nullable Prefix parsePrefix(String text) {
+    Matcher matcher = LONG_IPV6_PREFIX.matcher(text);
+    isMappedPrefix = matcher.matches() && IpAddress.parse(matcher.group(1)).isIpv4();
+    return isMappedPrefix ? null : Prefix.parse(text);
   }
 
   private void readNextHops(JsonParser parser) {
