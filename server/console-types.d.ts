@@ -51,6 +51,7 @@ interface AdvisoryEvent extends FeedEvent {
 }
 interface Monitoring {
   status: "ok" | "degraded" | "none";
+  stale: boolean;
   monitored_share: number;
   link_count: number;
   monitored_link_count: number;

@@ -30,6 +30,10 @@ final class AlarmTable {
                 event.path("headline").asString(""),
                 event.has("safe_to_drain")
                     ? formatDrainSafety(event.path("safe_to_drain").asBoolean())
+                        + " when raised"
+                        + (event.has("caveat")
+                            ? ". Caveat: " + event.path("caveat").asString()
+                            : "")
                     : event.path("comment").asString("")));
   }
 

@@ -28,6 +28,7 @@ final class Diagnosis {
       return check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
           || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())
+          || check.equals(GapCause.MUTED_LINKS.getLabel())
           || check.equals(GapCause.LINK_SETS.getLabel());
     }
   }

@@ -155,6 +155,9 @@ final class ExplainCommand implements Callable<Integer> {
                     status.openAlarm().sequence()));
     printCaveat(fields, status.openAlarm());
     printDrainSafety(fields, status.safeToDrain(), status.drainReason());
+    if (status.window() != null) {
+      fields.printField("Window", "ends " + Instant.ofEpochMilli(status.window().endMs()));
+    }
     printExplanation(
         fields,
         status.explanation(),

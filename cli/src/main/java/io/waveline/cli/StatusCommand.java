@@ -103,7 +103,9 @@ final class StatusCommand implements Callable<Integer> {
                           0,
                           System.currentTimeMillis() - Objects.requireNonNull(window.publishedMs()))
                       / 1000));
-      printFindings(fields, window.findings(), client);
+      if (!status.monitoring().isStale()) {
+        printFindings(fields, window.findings(), client);
+      }
     }
     fields.printField("Open alarms", status.openAlarmCount());
     status

@@ -25,13 +25,20 @@ public final class NodeAccess {
   private static final long QUERY_TIMEOUT_MS = 10_000;
   private static final long OPERATION_TIMEOUT_MS = 120_000;
 
-  private record Target(EventLoop loop, Analyzer analyzer) {}
+  private record Target(EventLoop loop, Analyzer analyzer, PublicationTracker publication) {}
 
   private volatile @Nullable Target attached;
 
   /** Ends the start-up, during which every call throws {@link UnavailableException}. */
   public void attach(EventLoop loop, Analyzer analyzer) {
-    attached = new Target(loop, analyzer);
+    PublicationTracker publication = new PublicationTracker(analyzer);
+    loop.execute(publication::startTracking);
+    attached = new Target(loop, analyzer, publication);
+  }
+
+  /** For use inside a query. */
+  public PublicationTracker getPublication() {
+    return Objects.requireNonNull(attached).publication();
   }
 
   /** See {@link Analyzer#getRefusal}. Requires {@link #attach}. */

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -123,7 +125,7 @@ class ConsoleTest {
       sendKeys(By.name("query"), "10.0.1.1" + Keys.ENTER);
       waitForText("Links matching", "edge1");
       sendKeys(By.linkText("s1"), Keys.ENTER);
-      waitForText("Device s1 unknown", "still learning", "core1", ODD_LINK);
+      waitForText("Device s1 suspect", "has not recovered", "still learning", "core1", ODD_LINK);
       cluster.publishAdvisory(2, true);
       refreshPage();
       waitForText("Device s1 advisory", "either h1 or its link is at fault");
@@ -209,15 +211,9 @@ class ConsoleTest {
         Credentials.load(directory.resolve("credentials/read"), Permission.READ).getToken();
     Credentials writer = Credentials.load(directory.resolve("credentials/write"), Permission.WRITE);
     try (TestCluster cluster =
-            new TestCluster(directory, 1, "credentials: credentials/node").start(0);
-        HttpClient client = HttpClient.newBuilder().sslContext(writer.getSslContext()).build()) {
+        new TestCluster(directory, 1, "credentials: credentials/node").start(0)) {
       String address = "127.0.0.1:" + cluster.getHttpPort(0);
-      client.send(
-          HttpRequest.newBuilder(URI.create("https://" + address + "/api/v1/routes"))
-              .header("Authorization", "Bearer " + writer.getToken())
-              .POST(HttpRequest.BodyPublishers.ofString(WATERMARK))
-              .build(),
-          HttpResponse.BodyHandlers.discarding());
+      sendRoutes("https://" + address, writer, WATERMARK);
       cluster.publishWindow(0, raise("edge0"));
       browser.get("https://operator:" + readToken + "@" + address + "/#/link?id=edge0&sequence=1");
       waitForText("Link edge0 alarm", "Safe to drain: No. It is the only link of host h0.");
@@ -229,6 +225,69 @@ class ConsoleTest {
       browser.findElement(By.name("token")).clear();
       sendKeys(By.name("token"), writer.getToken() + Keys.ENTER);
       waitForText("superseded: operator (new optic)");
+      refreshPage();
+      waitForText("Link edge0 suspect", "has not recovered");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void showsCaveatsAndWithholdsStaleFigures(boolean isSecure) throws Exception {
+    Authority.issueCredentials(directory.resolve("credentials"), List.of("127.0.0.1"));
+    Credentials writer = Credentials.load(directory.resolve("credentials/write"), Permission.WRITE);
+    browser.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", 1200, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try (TestCluster cluster =
+        new TestCluster(directory, 1, isSecure ? "credentials: credentials/node" : "").start(0)) {
+      String origin = (isSecure ? "https" : "http") + "://127.0.0.1:" + cluster.getHttpPort(0);
+      sendRoutes(origin, writer, WATERMARK);
+      LinkExplanation explanation =
+          createDetails().links().getFirst().withDrainSafety(true, "Three links remain.");
+      cluster.publishWindow(
+          0,
+          new Details(List.of(explanation), 30, 0, Diagnostics.NONE),
+          raise(ODD_LINK).withCaveat("The fault may be on core1."),
+          raise("edge0"));
+      browser.get(
+          origin.replace("//", "//operator:" + writer.getToken() + "@") + "/#/link?id=edge0");
+      waitForText("Link edge0 alarm");
+      sendKeys(By.name("comment"), " " + Keys.ENTER);
+      waitForText("Enter a reason.");
+      sendKeys(By.name("comment"), "https://example.org/" + "x".repeat(300) + Keys.ENTER);
+      waitForText("superseded: operator");
+      browser.executeScript("location.hash = '#/'");
+      waitForText(
+          "Muted links",
+          "Yes. Three links remain.",
+          "Caveat: The fault may be on core1.",
+          "Coverage\n100.0%");
+      assertThat(
+              evaluateNumber(
+                  "Math.max(...[...document.querySelectorAll('td')].map(cell => cell.getBoundingClientRect().right))"))
+          .isLessThan(1200);
+
+      sendRoutes(
+          origin,
+          writer,
+          "{\"time_ms\":%d,\"watermark\":true}".formatted(System.currentTimeMillis()));
+      refreshPage();
+      waitForText("Coverage\nUnknown", "Records/s\nUnknown", "Unknown. No recent window");
+      assertThat(browser.findElement(By.tagName("body")).getText()).doesNotContain("Yes.");
+      browser.executeScript("location.hash = '#/health'");
+      waitForText("The exporters' state is unknown");
+    }
+  }
+
+  private static void sendRoutes(String origin, Credentials writer, String lines) throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(writer.getSslContext()).build()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(origin + "/api/v1/routes"))
+              .header("Authorization", "Bearer " + writer.getToken())
+              .POST(HttpRequest.BodyPublishers.ofString(lines))
+              .build();
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     }
   }
 

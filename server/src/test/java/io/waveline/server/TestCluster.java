@@ -75,6 +75,11 @@ public final class TestCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Evidence EVIDENCE = new Evidence(100, 20, 1.5);
 
+  long firstWindowMs = FIRST_WINDOW_MS;
+
+  /** The error of the clock that gives windows their {@code published_ms}. */
+  long publisherClockOffsetMs;
+
   private final Path configFile;
   private final List<Integer> ports;
   private final Map<Integer, NodeServer> servers = new TreeMap<>();
@@ -218,7 +223,7 @@ public final class TestCluster implements AutoCloseable {
   private void commitWindow(
       int windowIndex, Details details, List<AdvisoryChange> advisories, AlarmChange... changes)
       throws Exception {
-    long startMs = FIRST_WINDOW_MS + windowIndex * Windows.LENGTH_MS;
+    long startMs = firstWindowMs + windowIndex * Windows.LENGTH_MS;
     WindowLine line =
         new WindowLine(
             startMs,
@@ -267,7 +272,7 @@ public final class TestCluster implements AutoCloseable {
                           ContentHash.of(checkpoint),
                           ContentHash.of(verdict),
                           absentManifest,
-                          System.currentTimeMillis());
+                          System.currentTimeMillis() + publisherClockOffsetMs);
                   analyzer
                       .getBlobs()
                       .replicate(

@@ -91,7 +91,10 @@ final class AlarmLog {
     if (command.muteMs() > 0) {
       mutedAlarmByLink.put(
           command.link(),
-          new MutedAlarm(open, command.comment(), latestWindow.endMs() + command.muteMs()));
+          new MutedAlarm(
+              open,
+              command.comment(),
+              Math.max(latestWindow.endMs(), command.muteStartMs()) + command.muteMs()));
     }
     return true;
   }

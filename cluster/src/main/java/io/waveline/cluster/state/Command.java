@@ -106,8 +106,11 @@ public sealed interface Command {
    *
    * @param muteMs the duration of the {@link MutedAlarm}; 0 in entries of log version 2, which have
    *     none
+   * @param muteStartMs the mute counts from this time or the latest window's end, whichever is
+   *     later; 0 in entries without it
    */
-  record SupersedeAlarm(String link, long sequence, String comment, long publishedMs, long muteMs)
+  record SupersedeAlarm(
+      String link, long sequence, String comment, long publishedMs, long muteMs, long muteStartMs)
       implements Command {}
 
   /** Records that {@code receiver} has confirmed the alarm feed up to {@code offset}. */

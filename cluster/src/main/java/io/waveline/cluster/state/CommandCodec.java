@@ -125,7 +125,8 @@ final class CommandCodec {
               .writeVarLong(supersede.sequence())
               .writeString(supersede.comment())
               .writeLong(supersede.publishedMs())
-              .writeVarLong(supersede.muteMs());
+              .writeVarLong(supersede.muteMs())
+              .writeLong(supersede.muteStartMs());
       case Command.SetDeliveryCursor cursor ->
           writer
               .writeByte(SET_DELIVERY_CURSOR)
@@ -200,7 +201,8 @@ final class CommandCodec {
               reader.readVarLong(),
               reader.readString(),
               reader.readLong(),
-              reader.getRemaining() == 0 ? 0 : reader.readVarLong());
+              reader.getRemaining() == 0 ? 0 : reader.readVarLong(),
+              reader.getRemaining() == 0 ? 0 : reader.readLong());
       case SET_DELIVERY_CURSOR ->
           new Command.SetDeliveryCursor(reader.readString(), reader.readVarLong());
       case SEAL_WINDOW_PAGE ->

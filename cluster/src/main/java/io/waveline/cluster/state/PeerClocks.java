@@ -10,11 +10,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** Samples the wall clocks of a few members, so that a step of this node's clock is noticed. */
 public final class PeerClocks {
   private static final int MAX_PEER_COUNT = 4;
   private static final long SAMPLE_PERIOD_MS = 1_000;
+  private static final long MAX_MEDIAN_SAMPLE_AGE_MS = 60_000;
 
   private final EventLoop loop;
   private final Membership membership;
@@ -37,7 +39,7 @@ public final class PeerClocks {
   }
 
   /** Requests new samples for later calls, at most once a second. */
-  void requestSamples() {
+  public void requestSamples() {
     long nowMs = loop.getMonotonicMs();
     if (nowMs < nextSampleMs) {
       return;
@@ -59,6 +61,20 @@ public final class PeerClocks {
           response -> samplesByPeer.put(id, new Sample(nowMs, response.createReader().readLong())),
           () -> samplesByPeer.remove(id));
     }
+  }
+
+  /** Returns the median time of this node's clock and those that were sampled recently. */
+  public long estimateMedianMs() {
+    long nowMs = loop.getMonotonicMs();
+    long[] timesMs =
+        LongStream.concat(
+                LongStream.of(loop.getWallClockMs()),
+                samplesByPeer.values().stream()
+                    .filter(sample -> nowMs - sample.requestedMs() <= MAX_MEDIAN_SAMPLE_AGE_MS)
+                    .mapToLong(sample -> sample.wallClockMs() + nowMs - sample.requestedMs()))
+            .sorted()
+            .toArray();
+    return timesMs[timesMs.length / 2];
   }
 
   /**

@@ -80,4 +80,8 @@ public final class StateLog {
   public RouteAdmission createRouteAdmission(RoutingReplica routing) {
     return new RouteAdmission(loop, this, routing, clocks);
   }
+
+  public PeerClocks getClocks() {
+    return clocks;
+  }
 }

@@ -381,7 +381,7 @@ final class FaultInjector {
         .getStateLog()
         .propose(
             new Command.SupersedeAlarm(
-                alarm.link(), alarm.sequence(), "", cluster.getTimeMs(), 3_600_000),
+                alarm.link(), alarm.sequence(), "", cluster.getTimeMs(), 3_600_000, 0),
             _ -> {});
     return true;
   }

@@ -80,11 +80,11 @@ class ClusterStateTest {
   @Test
   void operatorSupersedesOnlyTheNamedAlarm() {
     apply(createCommit(1, 0, raise("a"), raise("b")));
-    assertThat(apply(new Command.SupersedeAlarm("a", 2, "replaced", 1, 10_000))).isFalse();
-    assertThat(apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000))).isTrue();
+    assertThat(apply(new Command.SupersedeAlarm("a", 2, "replaced", 1, 10_000, 1))).isFalse();
+    assertThat(apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000, 1))).isTrue();
     apply(createCommit(1, 1, recover("a")));
     apply(createCommit(1, 2, raise("a")));
-    assertThat(apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000))).isFalse();
+    assertThat(apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000, 1))).isFalse();
 
     assertThat(state.getOpenAlarms()).extracting(AlarmEvent::offset).containsExactly(4L, 2L);
     assertThat(state.getAlarms().getEntries().copyTail(0, state.getLastAlarmOffset()))
@@ -100,8 +100,8 @@ class ClusterStateTest {
   @Test
   void raisesAMutedAlarmAgainInTheFirstCompleteWindowUnlessTheLinkRecovers() {
     apply(createCommit(1, 0, raise("a"), raise("b")));
-    apply(new Command.SupersedeAlarm("a", 1, "still faulty", 1, 10_000));
-    apply(new Command.SupersedeAlarm("b", 1, "replaced", 1, 10_000));
+    apply(new Command.SupersedeAlarm("a", 1, "still faulty", 1, 10_000, 1));
+    apply(new Command.SupersedeAlarm("b", 1, "replaced", 1, 10_000, 1));
     apply(createCommit(1, 1, recover("b")));
     assertThat(state.getMutedAlarms())
         .extracting(muted -> muted.alarm().link(), MutedAlarm::comment, MutedAlarm::untilMs)
@@ -172,7 +172,7 @@ class ClusterStateTest {
             new Command.CompactRoutes(
                 new RouteLog.Snapshot(BLOB_HASH, 1, Long.MIN_VALUE, Long.MIN_VALUE)),
             createCommit(1, 0, raise("a"), raise("b")),
-            new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000),
+            new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000, 1),
             new Command.SetDeliveryCursor("pager", 2),
             new Command.SetSettings(
                 AnalysisSettings.withDefaults(2_000L, null, null, null, null), getWindowMs(4)),

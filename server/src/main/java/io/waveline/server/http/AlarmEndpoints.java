@@ -69,13 +69,17 @@ final class AlarmEndpoints {
                 .findFirst()
                 .orElseThrow(() -> new ConflictResponse("link '" + link + "' has no open alarm"))
                 .sequence();
+    long muteStartMs =
+        node.query(
+            _ -> node.getPublication().isLive() ? node.getPublication().getClusterTimeMs() : 0);
     node.commit(
         new Command.SupersedeAlarm(
             link,
             sequence,
             request.comment(),
             System.currentTimeMillis(),
-            60_000L * Objects.requireNonNullElse(request.muteMinutes(), DEFAULT_MUTE_MINUTES)));
+            60_000L * Objects.requireNonNullElse(request.muteMinutes(), DEFAULT_MUTE_MINUTES),
+            muteStartMs));
     Responses.sendJson(
         context,
         loadLinkAlarms(link).stream()

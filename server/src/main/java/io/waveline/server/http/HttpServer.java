@@ -18,8 +18,10 @@ import io.waveline.server.UnavailableException;
 import io.waveline.server.config.NodeSettings;
 import io.waveline.server.metrics.NodeMetrics;
 import io.waveline.server.views.Feed;
+import jakarta.servlet.DispatcherType;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -127,6 +129,8 @@ public final class HttpServer implements Closeable {
     config.startup.showOldJavalinVersionWarning = false;
     config.startup.startupWatcherEnabled = false;
     config.http.prefer405over404 = true;
+    config.jetty.modifyServletContextHandler(
+        handler -> handler.addFilter(new HeadFilter(), "/*", EnumSet.of(DispatcherType.REQUEST)));
     config.jetty.multipartConfig.maxInMemoryFileSize(
         TopologyEndpoints.MAX_UPLOAD_BYTES >> 20, SizeUnit.MB);
     // A virtual thread for each request, so that those of stalled clients delay no other.

@@ -12,6 +12,7 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.views.FabricHealth;
 import io.waveline.server.views.FabricSearch;
 import io.waveline.server.views.FabricSnapshot;
@@ -34,7 +35,7 @@ public final class LinkEndpoints {
   /**
    * A link's present state.
    *
-   * @param routed whether routes forward over it in the latest window
+   * @param routed whether routes forward over it; absent without a recent window
    * @param safeToDrain absent if the routes or the load are not known; {@code drainReason} says why
    * @param window the window of {@code explanation}
    * @param explanation absent unless the link is among those with the most evidence
@@ -138,10 +139,12 @@ public final class LinkEndpoints {
     Topology topology = loadCurrentTopology(node);
     int link = requireLink(topology, id);
     FabricSnapshot snapshot = FabricSnapshot.load(node);
-    FabricHealth health = new FabricHealth(topology, snapshot, System.currentTimeMillis());
+    FabricHealth health = new FabricHealth(topology, snapshot);
+    // The advice for a host's link depends on neither routes nor load.
+    GapCause staleCause = topology.isHostLink(link) ? null : snapshot.staleCause();
     Optional<RoutingView> routing =
         Optional.ofNullable(snapshot.routing())
-            .filter(view -> view.getTopology().findLink(id) != Topology.NONE);
+            .filter(view -> staleCause == null && view.getTopology().findLink(id) != Topology.NONE);
     Optional<DrainSafety.Advice> advice =
         routing.flatMap(view -> adviseDrain(view, id, health, snapshot.verdict()));
     String windowMs = context.queryParam("window_ms");
@@ -165,9 +168,11 @@ public final class LinkEndpoints {
             advice
                 .map(DrainSafety.Advice::reason)
                 .orElse(
-                    routing.isEmpty()
-                        ? "No published window has the routes of this link."
-                        : "At least two healthy links would remain. Check their load: it is tracked only for links with evidence of a fault."),
+                    staleCause != null
+                        ? FabricHealth.formatStaleReason(staleCause)
+                        : routing.isEmpty()
+                            ? "No published window has the routes of this link."
+                            : "At least two healthy links would remain. Check their load: it is tracked only for links with evidence of a fault."),
             verdict == null
                 ? null
                 : windowMs == null ? snapshot.recentWindows().getFirst() : verdict.window(),
@@ -199,7 +204,7 @@ public final class LinkEndpoints {
   }
 
   private FabricHealth loadHealth(Topology topology) {
-    return new FabricHealth(topology, FabricSnapshot.load(node), System.currentTimeMillis());
+    return new FabricHealth(topology, FabricSnapshot.load(node));
   }
 
   private static List<LinkView> describeLinks(

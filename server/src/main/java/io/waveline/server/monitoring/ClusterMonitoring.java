@@ -7,12 +7,13 @@ import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RouteLog;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.PublicationTracker;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -32,25 +33,29 @@ public final class ClusterMonitoring {
   private ClusterMonitoring() {}
 
   public static Monitoring assess(NodeAccess node) {
-    return assess(node, System.currentTimeMillis());
+    return assess(node, System.nanoTime());
   }
 
-  public static Monitoring assess(NodeAccess node, long nowMs) {
-    return node.query(analyzer -> startAssessment(analyzer, nowMs)).join();
+  /** {@code nowNs} is a value of {@link System#nanoTime}. */
+  public static Monitoring assess(NodeAccess node, long nowNs) {
+    return node.query(analyzer -> startAssessment(analyzer, node.getPublication(), nowNs)).join();
   }
 
-  private static CompletableFuture<Monitoring> startAssessment(Analyzer analyzer, long nowMs) {
+  private static CompletableFuture<Monitoring> startAssessment(
+      Analyzer analyzer, PublicationTracker publication, long nowNs) {
     Topology topology = analyzer.getRouting().getCurrentTopology();
     int linkCount = topology == null ? 0 : topology.getLinkCount();
     CommittedWindow window = analyzer.getState().getLastWindow();
     Long startMs = window == null ? null : window.line().startMs();
     Map<GapCause, List<String>> outages =
         analyzer.isReady()
-            ? findOutages(analyzer.getState(), nowMs)
+            ? findOutages(analyzer.getState(), publication, nowNs)
             : Map.of(GapCause.NOT_READY, List.of());
     if (window == null || !outages.isEmpty()) {
       return CompletableFuture.completedFuture(Monitoring.ofOutage(linkCount, startMs, outages));
     }
+    Map<Integer, String> mutedLinks =
+        topology == null ? Map.of() : findMutedLinks(analyzer.getState(), topology);
     CompletableFuture<Optional<Verdict>> verdict = new CompletableFuture<>();
     analyzer.getHistory().loadVerdict(window, verdict::complete);
     return verdict
@@ -58,16 +63,18 @@ public final class ClusterMonitoring {
         .thenApply(
             loaded ->
                 loaded.isPresent()
-                    ? Monitoring.ofVerdict(loaded.get(), linkCount)
+                    ? Monitoring.ofVerdict(loaded.get(), linkCount, mutedLinks)
                     : Monitoring.ofOutage(
                         linkCount, startMs, Map.of(GapCause.VERDICT_UNAVAILABLE, List.of())));
   }
 
-  private static Map<GapCause, List<String>> findOutages(ClusterState state, long nowMs) {
+  /** Returns why the latest window says nothing about the present, with each cause's subjects. */
+  public static Map<GapCause, List<String>> findOutages(
+      ClusterState state, PublicationTracker publication, long nowNs) {
     Map<GapCause, List<String>> outages = new EnumMap<>(GapCause.class);
     CommittedWindow window = state.getLastWindow();
-    if (window != null && nowMs - getPublishedMs(window) <= STALL_TIMEOUT_MS) {
-      return isLagging(state, window, nowMs)
+    if (window != null && publication.getIdleMs(nowNs) <= STALL_TIMEOUT_MS) {
+      return publication.getLagMs(nowNs) > MAX_LAG_MS
           ? Map.of(GapCause.PUBLICATION_LAG, List.of())
           : Map.of();
     }
@@ -75,7 +82,7 @@ public final class ClusterMonitoring {
       outages.put(GapCause.TOPOLOGY, List.of());
     }
     if (window == null
-        ? state.getRoutingWatermarkMs() < nowMs - STALL_TIMEOUT_MS
+        ? state.getRoutingWatermarkMs() < publication.getClusterTimeMs() - STALL_TIMEOUT_MS
         : !state.isWindowRouted(state.getNextWindowStartMs())) {
       outages.put(GapCause.ROUTE_FEED, describeSlowestFeeds(state));
     }
@@ -85,15 +92,14 @@ public final class ClusterMonitoring {
     return outages.isEmpty() ? Map.of(GapCause.WINDOWS, List.of()) : outages;
   }
 
-  /** A replay is far behind the clock from its start, and so is its route feed. */
-  private static boolean isLagging(ClusterState state, CommittedWindow window, long nowMs) {
-    CommittedWindow oldest =
-        Objects.requireNonNull(state.getRecentWindow(state.getFirstRecentWindowStartMs()));
-    long usualLagMs =
-        state.getRoutingWatermarkMs() > nowMs - STALL_TIMEOUT_MS
-            ? 0
-            : getPublishedMs(oldest) - oldest.line().endMs();
-    return getPublishedMs(window) - window.line().endMs() > usualLagMs + MAX_LAG_MS;
+  private static Map<Integer, String> findMutedLinks(ClusterState state, Topology topology) {
+    Map<Integer, String> idByIndex = new TreeMap<>();
+    state
+        .getMutedAlarms()
+        .forEach(
+            muted -> idByIndex.put(topology.findLink(muted.alarm().link()), muted.alarm().link()));
+    idByIndex.remove(Topology.NONE);
+    return idByIndex;
   }
 
   private static List<String> describeSlowestFeeds(ClusterState state) {
@@ -108,9 +114,5 @@ public final class ClusterMonitoring {
             .map(region -> "region '" + region.getKey() + "'" + progress)
             .toList();
     return regions.isEmpty() ? List.of("the cluster" + progress) : regions;
-  }
-
-  private static long getPublishedMs(CommittedWindow window) {
-    return Objects.requireNonNull(window.line().publishedMs());
   }
 }

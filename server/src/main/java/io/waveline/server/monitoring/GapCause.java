@@ -63,6 +63,9 @@ public enum GapCause {
   ONE_DIRECTION(
       "links have data records in one direction only, so loss in the other can be missed",
       "Unless their traffic is one-way, check the export of the switches that see the other direction."),
+  MUTED_LINKS(
+      "an operator closed the alarms of these links, and they have not recovered",
+      "Repair or drain them; otherwise their alarms are raised again when the mutes end."),
   LINK_SETS(
       "links behind an opaque hash get only an advisory for the whole group",
       "State the switches' ecmp_hash and ecmp_seed, or export their egress interfaces.");
@@ -79,7 +82,7 @@ public enum GapCause {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  String getSummary() {
+  public String getSummary() {
     return summary;
   }
 
@@ -87,11 +90,17 @@ public enum GapCause {
     return remedy;
   }
 
+  /** Returns whether the latest window, if there is one, may be out of date. */
+  boolean isStale() {
+    return compareTo(PUBLICATION_LAG) <= 0;
+  }
+
   /** Returns whether a healthy fabric has such links too, such as drained or idle ones. */
   boolean isRoutine() {
     return this == UNROUTED_LINKS
         || this == UNCOVERED_LINKS
         || this == ONE_DIRECTION
+        || this == MUTED_LINKS
         || this == LINK_SETS;
   }
 }

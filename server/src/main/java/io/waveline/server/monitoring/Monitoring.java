@@ -5,10 +5,12 @@ import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,11 @@ public record Monitoring(
 
   /** {@code linkCount} is used if the verdict does not state it. */
   public static Monitoring ofVerdict(Verdict verdict, int linkCount) {
+    return ofVerdict(verdict, linkCount, Map.of());
+  }
+
+  /** {@code mutedLinks} has link ids by index. */
+  static Monitoring ofVerdict(Verdict verdict, int linkCount, Map<Integer, String> mutedLinks) {
     long startMs = verdict.window().startMs();
     UnmonitoredLinks links = verdict.details().diagnostics().unmonitored();
     if (links == null) {
@@ -81,6 +88,18 @@ public record Monitoring(
       monitoredCount -= group.linkCount();
       impairedCount += cause.isRoutine() ? 0 : group.linkCount();
     }
+    BitSet unmonitored =
+        mutedLinks.isEmpty() || links.links() == null ? new BitSet() : links.links().decodeLinks();
+    List<String> mutedIds =
+        mutedLinks.entrySet().stream()
+            .filter(link -> !unmonitored.get(link.getKey()))
+            .limit(Math.max(0, monitoredCount))
+            .map(Map.Entry::getValue)
+            .toList();
+    if (!mutedIds.isEmpty()) {
+      gaps.add(Gap.of(GapCause.MUTED_LINKS, mutedIds.size(), links.linkCount(), mutedIds));
+      monitoredCount -= mutedIds.size();
+    }
     gaps.sort(Comparator.comparingInt(Gap::linkCount).reversed());
     double share = computeShare(monitoredCount, links.linkCount());
     boolean isDegraded =
@@ -95,6 +114,14 @@ public record Monitoring(
     subjectsByCause.forEach(
         (cause, subjects) -> gaps.add(Gap.of(cause, linkCount, linkCount, subjects)));
     return new Monitoring(Status.NONE, 0, linkCount, 0, windowStartMs, gaps);
+  }
+
+  /** Returns whether publication has stopped or lags, so that no window describes the present. */
+  @JsonProperty(value = "stale", access = JsonProperty.Access.READ_ONLY)
+  public boolean isStale() {
+    return Stream.of(GapCause.values())
+        .filter(GapCause::isStale)
+        .anyMatch(cause -> gaps.stream().anyMatch(gap -> gap.cause.equals(cause.getLabel())));
   }
 
   public String formatSummary() {

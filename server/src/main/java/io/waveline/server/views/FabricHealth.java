@@ -12,12 +12,15 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.views.Health.State;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,23 +28,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives the state of any link or device from the latest published results. */
 public final class FabricHealth {
+  private static final String MUTED_REASON =
+      "An operator closed its alarm, and it has not recovered.";
+
   private final Topology topology;
   private final @Nullable RoutingView routing;
   private final Health defaultHealth;
   private final Map<String, Health> healthByLink = new HashMap<>();
   private final Map<String, Health> healthByDevice = new HashMap<>();
 
+  private final Set<String> mutedLinks = new HashSet<>();
+  private final Map<String, Double> peakByLink = new HashMap<>();
+
   /** What a device's own problem implies for each of its links. */
   private final Map<String, Health> linkHealthByDevice = new HashMap<>();
 
-  public FabricHealth(Topology topology, FabricSnapshot snapshot, long nowMs) {
+  public FabricHealth(Topology topology, FabricSnapshot snapshot) {
     this.topology = topology;
-    routing = snapshot.routing();
-    defaultHealth = createDefaultHealth(topology, snapshot, nowMs);
+    routing = snapshot.staleCause() == null ? snapshot.routing() : null;
+    defaultHealth = createDefaultHealth(topology, snapshot);
     for (AlarmEvent alarm : snapshot.openAlarms()) {
       markLink(alarm.link(), State.ALARM, "Alarm for " + EventViews.formatImpairment(alarm) + ".");
     }
     snapshot.openAdvisories().forEach(this::addAdvisory);
+    addMutedLinks(snapshot);
+    if (snapshot.staleCause() != null) {
+      return;
+    }
     listFindings(snapshot).forEach(this::addFindings);
     addCongestion(snapshot);
     if (snapshot.verdict() != null) {
@@ -60,6 +73,10 @@ public final class FabricHealth {
         .map(port -> topology.getEgressLink(device, port) / 2);
   }
 
+  public static String formatStaleReason(GapCause cause) {
+    return "No recent window is published: " + cause.getSummary() + ".";
+  }
+
   public Health getLinkHealth(int link) {
     String id = topology.getLinkId(link);
     Health health = healthByLink.getOrDefault(id, defaultHealth);
@@ -75,7 +92,15 @@ public final class FabricHealth {
   /** A host shares the state of its link; a switch shares only its links' problems. */
   public Health getDeviceHealth(int device) {
     Health own = healthByDevice.getOrDefault(topology.getDeviceName(device), defaultHealth);
-    List<Health> links = listLinks(topology, device).mapToObj(this::getLinkHealth).toList();
+    // Of several congested links, the fullest gives the reason.
+    List<Health> links =
+        listLinks(topology, device)
+            .boxed()
+            .sorted(
+                Comparator.comparingDouble(
+                    link -> -peakByLink.getOrDefault(topology.getLinkId(link), 0.0)))
+            .map(this::getLinkHealth)
+            .toList();
     Health worst = links.stream().reduce(Health::selectWorse).orElse(own);
     if (topology.isHost(device)) {
       return Health.selectWorse(own, worst);
@@ -91,9 +116,10 @@ public final class FabricHealth {
             "On " + count + " of its " + links.size() + " links. " + worst.reason()));
   }
 
-  /** Returns whether an open alarm or advisory names the link. */
+  /** Returns whether an open or muted alarm, or an advisory, names the link. */
   public boolean isImpaired(String linkId) {
-    return healthByLink.getOrDefault(linkId, defaultHealth).state().compareTo(State.ADVISORY) <= 0;
+    return mutedLinks.contains(linkId)
+        || healthByLink.getOrDefault(linkId, defaultHealth).state().compareTo(State.ADVISORY) <= 0;
   }
 
   private boolean isDrained(String linkId) {
@@ -104,15 +130,14 @@ public final class FabricHealth {
     return link != Topology.NONE && !routing.isRoutedEitherWay(link);
   }
 
-  private static Health createDefaultHealth(
-      Topology topology, FabricSnapshot snapshot, long nowMs) {
+  private static Health createDefaultHealth(Topology topology, FabricSnapshot snapshot) {
     Verdict verdict = snapshot.verdict();
     if (verdict == null) {
       return new Health(State.UNKNOWN, "No window is published yet.");
     }
     WindowLine latest = snapshot.recentWindows().getFirst();
-    if (nowMs - Objects.requireNonNull(latest.publishedMs()) > FabricSnapshot.RECENT_SPAN_MS) {
-      return new Health(State.UNKNOWN, "No window was published in the last minute.");
+    if (snapshot.staleCause() != null) {
+      return new Health(State.UNKNOWN, formatStaleReason(snapshot.staleCause()));
     }
     if (latest.status() == WindowLine.Status.INCOMPLETE || latest.recordCount() == 0) {
       return new Health(State.UNKNOWN, "Too many flow records of the latest window are missing.");
@@ -171,6 +196,17 @@ public final class FabricHealth {
     return links.decodeLinks().stream().mapToObj(link -> getName.apply(source, link)).toList();
   }
 
+  private void addMutedLinks(FabricSnapshot snapshot) {
+    snapshot.mutedAlarms().forEach(muted -> mutedLinks.add(muted.alarm().link()));
+    if (snapshot.verdict() != null) {
+      // An alarm that was closed without a mute duration is known only to the detector.
+      snapshot.verdict().details().links().stream()
+          .filter(link -> link.status() == LinkExplanation.Status.ALARM)
+          .forEach(link -> mutedLinks.add(link.link()));
+    }
+    mutedLinks.forEach(link -> markLink(link, State.SUSPECT, MUTED_REASON));
+  }
+
   private void addAdvisory(AdvisoryEvent advisory) {
     String reason =
         "Advisory %s for %s: %s."
@@ -212,7 +248,6 @@ public final class FabricHealth {
   }
 
   private void addCongestion(FabricSnapshot snapshot) {
-    Map<String, Double> peakByLink = new HashMap<>();
     for (Findings findings : listFindings(snapshot)) {
       findings
           .congestion()
@@ -228,9 +263,10 @@ public final class FabricHealth {
             markLink(
                 link,
                 State.CONGESTED,
-                "Load or an incast slows the flows, not a fault. Peak load in the last minute: "
+                "Load or an incast slows the flows, which can hide a fault. Peak load in the last minute: "
                     + Math.round(100 * peak)
-                    + "%."));
+                    + "%."
+                    + (mutedLinks.contains(link) ? " " + MUTED_REASON : "")));
   }
 
   private void addExporters(ExporterReport report) {

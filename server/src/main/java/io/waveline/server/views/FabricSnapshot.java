@@ -7,11 +7,16 @@ import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
+import io.waveline.cluster.state.MutedAlarm;
 import io.waveline.common.Windows;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.PublicationTracker;
+import io.waveline.server.monitoring.ClusterMonitoring;
+import io.waveline.server.monitoring.GapCause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +24,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recentWindows the windows of the last minute, latest first
  * @param verdict of the latest window; null before the first, like {@code routing}
+ * @param staleCause why the latest window does not describe the present; null if it does
  */
 public record FabricSnapshot(
     List<AlarmEvent> openAlarms,
+    List<MutedAlarm> mutedAlarms,
     List<AdvisoryEvent> openAdvisories,
     List<WindowLine> recentWindows,
     @Nullable Verdict verdict,
-    @Nullable RoutingView routing) {
-  static final long RECENT_SPAN_MS = 60_000;
+    @Nullable RoutingView routing,
+    @Nullable GapCause staleCause) {
+  private static final long RECENT_SPAN_MS = 60_000;
+
+  /** What is read in one query, so that no link is between two of the lists. */
+  private record Published(
+      List<AlarmEvent> openAlarms,
+      List<MutedAlarm> mutedAlarms,
+      List<AdvisoryEvent> openAdvisories,
+      List<CommittedWindow> windows,
+      Set<GapCause> outages) {}
 
   public static FabricSnapshot load(NodeAccess node) {
-    List<CommittedWindow> windows = node.query(analyzer -> listRecentWindows(analyzer.getState()));
+    Published published =
+        node.query(analyzer -> readState(analyzer.getState(), node.getPublication()));
+    List<CommittedWindow> windows = published.windows;
     Verdict verdict = null;
     RoutingView routing = null;
     if (!windows.isEmpty()) {
@@ -46,11 +64,22 @@ public record FabricSnapshot(
                           context -> callback.accept(context.map(WindowContext::routing))));
     }
     return new FabricSnapshot(
-        node.query(analyzer -> analyzer.getState().getOpenAlarms()),
-        node.query(analyzer -> analyzer.getState().getOpenAdvisories()),
+        published.openAlarms,
+        published.mutedAlarms,
+        published.openAdvisories,
         windows.stream().map(CommittedWindow::line).toList(),
         verdict,
-        routing);
+        routing,
+        published.outages.stream().findFirst().orElse(null));
+  }
+
+  private static Published readState(ClusterState state, PublicationTracker publication) {
+    return new Published(
+        state.getOpenAlarms(),
+        state.getMutedAlarms(),
+        state.getOpenAdvisories(),
+        listRecentWindows(state),
+        ClusterMonitoring.findOutages(state, publication, System.nanoTime()).keySet());
   }
 
   private static List<CommittedWindow> listRecentWindows(ClusterState state) {

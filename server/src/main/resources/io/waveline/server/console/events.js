@@ -97,7 +97,9 @@ export const describeChange = (event) =>
       )
     : [
         `superseded: ${event.reason}`,
-        event.comment === undefined ? [] : createText("muted", ` (${event.comment})`),
+        event.comment === undefined
+          ? []
+          : createElement("span", { class: "muted comment" }, ` (${event.comment})`),
       ];
 
 /** @type {(event: AlarmEvent | AdvisoryEvent) => Content[]} */
@@ -140,9 +142,18 @@ export function describeDrainAdvice({ safe_to_drain, drain_reason }) {
   return [createElement("strong", { class: tone }, `${text}.`), ` ${drain_reason ?? ""}`];
 }
 
+/** @type {(alarm: AlarmEvent | undefined) => Content} */
+export const createCaveat = (alarm) =>
+  alarm?.caveat === undefined
+    ? []
+    : createElement("p", { class: "warning" }, `Caveat: ${alarm.caveat}`);
+
 /** @type {(alarms: AlarmEvent[]) => Content} */
 export const createOpenAlarmTable = (alarms) =>
-  createOpenTable("alarms", alarms, "Safe to drain now", describeDrainAdvice);
+  createOpenTable("alarms", alarms, "Safe to drain now", (alarm) => [
+    describeDrainAdvice(alarm),
+    createCaveat(alarm),
+  ]);
 
 /** @type {(advisories: AdvisoryEvent[]) => Content} */
 export const createOpenAdvisoryTable = (advisories) =>

@@ -31,9 +31,12 @@ export async function renderHealth(_parameters, cluster) {
   const node = await getJson("node");
   return [
     createMonitoring(cluster.monitoring),
-    cluster.last_window
-      ? createExporterHealth(await getJson("windows/latest"))
-      : createSection("Exporters", createNote("No window is published yet.")),
+    cluster.monitoring.stale
+      ? createSection(
+          "Exporters",
+          createNote("The exporters' state is unknown, because no recent window is published."),
+        )
+      : createExporterHealth(await getJson("windows/latest")),
     createSection(
       `Analyzers of cluster ${cluster.cluster_id}`,
       createNote(

@@ -10,6 +10,7 @@ import {
 } from "./elements.js";
 import {
   ADVISORY_CAUSES,
+  createCaveat,
   createEventAnchor,
   describeChange,
   describeDrainAdvice,
@@ -85,12 +86,6 @@ async function loadStatus(path, windowMs) {
     return windowMs === null ? undefined : loadStatus(path, null);
   }
 }
-
-/** @type {(alarm: AlarmEvent | undefined) => Content} */
-const createCaveat = (alarm) =>
-  alarm?.caveat === undefined
-    ? []
-    : createElement("p", { class: "warning" }, `Caveat: ${alarm.caveat}`);
 
 /** @type {(status: LinkStatus) => Content} */
 const createState = (status) => [
@@ -213,6 +208,10 @@ function createSupersedeForm(path, sequence) {
   );
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
+    if (comment.value.trim() === "") {
+      outcome.textContent = "Enter a reason.";
+      return;
+    }
     try {
       await sendRequest(`${path}/supersede`, {
         method: "POST",

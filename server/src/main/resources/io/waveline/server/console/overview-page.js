@@ -40,13 +40,17 @@ export async function renderOverview(parameters, cluster) {
     getJsonLines(
       `windows?limit=${TIMELINE_WINDOW_COUNT}&from_ms=${lastMs - (TIMELINE_WINDOW_COUNT - 1) * WINDOW_MS}`,
     ),
-    loadOpenAlarms(),
+    loadOpenAlarms(cluster.monitoring.stale),
     getJsonLines("advisories/open?describe=true"),
     loadFeedPage("alarms", cluster.alarm_event_count),
     loadFeedPage("advisories", cluster.advisory_event_count),
   ]);
   const windows = loaded.filter((line) => line.start_ms <= lastMs);
   const latestFirst = windows.slice(-FINDING_WINDOW_COUNT).reverse();
+  const period =
+    selectedMs === null && !(cluster.monitoring.stale && cluster.last_window)
+      ? "in the last 5 minutes"
+      : `in the 5 minutes up to ${formatTime(lastMs + WINDOW_MS)}`;
   const reportedLinks = new Set([
     ...openAlarms.map((alarm) => alarm.link),
     ...openAdvisories.flatMap((advisory) => advisory.links),
@@ -69,7 +73,7 @@ export async function renderOverview(parameters, cluster) {
             cluster.muted_links.map((muted) => [
               createLinkAnchor(muted.link),
               formatTime(muted.until_ms),
-              muted.comment,
+              createElement("span", { class: "comment" }, muted.comment),
             ]),
             "",
           ),
@@ -85,8 +89,8 @@ export async function renderOverview(parameters, cluster) {
           ]),
       createTimeline(windows, [...events, ...openAlarms]),
     ),
-    createHalfSection("Suspects in the last 5 minutes", suspectTable),
-    createHalfSection("Congestion in the last 5 minutes", congestionTable),
+    createHalfSection(`Suspects ${period}`, suspectTable),
+    createHalfSection(`Congestion ${period}`, congestionTable),
     createFeedSection("Alarm history", "alarms", events, cluster.alarm_event_count),
     createFeedSection(
       "Advisory history",
@@ -99,9 +103,9 @@ export async function renderOverview(parameters, cluster) {
 
 /**
  * An alarm's own drain advice predates later alarms and load, so the latest verdict's replaces it.
- * @type {() => Promise<AlarmEvent[]>}
+ * @type {(isStale: boolean) => Promise<AlarmEvent[]>}
  */
-async function loadOpenAlarms() {
+async function loadOpenAlarms(isStale) {
   /** @type {AlarmEvent[]} */
   const alarms = await getJsonLines("alarms/open?describe=true");
   if (alarms.length === 0) return [];
@@ -111,8 +115,10 @@ async function loadOpenAlarms() {
     const latest = details.links.find(({ link }) => link === alarm.link);
     return {
       ...alarm,
-      safe_to_drain: latest?.safe_to_drain,
-      drain_reason: latest?.drain_reason ?? "See the link's page.",
+      safe_to_drain: isStale ? undefined : latest?.safe_to_drain,
+      drain_reason: isStale
+        ? "No recent window is published."
+        : (latest?.drain_reason ?? "See the link's page."),
     };
   });
 }
@@ -141,7 +147,7 @@ const createFeedSection = (title, feed, events, eventCount) =>
 
 /** @type {(cluster: ClusterStatus, openCount: number, advisoryCount: number) => HTMLElement} */
 function createSummary(cluster, openCount, advisoryCount) {
-  const latest = cluster.last_window;
+  const latest = cluster.monitoring.stale ? undefined : cluster.last_window;
   const aliveCount = cluster.nodes.filter((node) => node.alive).length;
   /** @type {(timeMs: number | undefined) => [string, Tone]} */
   const describeAge = (timeMs) =>
@@ -155,11 +161,11 @@ function createSummary(cluster, openCount, advisoryCount) {
       openCount > 0 ? "bad" : cluster.monitoring.status === "ok" ? "good" : "",
     ],
     ["Open advisories", String(advisoryCount), advisoryCount > 0 ? "warning" : ""],
-    ["Latest window", ...describeAge(latest?.end_ms)],
+    ["Latest window", ...describeAge(cluster.last_window?.end_ms)],
     ["Route watermark", ...describeAge(cluster.routing_watermark_ms)],
     [
       "Coverage",
-      latest ? formatPercent(latest.coverage) : "None",
+      latest ? formatPercent(latest.coverage) : "Unknown",
       latest?.status === "complete" ? "" : "warning",
     ],
     [
@@ -167,7 +173,7 @@ function createSummary(cluster, openCount, advisoryCount) {
       formatPercent(cluster.monitoring.monitored_share),
       cluster.monitoring.status === "ok" ? "" : "warning",
     ],
-    ["Records/s", formatCompact((1000 * (latest?.record_count ?? 0)) / WINDOW_MS), ""],
+    ["Records/s", latest ? formatCompact((1000 * latest.record_count) / WINDOW_MS) : "Unknown", ""],
     [
       "Analyzers alive",
       `${aliveCount} of ${cluster.nodes.length}`,

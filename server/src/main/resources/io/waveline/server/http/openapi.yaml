@@ -458,6 +458,7 @@ components:
       type: object
       properties:
         status: {type: string, enum: [ok, degraded, none]}
+        stale: {type: boolean, description: "Publication has stopped or lags, so no window describes the present."}
         monitored_share: {type: number}
         link_count: {type: integer}
         monitored_link_count: {type: integer}

@@ -70,7 +70,7 @@ class MonitoringDeliveryTest {
 
       assertThat(cluster.get("/api/v1/monitoring").body()).contains("\"monitored_link_count\":3");
       assertThat(
-              ClusterMonitoring.assess(cluster.getNode(0), System.currentTimeMillis() + 31_000)
+              ClusterMonitoring.assess(cluster.getNode(0), System.nanoTime() + 31_000_000_000L)
                   .status())
           .isEqualTo(Monitoring.Status.NONE);
 

@@ -16,6 +16,7 @@ import io.waveline.common.Yaml;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.server.TestCluster;
+import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.views.Health.State;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 
@@ -58,7 +60,6 @@ class FabricHealthTest {
           UNKNOWN   | UNKNOWN   | SILENT    | UNKNOWN | {exporters: {never_seen_count: 2, never_seen: [s0]}}
           UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {exporters: {silent_count: 1}}
           UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {window: {status: incomplete}}
-          UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {window: {published_ms: -61000}}
           UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {details: {diagnostics: {warming_up: true}}}
           UNKNOWN   | UNKNOWN   | UNKNOWN   | UNKNOWN | {details: {diagnostics: {unmonitored: {groups: [{cause: untraceable, link_count: 2, examples: []}]}}}}
           """)
@@ -123,6 +124,42 @@ class FabricHealthTest {
     assertThat(health.getLinkHealth(TOPOLOGY.findLink("edge0")).reason()).contains("97%");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"WINDOWS", "PUBLICATION_LAG"})
+  void derivesNoStateFromAStaleWindow(GapCause cause) {
+    Verdict verdict = createVerdict("{window: {findings: {congestion: [{link: edge0}]}}}");
+    FabricHealth health =
+        new FabricHealth(
+            TOPOLOGY,
+            new FabricSnapshot(
+                List.of(), List.of(), List.of(), List.of(verdict.window()), verdict, null, cause));
+
+    assertThat(Stream.of("h0", "s0", "s1"))
+        .map(name -> health.getDeviceHealth(TOPOLOGY.findDevice(name)).state())
+        .containsOnly(State.UNKNOWN);
+    assertThat(health.getLinkHealth(TOPOLOGY.findLink("edge0")).state()).isEqualTo(State.UNKNOWN);
+  }
+
+  @Test
+  void countsALinkAsImpairedWhileTheDetectorKeepsItsClosedAlarm() {
+    FabricHealth health =
+        createHealth(List.of(), "{details: {links: [{link: core1, status: alarm}]}}");
+
+    assertThat(Stream.of("core1", "edge0")).filteredOn(health::isImpaired).containsExactly("core1");
+  }
+
+  @Test
+  void reportsTheFullestLinkOfASwitchAndDoesNotRuleOutAFault() {
+    FabricHealth health =
+        createHealth(
+            List.of(),
+            "{window: {findings: {congestion: [{link: core1, utilization: 0.6}, {link: edge0, utilization: 1}, {link: edge1, utilization: 0.3}]}}}");
+
+    assertThat(health.getDeviceHealth(TOPOLOGY.findDevice("s0")).reason())
+        .contains("100%", "can hide a fault");
+    assertThat(health.getDeviceHealth(TOPOLOGY.findDevice("s1")).reason()).contains("60%");
+  }
+
   @Test
   void advisoryMarksItsLinksAndItsDeviceInAnIncompleteWindow() {
     AdvisoryChange advisory =
@@ -146,11 +183,12 @@ class FabricHealthTest {
         TOPOLOGY,
         new FabricSnapshot(
             List.of(),
+            List.of(),
             new AdvisoryFeed().apply(latest.window(), advisories),
             verdicts.stream().map(Verdict::window).toList(),
             latest,
-            null),
-        0);
+            null,
+            null));
   }
 
   private static FabricHealth createHealthWithLinkSet(String changeFormat, String linkId) {
@@ -164,10 +202,11 @@ class FabricHealthTest {
         new FabricSnapshot(
             List.of(),
             List.of(),
+            List.of(),
             List.of(verdict.window()),
             verdict,
-            history.getView(TOPOLOGY, 0, 1)),
-        0);
+            history.getView(TOPOLOGY, 0, 1),
+            null));
   }
 
   private static Verdict createVerdict(String change) {
