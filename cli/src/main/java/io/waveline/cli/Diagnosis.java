@@ -34,6 +34,8 @@ final class Diagnosis {
   }
 
   private static final long RELAY_STATUS_TIMEOUT_MS = 10_000;
+  private static final long RELAY_PROGRESS_TIMEOUT_MS = 60_000;
+  private static final long MAX_RELAY_CLOCK_ERROR_MS = 1_000;
 
   private static final double MAX_UNUSABLE_SHARE = 0.05;
   private static final double MIN_SCORED_SHARE = 0.2;
@@ -72,16 +74,35 @@ final class Diagnosis {
 
   /** {@code ageMs} is the time since the relay wrote {@code status}. */
   void checkRelay(RelayStatus status, long ageMs) {
+    long silentMs = Objects.requireNonNullElse(status.silentMs(), 0L);
+    long unacknowledgedMs = Objects.requireNonNullElse(status.unacknowledgedMs(), 0L);
     if (ageMs > RELAY_STATUS_TIMEOUT_MS) {
       addProblem(
           "relay",
           "the relay has not written its status for %,d s".formatted(ageMs / 1000),
           "Start it. If it is running, check its log and its disk.");
-    } else if (status.receivedDatagramCount() == 0) {
+    } else if (status.receivedDatagramCount() == 0 || silentMs > RELAY_PROGRESS_TIMEOUT_MS) {
       addProblem(
           "relay",
-          "the relay has received no datagram since its start",
+          "the relay has received no datagram "
+              + (status.receivedDatagramCount() == 0
+                  ? "since its start"
+                  : "for %,d s".formatted(silentMs / 1000)),
           "Compare its listen addresses with the switches' export target, and check the firewall.");
+    }
+    if (unacknowledgedMs > RELAY_PROGRESS_TIMEOUT_MS) {
+      addProblem(
+          "acknowledgements",
+          "the cluster has acknowledged no message of the relay for %,d s"
+              .formatted(unacknowledgedMs / 1000),
+          "Check its connection to the ingest ports, and with 'waveline status' that windows are published.");
+    }
+    if (Math.abs(status.clockErrorMs()) > MAX_RELAY_CLOCK_ERROR_MS) {
+      addProblem(
+          "relay_clock",
+          "the system clock differs by %,d ms from the clock that stamps datagrams"
+              .formatted(status.clockErrorMs()),
+          "Synchronize the clocks of the relay's machine and of the switches.");
     }
     if (status.droppedSpoolBytes() > 0) {
       addProblem(

@@ -84,6 +84,14 @@ final class ExplainCommand implements Callable<Integer> {
     if (linkIds.isEmpty()) {
       throw new InvalidInputException("the topology has no link, device or port '" + subject + "'");
     }
+    // Only a port or an IPv6 address has several spellings; any other match is of another name.
+    if (!subject.equalsIgnoreCase(linkIds.getFirst())
+        && !subject.contains(" ")
+        && !subject.contains(":")) {
+      throw new InvalidInputException(
+          "the topology has no link, device or port '%s'; links with a similar name: %s"
+              .formatted(subject, String.join(", ", linkIds)));
+    }
     if (linkIds.size() > 1 && !subject.equalsIgnoreCase(linkIds.getFirst())) {
       throw new InvalidInputException(
           "'%s' matches several links, such as %s".formatted(subject, String.join(", ", linkIds)));

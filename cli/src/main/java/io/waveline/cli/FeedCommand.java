@@ -68,8 +68,7 @@ abstract class FeedCommand implements Callable<Integer> {
     }
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       if (link != null) {
-        // An unknown link is an error, not an empty feed.
-        client.get(ApiPaths.getLinkPath(link) + "/alarms");
+        requireKnownLink(client, link);
       }
       boolean hasEvents =
           onlyOpen ? printEvents(loadEvents(client, "/open?")) : printNewEvents(client);
@@ -81,6 +80,25 @@ abstract class FeedCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** A link that is neither in the inventory nor in a feed is an error, not an empty result. */
+  private void requireKnownLink(ClusterClient client, String id) throws IOException {
+    try {
+      client.get(ApiPaths.getLinkPath(id) + "/alarms");
+    } catch (InvalidInputException failure) {
+      if (feed == Feed.ALARMS || !hasLinkEvents(client)) {
+        throw failure;
+      }
+    }
+  }
+
+  private boolean hasLinkEvents(ClusterClient client) throws IOException {
+    List<JsonNode> page = loadEvents(client, "?after=0&");
+    while (!page.isEmpty() && page.stream().noneMatch(this::matchesLink)) {
+      page = loadEvents(client, "?after=" + page.getLast().path("offset").asLong() + "&");
+    }
+    return !page.isEmpty();
   }
 
   private void followFeed(ClusterClient client) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -19,6 +20,9 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.node.ObjectNode;
 
 @Timeout(300)
 class OnCallCommandsTest {
@@ -52,6 +56,8 @@ class OnCallCommandsTest {
       assertThat(runCommand(0, "explain", "tor0 host1", target))
           .contains("L1, ", "only link of host host1");
       assertThat(runCommand(2, "explain", "absent", target)).contains("absent");
+      assertThat(runCommand(2, "explain", "ost95", target))
+          .contains("no link, device or port", "L95");
       assertThat(runCommand(0, "trace", "host0:40000", "host90:443", target))
           .contains("Data path at", "ACK path", "host90");
       assertThat(runCommand(2, "trace", "host0:1", "host90:2", "--time", "noon", target))
@@ -163,19 +169,69 @@ class OnCallCommandsTest {
     Files.write(
         file,
         Json.MAPPER.writeValueAsBytes(
-            new RelayStatus(0, new TreeMap<>(), 0, 4096, 0, null, 0, List.of())));
+            new RelayStatus(0, new TreeMap<>(), 0, 4096, 0, null, 0, null, null, List.of())));
     assertThat(runCommand(1, "doctor", "--relay", directory))
         .contains("received no datagram", "spool: the relay has dropped");
 
     Files.write(
         file,
         Json.MAPPER.writeValueAsBytes(
-            new RelayStatus(9, new TreeMap<>(), 0, 0, 0, null, 0, List.of())));
+            new RelayStatus(9, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of())));
     assertThat(runCommand(0, "doctor", "--relay", directory)).contains("No problems found.");
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));
     assertThat(runCommand(1, "doctor", "--relay", directory))
         .contains("has not written its status");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "silent_ms, 75000, received no datagram for 75 s",
+    "unacknowledged_ms, 84000, acknowledged no message of the relay for 84 s",
+    "clock_error_ms, -2000, relay_clock"
+  })
+  void doctorNamesARelayThatFailedAfterItsStart(
+      String field, long valueMs, String expectedText, @TempDir Path directory) throws IOException {
+    ObjectNode status =
+        Json.MAPPER.valueToTree(
+            new RelayStatus(9, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of()));
+    Files.writeString(directory.resolve("status.json"), status.put(field, valueMs).toString());
+
+    assertThat(runCommand(1, "doctor", "--relay", directory)).contains(expectedText);
+  }
+
+  @Test
+  void listsTheAdvisoriesOfALinkThatHasLeftTheInventory() throws IOException {
+    HttpServer node =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              String uri = exchange.getRequestURI().toString();
+              boolean isLink = uri.startsWith("/api/v1/links/");
+              String page =
+                  uri.contains("after=0&")
+                      ? "{\"offset\":1,\"id\":\"A1\",\"links\":[\"L3\"]}\n"
+                      : "";
+              exchange.sendResponseHeaders(isLink ? 404 : 200, 0);
+              exchange
+                  .getResponseBody()
+                  .write(
+                      (isLink ? "{\"error\":\"the topology has no link\"}" : page)
+                          .getBytes(StandardCharsets.UTF_8));
+              exchange.close();
+            });
+    node.start();
+    try {
+      String target = "--cluster=http://127.0.0.1:" + node.getAddress().getPort();
+      assertThat(runCommand(0, "advisories", "--json", "--link", "L3", target)).contains("A1");
+      assertThat(runCommand(0, "advisories", "--open", "--link", "L3", target))
+          .contains("No open advisories.");
+      assertThat(runCommand(2, "advisories", "--link", "L4", target)).contains("no link");
+    } finally {
+      node.stop(0);
+    }
   }
 
   private static void replaceText(Path file, String pattern, String replacement)

@@ -19,7 +19,8 @@ class RelayHttpServerTest {
     Endpoint address = new Endpoint("127.0.0.1", TestCluster.findFreePorts(1).getFirst());
     OutcomeCounts counts = new OutcomeCounts();
     counts.add(OutcomeCounts.ACKED, 5, 100);
-    RelayStatus status = new RelayStatus(7, counts.getSnapshot(), 0, 0, 0, null, 0, List.of());
+    RelayStatus status =
+        new RelayStatus(7, counts.getSnapshot(), 0, 0, 0, null, 0, null, null, List.of());
     try (var _ = new RelayHttpServer(address, () -> status, directory);
         ClusterClient client = ClusterClient.open("http://" + address, null)) {
       assertThat(new String(client.get("/metrics"), StandardCharsets.UTF_8))

@@ -92,6 +92,7 @@ public final class Relay implements Closeable {
   private volatile Frame.Exporters exporters;
   private @Nullable Placement savedPlacement;
   private long savedExportersVersion;
+  private final ProgressTimers progress = new ProgressTimers(System.nanoTime() / 1_000_000);
   private long savedSenderId;
   private byte @Nullable [] savedTemplates;
   private boolean isMaintenanceFailing;
@@ -157,7 +158,8 @@ public final class Relay implements Closeable {
         new UdpReceiver(
             config.resolveEndpoints(), Math.min(MAX_RECEIVE_QUEUE_BYTES, heapBytes / 8));
     status =
-        new RelayStatus(0, counts.getSnapshot(), spool.getSizeBytes(), 0, 0, null, 0, List.of());
+        new RelayStatus(
+            0, counts.getSnapshot(), spool.getSizeBytes(), 0, 0, null, 0, null, null, List.of());
     if (saved != null) {
       setPlacement(saved);
     }
@@ -277,6 +279,13 @@ public final class Relay implements Closeable {
           "the spool has dropped {} bytes: the oldest at its bound, or a file's end that a power loss or the disk damaged",
           droppedBytes);
     }
+    progress.addSample(
+        System.nanoTime() / 1_000_000,
+        intake.getDatagramCount(),
+        counts
+            .getSnapshot()
+            .getOrDefault(OutcomeCounts.ACKED, OutcomeCounts.Count.ZERO)
+            .messageCount());
     status =
         new RelayStatus(
             intake.getDatagramCount(),
@@ -286,6 +295,8 @@ public final class Relay implements Closeable {
             state.bufferedBytes(),
             state.committedMs() == Frame.NO_TIME ? null : state.committedMs(),
             intake.getClockErrorMs(),
+            progress.getSilentMs(),
+            progress.getUnacknowledgedMs(),
             intake.getProblems());
   }
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param droppedSpoolBytes messages that were never sent because the spool was full or damaged
  * @param committedMs the end of the last window known to be published
  * @param clockErrorMs how far the system clock is ahead of the clock that stamps datagrams
+ * @param silentMs the time since the latest datagram; absent until it is measured
+ * @param unacknowledgedMs for how long datagrams have waited without any acknowledgement
  * @param problems what was wrong with which exporter, for up to ten minutes
  */
 public record RelayStatus(
@@ -22,4 +24,6 @@ public record RelayStatus(
     long bufferedBytes,
     @Nullable Long committedMs,
     long clockErrorMs,
+    @Nullable Long silentMs,
+    @Nullable Long unacknowledgedMs,
     List<String> problems) {}
