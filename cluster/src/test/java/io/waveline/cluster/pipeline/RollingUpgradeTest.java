@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
+import io.waveline.common.testing.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,43 @@ class RollingUpgradeTest {
     assertThat(cluster.getAnalyzer(2).isReady()).isFalse();
     assertThat(cluster.getAnalyzer(2).getRefusal().resultNow())
         .contains("activated analysis version " + NEW_VERSION);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "upgrade-zone-cut", message = "outcomes during the cut")
+  void cutBetweenTheOnlyUpgradedZonesLosesNothing() {
+    assertCutLosesNothing(List.of(0, 1));
+  }
+
+  @Test
+  void cutAfterAllZonesAreUpgradedLosesNothing() {
+    assertCutLosesNothing(List.of(0, 1, 2));
+  }
+
+  private void assertCutLosesNothing(List<Integer> upgradedIds) {
+    int windowCount = 12;
+    sender.sender.close();
+    upgradedIds.forEach(id -> restartNode(id, NEW_VERSION));
+    List<TestSender> relays =
+        List.of(cluster.startSender("relay0", 0, 32), cluster.startSender("relay1", 32, 64));
+    for (int window = 0; window < windowCount; window++) {
+      if (window == 2) {
+        cluster
+            .simulation
+            .getNetwork()
+            .partition(SiteCutTest.listHosts(0), SiteCutTest.listHosts(1));
+      }
+      for (TestSender relay : relays) {
+        relay.sendWindows(window, window + 1);
+      }
+      cluster.simulation.runFor(5_000);
+    }
+    cluster.simulation.runFor(60_000);
+
+    assertThat(relays)
+        .extracting(TestSender::getOutcomeCounts)
+        .as("outcomes during the cut")
+        .containsOnly(Map.of(Outcome.ACKED, 32 * windowCount));
   }
 
   private void restartNode(int id, int version) {
