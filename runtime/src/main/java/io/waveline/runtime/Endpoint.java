@@ -6,6 +6,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 
 /** A host name or address literal and a port, written {@code host:port} or {@code [IPv6]:port}. */
 public record Endpoint(String host, int port) {
@@ -46,5 +47,12 @@ public record Endpoint(String host, int port) {
   @Override
   public String toString() {
     return (host.indexOf(':') < 0 ? host : "[" + host + "]") + ":" + port;
+  }
+
+  /** A failure is no invalid input, because name resolution may be unavailable at boot. */
+  public void requireResolvable() throws UnknownHostException {
+    if (toSocketAddress().isUnresolved()) {
+      throw new UnknownHostException("cannot resolve the listen address " + this);
+    }
   }
 }

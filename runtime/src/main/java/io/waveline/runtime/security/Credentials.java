@@ -7,13 +7,18 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
 import java.security.KeyStore;
 import java.security.MessageDigest;
+import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Locale;
@@ -57,11 +62,9 @@ public final class Credentials {
       X509Certificate certificate = PemFiles.readCertificate(directory.resolve(CERTIFICATE_FILE));
       certificate.checkValidity();
       certificate.verify(authority.getPublicKey());
-      store.setKeyEntry(
-          "identity",
-          PemFiles.readKey(directory.resolve(KEY_FILE)),
-          new char[0],
-          new Certificate[] {certificate});
+      PrivateKey key = PemFiles.readKey(directory.resolve(KEY_FILE));
+      requireMatchingKey(key, certificate);
+      store.setKeyEntry("identity", key, new char[0], new Certificate[] {certificate});
       permission = getPermission(certificate);
       writeToken = readToken(directory.resolve(WRITE_TOKEN_FILE));
     } else {
@@ -90,6 +93,13 @@ public final class Credentials {
                     directory, getName(requiredPermission), getName(credentials.permission)));
       }
       return credentials;
+    } catch (CertificateNotYetValidException failure) {
+      // The clock may be behind at boot, so a supervisor must try again.
+      throw new IOException(
+          directory
+              + ": the certificate is not valid yet; check the clock: "
+              + failure.getMessage(),
+          failure);
     } catch (GeneralSecurityException failure) {
       throw new InvalidInputException(directory + ": invalid credentials: " + failure);
     }
@@ -101,11 +111,10 @@ public final class Credentials {
     return directory == null ? null : load(directory, requiredPermission);
   }
 
-  /** Refuses an unresolvable listen address, and one beyond loopback without credentials. */
-  public static void requireForListening(Endpoint endpoint, @Nullable Credentials credentials) {
-    if (endpoint.toSocketAddress().isUnresolved()) {
-      throw new InvalidInputException("cannot resolve the listen address " + endpoint);
-    }
+  /** Refuses a listen address beyond loopback without credentials. */
+  public static void requireForListening(Endpoint endpoint, @Nullable Credentials credentials)
+      throws UnknownHostException {
+    endpoint.requireResolvable();
     if (credentials == null && !endpoint.isLoopback()) {
       throw new InvalidInputException(
           "listening on %s needs credentials because it is not a loopback address;"
@@ -175,6 +184,17 @@ public final class Credentials {
                 getSubject(permission).equals(certificate.getSubjectX500Principal().getName()))
         .findFirst()
         .orElse(Permission.READ);
+  }
+
+  private static void requireMatchingKey(PrivateKey key, X509Certificate certificate)
+      throws GeneralSecurityException {
+    Signature signer = Signature.getInstance("SHA256withECDSA");
+    signer.initSign(key);
+    byte[] signature = signer.sign();
+    signer.initVerify(certificate.getPublicKey());
+    if (!signer.verify(signature)) {
+      throw new InvalidKeyException(KEY_FILE + " is not the key of " + CERTIFICATE_FILE);
+    }
   }
 
   private static String readToken(Path file) throws IOException {

@@ -1,0 +1,31 @@
+package io.waveline.runtime.security;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waveline.common.InvalidInputException;
+import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.Permission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+  @Test
+  void refusesKeyOfAnotherCertificate(@TempDir Path root) throws IOException {
+    Authority.issueCredentials(root, List.of());
+    Files.write(root.resolve("node/key.pem"), Files.readAllBytes(root.resolve("write/key.pem")));
+    assertThatThrownBy(() -> Credentials.load(root.resolve("node"), Permission.NODE))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("is not the key of");
+  }
+
+  /** A name with an empty label fails without a query. */
+  @Test
+  void reportsUnresolvableListenAddressAsTransient() {
+    assertThatThrownBy(() -> Credentials.requireForListening(new Endpoint("a..invalid", 1), null))
+        .isInstanceOf(IOException.class);
+  }
+}
