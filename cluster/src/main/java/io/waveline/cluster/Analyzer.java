@@ -7,6 +7,7 @@ import io.waveline.cluster.control.ControlConfig;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.control.Member;
 import io.waveline.cluster.control.RaftControlLog;
+import io.waveline.cluster.control.SecondHistoryDetector;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.cluster.pipeline.Pipeline;
 import io.waveline.cluster.pipeline.PipelineConfig;
@@ -94,10 +95,19 @@ public final class Analyzer {
     initialSettings = config.initialSettings();
     EncodedTopology initialTopology = config.initialTopology();
     topologyConfigured = initialTopology != null || hasBackup;
-    if (initialTopology != null && !hasBackup) {
+    if (initialTopology != null) {
       routing.cacheTopology(initialTopology);
-      Initializer.start(loop, controlLog, stateLog, initialTopology, initialSettings);
+      Initializer.start(loop, controlLog, stateLog, initialTopology, initialSettings, !hasBackup);
     }
+    SecondHistoryDetector.start(
+        controlLog,
+        messenger,
+        reason -> {
+          // A restore replaces the other history on purpose.
+          if (!hasBackup && !state.isRestored()) {
+            refusal.complete(reason);
+          }
+        });
   }
 
   public static Analyzer start(Environment environment, Config config) throws IOException {

@@ -4,15 +4,21 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
+import java.util.BitSet;
 
-/** The first frame of a connection, sent by the node that opened it. */
+/**
+ * The first frame of a connection, sent by the node that opened it.
+ *
+ * @param followerIds the members, if the sender is the leader of a majority of them
+ */
 record Handshake(
     String clusterId,
     long historyId,
     int senderId,
     Endpoint senderAddress,
     int receiverId,
-    Channel channel) {
+    Channel channel,
+    BitSet followerIds) {
   private static final int VERSION = 4;
 
   byte[] encode() {
@@ -24,6 +30,7 @@ record Handshake(
         .writeString(senderAddress.toString())
         .writeVarLong(receiverId)
         .writeString(channel.name())
+        .writeBytes(followerIds.toByteArray())
         .toByteArray();
   }
 
@@ -36,7 +43,8 @@ record Handshake(
           reader.readVarInt(),
           Endpoint.parse(reader.readString()),
           reader.readVarInt(),
-          Channel.valueOf(reader.readString()));
+          Channel.valueOf(reader.readString()),
+          BitSet.valueOf(reader.readBytes()));
     } catch (IllegalArgumentException failure) {
       throw new InvalidInputException("invalid peer handshake: " + failure.getMessage());
     }

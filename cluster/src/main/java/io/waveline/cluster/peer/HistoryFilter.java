@@ -2,8 +2,11 @@ package io.waveline.cluster.peer;
 
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
+import java.util.BitSet;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Refuses the handshakes and frames of peers that have another history than this node. */
 public final class HistoryFilter {
@@ -11,6 +14,9 @@ public final class HistoryFilter {
   private long configuredPeersId = HistoryIds.NONE;
   private BiPredicate<Integer, Endpoint> isConfigured = (_, _) -> true;
   private BooleanSupplier mayJoinAnyHistory = () -> true;
+
+  private Supplier<BitSet> followerIds = BitSet::new;
+  private BiConsumer<Integer, BitSet> onOtherLeader = (_, _) -> {};
 
   HistoryFilter() {}
 
@@ -28,8 +34,33 @@ public final class HistoryFilter {
     this.mayJoinAnyHistory = mayJoinAnyHistory;
   }
 
+  /**
+   * Sets the source of the members that this node leads, and the receiver of the id and the members
+   * of a refused leader.
+   */
+  public void observeLeaders(
+      Supplier<BitSet> followerIds, BiConsumer<Integer, BitSet> onOtherLeader) {
+    this.followerIds = followerIds;
+    this.onOtherLeader = onOtherLeader;
+  }
+
+  BitSet getFollowerIds() {
+    return followerIds.get();
+  }
+
   long getLocalId() {
     return localId;
+  }
+
+  void requireCompatible(Handshake handshake) {
+    try {
+      requireCompatible(handshake.senderId(), handshake.senderAddress(), handshake.historyId());
+    } catch (InvalidInputException refusal) {
+      if (!handshake.followerIds().isEmpty()) {
+        onOtherLeader.accept(handshake.senderId(), handshake.followerIds());
+      }
+      throw refusal;
+    }
   }
 
   /** Throws {@link InvalidInputException}, which closes the connection, if the peer is refused. */

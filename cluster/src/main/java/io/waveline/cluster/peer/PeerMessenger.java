@@ -189,7 +189,13 @@ public final class PeerMessenger {
                 environment,
                 address,
                 new Handshake(
-                    clusterId, historyFilter.getLocalId(), localId, localAddress, peerId, channel),
+                    clusterId,
+                    historyFilter.getLocalId(),
+                    localId,
+                    localAddress,
+                    peerId,
+                    channel,
+                    historyFilter.getFollowerIds()),
                 historyFilter,
                 getTimeoutFactor(),
                 createObserver(key)));
@@ -340,8 +346,7 @@ public final class PeerMessenger {
 
     private void acceptHandshake(Handshake received) {
       received.requireReceiver(clusterId, localId);
-      historyFilter.requireCompatible(
-          received.senderId(), received.senderAddress(), received.historyId());
+      historyFilter.requireCompatible(received);
       // What is still in transit on an abandoned connection must not overtake newer messages.
       InboundLink replaced =
           currentInboundLinks.put(new LinkKey(received.senderId(), received.channel()), this);

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads the fragments of one segment from all members that may hold one, and decodes it. */
 final class FragmentReader {
@@ -31,11 +32,13 @@ final class FragmentReader {
   }
 
   /**
-   * Returns an index that no source had. It is random, since others may repair at the same time.
+   * Returns an index that no source had. The search starts at {@code memberId}, since others may
+   * repair at the same time.
    */
-  int selectUnusedIndex() {
-    return loop.getRandom()
-        .ints(SegmentFragment.HOLDER_COUNT, ErasureCode.MAX_FRAGMENT_COUNT)
+  int selectUnusedIndex(int memberId) {
+    int spareCount = ErasureCode.MAX_FRAGMENT_COUNT - SegmentFragment.HOLDER_COUNT;
+    return IntStream.range(0, spareCount)
+        .map(step -> SegmentFragment.HOLDER_COUNT + (memberId + step) % spareCount)
         .filter(index -> !contentByIndex.containsKey(index))
         .findFirst()
         .orElseThrow();

@@ -165,7 +165,7 @@ final class SegmentRepair {
     sourceIds.add(peerId);
     Function<byte[], List<byte[]>> encoder =
         segment ->
-            SegmentFragment.encodeFragments(List.of(segment), reader.selectUnusedIndex())
+            SegmentFragment.encodeFragments(List.of(segment), reader.selectUnusedIndex(localId))
                 .getFirst()
                 .parts();
     SegmentId repairedId = selector.selectRepairedId(id);

@@ -238,7 +238,7 @@ public final class ClusterState {
     return deliveryCursors.getOrDefault(receiver, 0L);
   }
 
-  boolean isRestored() {
+  public boolean isRestored() {
     return restoreMs > 0;
   }
 

@@ -27,6 +27,7 @@ public final class Initializer {
   private final Membership membership;
   private final StateLog stateLog;
   private final AnalysisSettings settings;
+  private final boolean mayPropose;
   private @Nullable EncodedTopology topology;
   private boolean followerTimerStarted;
   private boolean followerDelayElapsed;
@@ -37,7 +38,9 @@ public final class Initializer {
       Membership membership,
       StateLog stateLog,
       EncodedTopology topology,
-      AnalysisSettings settings) {
+      AnalysisSettings settings,
+      boolean mayPropose) {
+    this.mayPropose = mayPropose;
     this.loop = loop;
     this.membership = membership;
     this.stateLog = stateLog;
@@ -45,20 +48,29 @@ public final class Initializer {
     this.settings = settings;
   }
 
+  /**
+   * Without {@code mayPropose}, it only warns if the cluster has another topology or other
+   * settings.
+   */
   public static void start(
       EventLoop loop,
       Membership membership,
       StateLog stateLog,
       EncodedTopology topology,
-      AnalysisSettings settings) {
-    Initializer initializer = new Initializer(loop, membership, stateLog, topology, settings);
+      AnalysisSettings settings,
+      boolean mayPropose) {
+    Initializer initializer =
+        new Initializer(loop, membership, stateLog, topology, settings, mayPropose);
     membership.addListener(initializer::initializeIfNeeded);
     stateLog.getState().addListener(initializer::initializeIfNeeded);
     loop.execute(initializer::initializeIfNeeded);
   }
 
   private void initializeIfNeeded() {
-    if (topology == null || proposing || !membership.isReady()) {
+    if (topology == null
+        || proposing
+        || (!mayPropose && !stateLog.getState().hasTopology())
+        || !membership.isReady()) {
       return;
     }
     ClusterState state = stateLog.getState();

@@ -3,8 +3,11 @@ package io.waveline.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.peer.HistoryIds;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +85,60 @@ class HistoryIdTest {
     cluster.startNode(0, List.of(0, 1, 2));
     cluster.waitUntilReady();
     assertThat(cluster.getNode(0).values()).hasSize(10);
+  }
+
+  @Test
+  void detectsSecondHistoryOfFoundersOnContact() {
+    ControlCluster cluster = growAndIsolateWipedFounders();
+    Set<Integer> detectingIds = new TreeSet<>();
+    cluster
+        .getRunningNodes()
+        .forEach(
+            node ->
+                SecondHistoryDetector.start(
+                    node.log(),
+                    node.messenger(),
+                    _ -> detectingIds.add(node.messenger().getLocalId())));
+    cluster.simulation.getNetwork().heal();
+    cluster.simulation.runFor(15_000);
+    assertThat(detectingIds).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cluster 8", message = "readiness of an isolated founder")
+  void foundsNoSecondHistoryWithAnOutdatedConfiguration() {
+    assertThat(growAndIsolateWipedFounders().getNode(0).log().isReady())
+        .as("readiness of an isolated founder")
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cluster 6 and 7", message = "ready without the committed values")
+  void detectsRollbackOfAllDisks() {
+    ControlCluster cluster = ControlCluster.startReady(5, 3);
+    List<Integer> ids = List.of(0, 1, 2);
+    var oldFiles = ids.stream().map(id -> cluster.getMachine(id).getDisk().copyFiles()).toList();
+    cluster.commitValues(0, 5);
+    for (int id : ids) {
+      cluster.getMachine(id).kill();
+      cluster.getMachine(id).getDisk().restore(oldFiles.get(id));
+    }
+    ids.forEach(cluster::startNode);
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.getRunningNodes())
+        .as("ready without the committed values")
+        .noneMatch(node -> node.log().isReady() && node.values().size() < 5);
+  }
+
+  private static ControlCluster growAndIsolateWipedFounders() {
+    ControlCluster cluster = ControlCluster.startReady(4, 3);
+    List.of(3, 4, 5, 6).forEach(cluster::addVoter);
+    List<Integer> founderIds = List.of(0, 1, 2);
+    founderIds.forEach(id -> wipeNode(cluster, id));
+    cluster.isolate(founderIds);
+    founderIds.forEach(cluster::startNode);
+    cluster.simulation.runFor(15_000);
+    return cluster;
   }
 
   private static ControlCluster growAndRollBackFounder() {

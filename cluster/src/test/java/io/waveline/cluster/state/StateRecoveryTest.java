@@ -382,7 +382,8 @@ class StateRecoveryTest {
     RoutingReplica routing = new RoutingReplica(environment.loop(), blobs, state);
     Compactor.start(environment.loop(), log, stateLog, routing);
     if (id == 1) {
-      Initializer.start(environment.loop(), log, stateLog, TOPOLOGY, AnalysisSettings.DEFAULT);
+      Initializer.start(
+          environment.loop(), log, stateLog, TOPOLOGY, AnalysisSettings.DEFAULT, true);
     }
     nodes[id] = new Node(log, stateLog, routing, new History(environment.loop(), blobs, state));
   }
