@@ -1,0 +1,25 @@
+# W23: a paused node reverted a newer topology
+
+Found by an independent model running stress tests. A node that was paused during an upload committed it 20 s later, over a
+topology that had been confirmed meanwhile.
+
+## Cause
+
+`SetTopology` and `SetSettings` had no precondition.
+
+## Fix
+
+They are wrapped in `ChangeAtRevision`, which the state machine refuses after any other change, unless it is a repeat. The
+commands read the revision before their first attempt, and the node takes it at the start of a request that has none. A deadline
+was rejected, because two changes can be any short time apart.
+
+A request without `revision` that waits unread in the socket of a paused node can still be late; only its client knows when it was
+sent.
+
+## Cost
+
+Command type 22 and state format 3. Of two concurrent changes, one must be repeated.
+
+## Test
+
+`RevisionTest`.
