@@ -26,11 +26,15 @@ class CopyRecoveryTest {
   void keepsSegmentsWhenEachDiskIsLostAsSoonAsThePreviousNodeIsReady() {
     PipelineCluster cluster = new PipelineCluster(3);
     publishWindows(cluster);
+    cluster.simulation.getNetwork().setLatencyMs(100, 100);
     for (int id : List.of(0, 1, 2)) {
+      long storedBytes = cluster.getStatistics(id).storedSegmentBytes();
       cluster.getMachine(id).kill();
       cluster.getMachine(id).getDisk().wipe();
       cluster.startNode(id);
       cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+      assertThat(cluster.getStatistics(id).storedSegmentBytes())
+          .isGreaterThanOrEqualTo(storedBytes);
     }
     assertWindowsVerify(cluster, 0);
   }
