@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.sample.LinkSample;
 import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.LocationEvidence;
+import io.waveline.analysis.detection.observation.Incasts;
 import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.verdict.Evidence;
@@ -60,6 +61,11 @@ public final class Candidate {
   /** The highest utilization of the present congestion. */
   float peakUtilization;
 
+  /**
+   * The end of the latest window with the load that filled the link, or {@link Episode#NO_TIME}.
+   */
+  long lastLoadedMs = Episode.NO_TIME;
+
   /** The flows from which the cause is attributed, while the link has a score. */
   @Nullable LinkSample sample;
 
@@ -108,10 +114,16 @@ public final class Candidate {
     return isCongested;
   }
 
+  /** Returns whether the link is congested by a load that its records show. */
+  boolean isFull() {
+    return isCongested && peakUtilization >= Incasts.FLOOD_UTILIZATION;
+  }
+
   void resetEvidence() {
     Arrays.fill(scores, 0);
     sample = null;
     isCongested = false;
+    lastLoadedMs = Episode.NO_TIME;
     beginEpisode();
   }
 
@@ -180,6 +192,7 @@ public final class Candidate {
     writer
         .writeBoolean(isCongested)
         .writeFloat(peakUtilization)
+        .writeVarLong(lastLoadedMs)
         .writeString(alarmReason)
         .writeList(
             alarmAlternatives,
@@ -215,6 +228,7 @@ public final class Candidate {
     candidate.location.readFrom(reader);
     candidate.isCongested = reader.readBoolean();
     candidate.peakUtilization = reader.readFloat();
+    candidate.lastLoadedMs = version == 1 ? Episode.NO_TIME : reader.readVarLong();
     candidate.alarmReason = reader.readString();
     candidate.alarmAlternatives =
         reader.readList(

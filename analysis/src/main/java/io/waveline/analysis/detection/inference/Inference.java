@@ -151,7 +151,7 @@ public final class Inference {
     boolean isNewHost =
         observation.getTopology().isHostLink(candidate.link)
             && observation.baselines().getAge(candidate.link) < MIN_FROZEN_AGE;
-    if (isObsolete || isNewHost) {
+    if (isObsolete || isNewHost || detectEndOfLoad(candidate)) {
       candidate.resetEvidence();
     }
   }
@@ -165,6 +165,22 @@ public final class Inference {
             review.isCovered()
                 && review.hasObjection(Cause.Category.SERVICE)
                 && review.findObjection().orElseThrow().computeLogOdds() < 0);
+  }
+
+  /**
+   * Returns whether the load that filled the link is gone, and the flows that met it have been
+   * exported. Those would otherwise outweigh a later fault for the two minutes of a sample.
+   */
+  private boolean detectEndOfLoad(Candidate candidate) {
+    long endMs = observation.context().getEndMs();
+    boolean wasFull = candidate.lastLoadedMs != Episode.NO_TIME || candidate.isFull();
+    if (wasFull
+        && (observation.getHigherUtilization(candidate.link) >= Incasts.FLOOD_UTILIZATION / 2
+            || !observation.coverage().isComplete())) {
+      candidate.lastLoadedMs = endMs;
+    }
+    return candidate.lastLoadedMs != Episode.NO_TIME
+        && endMs - candidate.lastLoadedMs >= 2 * observation.getSliceLatencyMs(candidate.link);
   }
 
   private void applyAssessment(Assessment assessment) {
@@ -288,7 +304,7 @@ public final class Inference {
    * stays frozen. The time in which a full queue or missing records hide a fault does not count.
    */
   private boolean extendFreeze(Candidate candidate, boolean isSignificant) {
-    if (candidate.isCongested() && candidate.peakUtilization >= Incasts.FLOOD_UTILIZATION) {
+    if (candidate.isFull()) {
       candidate.frozenWindowCount = 0;
     }
     if (!observation.coverage().isCovered(candidate.link)) {
