@@ -53,7 +53,7 @@ final class Reference {
   private float rateLimit = MIN_RATE_LIMIT;
   private float offsetLimit = MIN_OFFSET_LIMIT;
 
-  /** Whether attribution has had its full time for the departure, and found no link fault. */
+  /** Whether attribution has had its full time for the departure, and found another cause. */
   private boolean isAccepted;
 
   private int settlingWindowCount;

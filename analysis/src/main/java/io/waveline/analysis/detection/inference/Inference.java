@@ -314,7 +314,10 @@ public final class Inference {
     if (!candidate.isCongested() && !isSignificant) {
       return candidate.frozenWindowCount <= MAX_UNDECIDED_WINDOWS;
     }
-    acceptedLinks.set(candidate.link, candidate.frozenWindowCount == MAX_FROZEN_WINDOWS + 1);
+    acceptedLinks.set(
+        candidate.link,
+        candidate.frozenWindowCount == MAX_FROZEN_WINDOWS + 1
+            && (candidate.isCongested() || candidate.episode.objectionCount > 0));
     return candidate.frozenWindowCount <= MAX_FROZEN_WINDOWS;
   }
 

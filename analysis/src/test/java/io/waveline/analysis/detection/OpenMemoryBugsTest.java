@@ -1,0 +1,78 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.delayFlows;
+import static io.waveline.analysis.detection.TestFabric.slowLink;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.testing.ExpectedFailure;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Faults that the detector's memory still hides or delays. */
+class OpenMemoryBugsTest {
+  private static final int HOST = 20;
+  private static final String HOST_LINK = "host" + HOST;
+  private static final String UPLINK = TestFabric.getUplinkId(2, 1);
+  private static final String NO_ALARM = "the faulty link has no alarm";
+
+  private final TestFabric fabric = new TestFabric();
+
+  @Test
+  @ExpectedFailure(bug = "detector A8", message = NO_ALARM)
+  void namesAHostLinkThatIsFaultyFromTheStart() {
+    fabric.runWindows(24, slowLink(HOST_LINK));
+    assertAlarm(HOST_LINK);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W52", message = NO_ALARM)
+  void namesAGradualFaultWithinTwoMinutesOfTheSizeThatIsNamedAsAStep() {
+    double delayMs = 0.06;
+    TestFabric stepped =
+        new TestFabric()
+            .runWindows(50, HEALTHY)
+            .runWindows(24, delayFlows(delayMs, flow -> flow.crosses(UPLINK)));
+    assertThat(stepped.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    fabric.runWindows(50, HEALTHY);
+    for (int step = 1; step <= 20; step++) {
+      fabric.runWindows(
+          step < 20 ? 12 : 24, delayFlows(delayMs * step / 20, flow -> flow.crosses(UPLINK)));
+    }
+    assertAlarm(UPLINK);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rare-flaps", message = NO_ALARM)
+  void namesAHostLinkThatIsDownForFiveSecondsInEverySeventy() {
+    fabric.runWindows(24, HEALTHY);
+    for (int flap = 0; flap < 4; flap++) {
+      fabric
+          .runWindows(
+              1,
+              flow -> {
+                flow.isStalled = flow.destination == HOST;
+                // A flow that ended long ago is not exported.
+                flow.endMs = flow.source == HOST ? 0 : flow.endMs;
+              })
+          .runWindows(13, HEALTHY);
+    }
+    assertAlarm(HOST_LINK);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "missing-switch-routes", message = "a healthy switch is reported")
+  void blamesNoSwitchForAFaultOnAPathThatTheFeedLacks() {
+    fabric.runWindows(24, HEALTHY);
+    IntStream.range(0, TestFabric.RACK_COUNT)
+        .forEach(rack -> fabric.setSpineRouteStated(1, rack, false));
+    fabric.runWindows(3, HEALTHY).runWindows(12, slowLink(UPLINK));
+    assertThat(fabric.verdicts)
+        .withFailMessage("a healthy switch is reported")
+        .allMatch(verdict -> verdict.window().findings().switches().isEmpty());
+  }
+
+  private void assertAlarm(String link) {
+    assertThat(fabric.listAlarmChanges()).withFailMessage(NO_ALARM).contains(link + " raised");
+  }
+}
