@@ -48,13 +48,29 @@ class LauncherTest {
         launch_waveline "$0/bin/java" "$1"
         """;
 
+    runScript(script, jar);
+  }
+
+  @Test
+  void smallHeapKeepsAnOldGeneration(@TempDir Path directory) throws Exception {
+    String script =
+        """
+        source ../bin/launch.sh
+        WAVELINE_JAVA_OPTIONS='-Xmx192m -XX:+PrintFlagsFinal -version'
+        launch_waveline "$0/bin/java" "$1" analyze | grep ' MaxNewSize '
+        """;
+
+    assertThat(runScript(script, directory.resolve("a.jar"))).contains("= " + (64 << 20));
+  }
+
+  private static String runScript(String script, Path jar) throws Exception {
     Process process =
         new ProcessBuilder("bash", "-ec", script, System.getProperty("java.home"), jar.toString())
             .redirectErrorStream(true)
             .start();
-
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as("exit status; output: %s", output).isZero();
+    return output;
   }
 
   private static URL getLocation(Class<?> type) {
