@@ -7,4 +7,4 @@
 
 **Fix.** These rules exclude nodes that are not ready. Without any ready node they are silent, and `WavelineNoMajority` fires.
 
-**Test.** The last case of `deploy/prometheus/waveline.rules.test.yaml`.
+**Test.** The case with a cut-off node in `deploy/prometheus/waveline.rules.test.yaml`.

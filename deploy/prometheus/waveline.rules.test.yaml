@@ -98,3 +98,14 @@ tests:
           - {labels: '{alertname="WavelineDeliveryStalled"}', value: 1}
           - {labels: '{alertname="WavelineNoRecords"}', value: 1}
           - {labels: '{alertname="WavelineNodeNotReady"}', value: 1}
+  # Relay a never receives anything, and embedded relay b nothing after a restart. Embedded relay c is unused.
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="waveline-relay",instance="a"}', values: 1x60}
+      - {series: 'waveline_relay_datagrams_total{job="waveline-relay",instance="a"}', values: 0x60}
+      - {series: 'waveline_relay_datagrams_total{job="waveline",instance="b"}', values: 0+9x20 0x40}
+      - {series: 'waveline_relay_datagrams_total{job="waveline",instance="c"}', values: 0x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="WavelineRelaySilent"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="a"}', value: 1}, {labels: '{instance="b"}', value: 1}]

@@ -96,10 +96,13 @@ groups:
         annotations:
           summary: Relay {{ $labels.instance }} is down.
       - alert: WavelineRelaySilent
-        expr: rate(waveline_relay_datagrams_total[2m]) == 0 and waveline_relay_datagrams_total > 0
+        # An embedded relay may be unused, and a restart resets the counter.
+        expr: >-
+          rate(waveline_relay_datagrams_total[2m]) == 0
+          and (max_over_time(waveline_relay_datagrams_total[1d]) > 0 or up{job=~".*relay.*"} offset 2m)
         labels: {severity: warning}
         annotations:
-          summary: Relay {{ $labels.instance }} no longer receives datagrams.
+          summary: Relay {{ $labels.instance }} receives no datagrams.
       - alert: WavelineRelayNotAcknowledged
         expr: >-
           rate(waveline_relay_datagrams_total[2m]) > 0

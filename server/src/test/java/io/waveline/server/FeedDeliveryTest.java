@@ -4,6 +4,7 @@ import static io.waveline.server.TestCluster.ODD_LINK;
 import static io.waveline.server.TestCluster.raise;
 import static io.waveline.server.TestCluster.recover;
 import static io.waveline.server.TestCluster.waitUntil;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -11,6 +12,8 @@ import io.waveline.common.Json;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
@@ -122,6 +125,29 @@ class FeedDeliveryTest {
       assertThat(requestTimesNs.get(1) - requestTimesNs.get(0)).isGreaterThan(1_000_000_000);
     } finally {
       webhook.stop(0);
+    }
+  }
+
+  @Test
+  void status204WithAContentLengthConfirms() throws Exception {
+    try (ServerSocket webhook = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        TestCluster cluster =
+            new TestCluster(
+                    directory,
+                    1,
+                    "receivers: [{name: hook, type: webhook, monitoring: false, url: 'http://127.0.0.1:%d/'}]"
+                        .formatted(webhook.getLocalPort()))
+                .start(0)) {
+      webhook.setSoTimeout(60_000);
+      cluster.publishWindow(0, raise("core1"));
+      try (Socket connection = webhook.accept()) {
+        assertThat(connection.getInputStream().readNBytes(4)).asString(US_ASCII).isEqualTo("POST");
+        connection
+            .getOutputStream()
+            .write("HTTP/1.1 204 No Content\r\nContent-Length: 2\r\n\r\n".getBytes(US_ASCII));
+        waitUntil(
+            () -> cluster.get("/metrics").body().contains("pending_events{receiver=\"hook\"} 0.0"));
+      }
     }
   }
 

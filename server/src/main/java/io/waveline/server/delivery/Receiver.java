@@ -19,6 +19,7 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -108,7 +109,7 @@ public final class Receiver {
     URI url = URI.create(getTargetUrl(config) + "?filter=alertname%3D" + alertName);
     HttpRequest request = requestTemplate.copy().uri(url).GET().build();
     return Json.MAPPER.readTree(
-        sendRequest(client, request, HttpResponse.BodyHandlers.ofByteArray()).body());
+        sendRequest(client, request, HttpResponse.BodyHandlers.ofByteArray()).orElse(new byte[0]));
   }
 
   private void setRetryTime(String retryAfter) {
@@ -119,7 +120,8 @@ public final class Receiver {
     return statusCode / 100 == 2;
   }
 
-  private static <T> HttpResponse<T> sendRequest(
+  /** Returns the body of a 2xx response, if it has one. */
+  private static <T> Optional<T> sendRequest(
       HttpClient client, HttpRequest request, HttpResponse.BodyHandler<T> bodyHandler)
       throws IOException, InterruptedException {
     CompletableFuture<HttpResponse<T>> response = client.sendAsync(request, bodyHandler);
@@ -129,8 +131,12 @@ public final class Receiver {
       if (!isSuccess(answer.statusCode())) {
         throw new IOException("HTTP status " + answer.statusCode());
       }
-      return answer;
+      return Optional.ofNullable(answer.body());
     } catch (ExecutionException failure) {
+      // The JDK fails a 204 that has a Content-Length or Transfer-Encoding before any handler runs.
+      if (String.valueOf(failure.getMessage()).endsWith("header with 204 response")) {
+        return Optional.empty();
+      }
       throw new IOException(failure.getCause());
     } catch (TimeoutException timeout) {
       throw new IOException("no response within " + TIMEOUT.toSeconds() + " s", timeout);
