@@ -44,7 +44,7 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
           new InputAdvice(
               "%,d switches export records without octets, start and end times, a protocol or ports",
               "%s in %3$.0f%% of records",
-              "Find the missing field with 'waveline decode', and add it to the switch's flow record: elements 1, 152 and 153, 4, or 7 and 11. Until then congestion cannot be ruled out on their links.");
+              "Find the missing field with 'waveline decode', and add it to the switch's flow record: elements 1, 152 and 153, 4, or 7 and 11. A start after the end counts as missing. Until then congestion cannot be ruled out on their links.");
       case FLOW_TIMES ->
           new InputAdvice(
               "%,d switches export records that end after their export, or over 2 minutes before it; these count only as load",

@@ -212,15 +212,18 @@ final class RowWriter {
     long unitCode = 0;
     long age = 0;
     long duration = 0;
-    if (record.timeResolutionUs == FlowRecord.MILLISECONDS) {
+    // A start after the end, beyond rounding, means that the times are exchanged or invalid.
+    int resolutionUs =
+        record.startUs - record.endUs > FlowRecord.MILLISECONDS ? 0 : record.timeResolutionUs;
+    if (resolutionUs == FlowRecord.MILLISECONDS) {
       unitCode = 2;
       age = exportTimeMs - record.endUs / 1000;
       duration = record.endUs / 1000 - record.startUs / 1000;
-    } else if (record.timeResolutionUs == FlowRecord.MICROSECONDS) {
+    } else if (resolutionUs == FlowRecord.MICROSECONDS) {
       unitCode = 1;
       age = exportTimeMs * 1000 - record.endUs;
       duration = record.endUs - record.startUs;
-    } else if (record.timeResolutionUs == FlowRecord.SECONDS) {
+    } else if (resolutionUs == FlowRecord.SECONDS) {
       unitCode = 3;
       age = exportTimeMs / 1000 - record.endUs / 1_000_000;
       duration = record.endUs / 1_000_000 - record.startUs / 1_000_000;

@@ -306,6 +306,15 @@ class TemplateDecodingTest {
   }
 
   @Test
+  void recordWithExchangedTimesHasUnknownTimes() {
+    byte[] data = buildSet(256, encode(8, NOW_MS - 20, NOW_MS));
+    assertThat(
+            decodeRecord(buildIpfix(buildIpfixTemplate(256, 153, 8, 152, 8), data))
+                .timeResolutionUs)
+        .isZero();
+  }
+
+  @Test
   void readsTcpAndUdpPortsOfOneTemplate() {
     send(
         buildIpfix(
@@ -350,6 +359,24 @@ class TemplateDecodingTest {
       sendAtSecond(second, dataDomain, records);
     }
     assertThat(sink.records).extracting("samplingInterval").containsExactly(4096, 4096, 256);
+  }
+
+  @Test
+  void sharesAnIntervalOnceDomainsHaveAgreedAgainForAnHour() {
+    long[][] announcements = {
+      {0, 1, 64}, {1, 2, 128}, {4000, 1, 64}, {4001, 2, 128}, {7000, 1, 128}, {8000, 2, 128}
+    };
+    for (long[] secondDomainAndInterval : announcements) {
+      long second = secondDomainAndInterval[0];
+      byte[] options = buildSet(300, encode(4, 0, secondDomainAndInterval[2]));
+      sendAtSecond(
+          second,
+          secondDomainAndInterval[1],
+          buildIpfixOptionsTemplate(300, 149, 4, 34, 4),
+          options);
+      sendAtSecond(second, 3, OCTETS_TEMPLATE, DATA);
+    }
+    assertThat(sink.records).extracting("samplingInterval").containsExactly(64, 0, 0, 0, 0, 128);
   }
 
   private void sendAtSecond(long second, long domain, byte[]... sets) {

@@ -23,6 +23,9 @@ final class ExporterOptions {
   /** Added to a shared key, for the domain that announced its value. */
   private static final long ANNOUNCER = 8L << 32;
 
+  /** The announcer of a value on which domains disagree. */
+  private static final long CONFLICT = Long.MAX_VALUE;
+
   private static final int TEMPLATE_SHIFT = 40;
 
   private static final int MAX_ENTRIES = 4096;
@@ -122,13 +125,17 @@ final class ExporterOptions {
       long announcer = values.getOrDefault(key | ANNOUNCER, domain);
       boolean isAgreed = announcer == domain || values.get(key) == updates.get(key);
       resolved.put(key, isAgreed ? updates.get(key) : 0);
-      resolved.put(key | ANNOUNCER, isAgreed ? announcer : Long.MAX_VALUE);
+      resolved.put(key | ANNOUNCER, isAgreed ? announcer : CONFLICT);
     }
     return withUpdates(resolved);
   }
 
   static boolean isIntervalKey(long key) {
     return key != BOOT_TIME_MS && (key & ANNOUNCER) == 0;
+  }
+
+  boolean hasConflict(long key) {
+    return values.get(key | ANNOUNCER) == CONFLICT;
   }
 
   long[] listIntervalKeys() {

@@ -2,6 +2,7 @@ package io.waveline.flow.decoding;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
@@ -18,6 +19,31 @@ final class IntervalExpiry {
   /** By session and key: the capture time of the first announcement since that of the key. */
   private final Long2LongOpenHashMap omissionTimesUs = new Long2LongOpenHashMap();
 
+  /** By session and key with a conflict: the value of all announcements since a capture time. */
+  private final Long2ObjectOpenHashMap<Agreement> agreements = new Long2ObjectOpenHashMap<>();
+
+  private record Agreement(long interval, long startUs) {}
+
+  /** Removes the conflicts of shared options on which all domains agree again. */
+  ExporterOptions removeExpiredConflicts(
+      long sessionKey, ExporterOptions options, Long2LongOpenHashMap updates, long captureTimeUs) {
+    if (agreements.size() >= MAX_ENTRY_COUNT) {
+      agreements.clear();
+    }
+    LongArrayList expiredKeys = new LongArrayList();
+    for (long key : updates.keySet().longStream().filter(options::hasConflict).toArray()) {
+      long entryKey = computeEntryKey(sessionKey, key);
+      Agreement agreement = agreements.get(entryKey);
+      if (agreement == null || agreement.interval() != updates.get(key)) {
+        agreements.put(entryKey, new Agreement(updates.get(key), captureTimeUs));
+      } else if (captureTimeUs - agreement.startUs() > TIMEOUT_US) {
+        agreements.remove(entryKey);
+        expiredKeys.add(key);
+      }
+    }
+    return expiredKeys.isEmpty() ? options : options.withoutKeys(expiredKeys);
+  }
+
   ExporterOptions removeExpiredIntervals(
       long sessionKey, ExporterOptions options, LongSet announcedKeys, long captureTimeUs) {
     if (announcedKeys.longStream().noneMatch(ExporterOptions::isIntervalKey)) {
@@ -28,7 +54,7 @@ final class IntervalExpiry {
     }
     LongArrayList expiredKeys = new LongArrayList();
     for (long key : options.listIntervalKeys()) {
-      long entryKey = sessionKey + HashCommon.murmurHash3(key + 1);
+      long entryKey = computeEntryKey(sessionKey, key);
       if (announcedKeys.contains(key)) {
         omissionTimesUs.remove(entryKey);
       } else if (captureTimeUs - omissionTimesUs.getOrDefault(entryKey, captureTimeUs)
@@ -40,5 +66,9 @@ final class IntervalExpiry {
       }
     }
     return expiredKeys.isEmpty() ? options : options.withoutKeys(expiredKeys);
+  }
+
+  private static long computeEntryKey(long sessionKey, long key) {
+    return sessionKey + HashCommon.murmurHash3(key + 1);
   }
 }

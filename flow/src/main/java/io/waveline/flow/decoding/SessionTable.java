@@ -95,7 +95,10 @@ public final class SessionTable {
 
   void updateSharedOptions(Datagram datagram, long domain, Long2LongOpenHashMap updates) {
     long key = computeSharedKey(datagram);
-    ExporterOptions options = get(key).options().withSharedUpdates(updates, domain);
+    ExporterOptions options =
+        intervalExpiry
+            .removeExpiredConflicts(key, get(key).options(), updates, datagram.captureTimeUs)
+            .withSharedUpdates(updates, domain);
     options =
         intervalExpiry.removeExpiredIntervals(
             key, options, updates.keySet(), datagram.captureTimeUs);
