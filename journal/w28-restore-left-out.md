@@ -13,6 +13,9 @@ Founders compare a hash of their backups, so no such cluster forms. A node with 
 none. Completing the restore from the other nodes was rejected, because it would race with the configured topology of the node
 without it.
 
+A node that alone was restored, in a cluster that came from an earlier restore, took that restore for its own and reported success.
+It now requires a later one than its backup records (`RestoreTest.refusesASecondRestoreOnOneNode`).
+
 ## Cost
 
 None.

@@ -3,6 +3,7 @@ package io.waveline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,6 +67,8 @@ class ReleasedDataTest {
       assertThat(cluster.get("/api/v1/alarms/open").body())
           .contains("\"link\":\"L26\",\"sequence\":1,");
       assertThat(verifyWindow(cluster, END_MS - 5_000)).isEqualTo("other_version");
+      long historyId = cluster.getNode(0).query(node -> node.getControlLog().getHistoryId());
+      assertThat(historyId).isLessThan(HistoryIds.UNASSIGNED);
       assertThat(verifyWindow(cluster, END_MS)).isEqualTo("match");
     }
   }

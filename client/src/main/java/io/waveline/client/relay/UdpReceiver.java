@@ -1,7 +1,6 @@
 package io.waveline.client.relay;
 
 import io.waveline.client.DatagramBlock;
-import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.runtime.Endpoint;
 import java.io.Closeable;
@@ -157,10 +156,8 @@ final class UdpReceiver implements Closeable {
    * exporter to one of them, which keeps its datagrams in order.
    */
   private void bindSockets(Endpoint endpoint) throws IOException {
+    endpoint.requireResolvable();
     InetSocketAddress address = endpoint.toSocketAddress();
-    if (address.isUnresolved()) {
-      throw new InvalidInputException("cannot resolve the listen address " + endpoint);
-    }
     // A wildcard socket receives both IPv4 and IPv6.
     if (address.getAddress().isAnyLocalAddress()
         && address.getPort() != 0

@@ -91,7 +91,7 @@ public final class Backup {
         .orElse(0L);
   }
 
-  private static ClusterState decodeState(byte[] snapshot) {
+  static ClusterState decodeState(byte[] snapshot) {
     ClusterState state = new ClusterState();
     state.restoreSnapshot(snapshot);
     if (state.getLastWindow() == null) {

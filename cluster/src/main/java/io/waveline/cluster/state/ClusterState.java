@@ -242,6 +242,10 @@ public final class ClusterState {
     return restoreMs > 0;
   }
 
+  long getRestoreMs() {
+    return restoreMs;
+  }
+
   RouteLog getRoutes() {
     return routes;
   }

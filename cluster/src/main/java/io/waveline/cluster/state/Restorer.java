@@ -17,6 +17,10 @@ public final class Restorer {
   private final Membership membership;
   private final StateLog stateLog;
   private final Command command;
+
+  /** The time of the restore, if any, that the backed-up cluster itself came from. */
+  private final long previousRestoreMs;
+
   private final Consumer<String> onRefusal;
 
   private Restorer(
@@ -29,6 +33,8 @@ public final class Restorer {
     this.membership = membership;
     this.stateLog = stateLog;
     this.command = command;
+    this.previousRestoreMs =
+        Backup.decodeState(((Command.Restore) command).snapshot()).getRestoreMs();
     this.onRefusal = onRefusal;
   }
 
@@ -51,7 +57,7 @@ public final class Restorer {
   }
 
   private void proposeIfNeeded() {
-    if (stateLog.getState().isRestored()) {
+    if (stateLog.getState().getRestoreMs() > previousRestoreMs) {
       environment
           .loop()
           .runIo(

@@ -46,6 +46,10 @@ class RestoreTest {
 
   @Test
   void refusesARestoredNodeInAClusterThatWasNotRestored() throws IOException {
+    assertRefusesRestoreOfOneNode();
+  }
+
+  private void assertRefusesRestoreOfOneNode() throws IOException {
     TestBackups.restoreDisk(cluster, 0, archive.toByteArray());
     cluster.startNode(0);
     cluster.waitUntil(cluster.getAnalyzer(0).getRefusal()::isDone);
@@ -67,6 +71,18 @@ class RestoreTest {
     assertThat(sender.getOutcomeCounts())
         .isEqualTo(Map.of(Outcome.ACKED, 4 * TestFabric.RACK_COUNT));
     assertThat(cluster.getWindowLine(39).recordCount()).isEqualTo(4 * TestFabric.RACK_COUNT);
+  }
+
+  @Test
+  void refusesASecondRestoreOnOneNode() throws IOException {
+    for (int id : NODE_IDS) {
+      TestBackups.restoreDisk(cluster, id, archive.toByteArray());
+    }
+    NODE_IDS.forEach(cluster::startNode);
+    cluster.waitUntilAllOwnShards();
+    archive.reset();
+    TestBackups.writeArchive(cluster, archive);
+    assertRefusesRestoreOfOneNode();
   }
 
   @Test
