@@ -7,7 +7,7 @@ Found by an independent model testing the relay.
 **Cause.** A TimelyBatch was acknowledged if the manifest listed its sender as complete, and a gap's windows share the manifest of the
 window before them. The answer was inferred from the sender's assertion, so a faulty sender or a restore (W2) could falsify it too.
 
-**Fix.** No outcome depends on the sender any more. A gap's windows answer `late`. In place of sender ids the manifest (version 3)
+**Fix.** No outcome depends on the sender any more. A gap's windows answer `late`, and `verify` gives them no messages. In place of sender ids the manifest (version 3)
 lists a hash of each frozen batch, which proves that a repeat was counted without reading an index. Always reading the index would
 have been simpler, but leaves senders without an answer while its three holders are down.
 

@@ -113,6 +113,10 @@ final class CaptureClock {
     return message.getProtocol() == ExportProtocol.SFLOW5 ? confirmed : isConfirmedByExportTime;
   }
 
+  boolean isConfirmedByExportTime() {
+    return isConfirmedByExportTime;
+  }
+
   long getOffsetUs() {
     return offsetUs;
   }

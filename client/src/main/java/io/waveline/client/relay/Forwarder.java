@@ -25,7 +25,9 @@ final class Forwarder {
   private volatile BlockingSender sender;
   private BlockingSender suppliedSender;
   private long forwardedWatermarkMs = Frame.NO_TIME;
+  private long clusterTimeMs;
   private boolean isInputIdle;
+  private volatile long stepMonotonicUs;
   private boolean closed;
 
   Forwarder(
@@ -49,6 +51,7 @@ final class Forwarder {
       spool.rewindReader();
       forwardedWatermarkMs = Frame.NO_TIME;
       isInputIdle = false;
+      clusterTimeMs = 0;
     }
     SpoolChunk chunk = spool.poll();
     if (chunk == null) {
@@ -65,6 +68,7 @@ final class Forwarder {
             message ->
                 counts.add(Refusal.Reason.CLOCK_OFFSET.getLabel(), 1, message.getRecordCount()));
       } else {
+        awaitClusterTime(chunk, intake);
         intake.recordSpooledExportTime(chunk.getLastExportTimeMs());
         setInputIdle(isInputIdle && intake.isIdleAt(forwardedWatermarkMs));
         chunk.forEachMessage(suppliedSender::add);
@@ -80,15 +84,32 @@ final class Forwarder {
    * Blocks while it is unknown whether the chunk's clock was ahead or the present one is behind.
    */
   private boolean isMisdated(SpoolChunk chunk, Intake intake) throws InterruptedException {
-    BooleanSupplier isFromFuture = () -> intake.isFromFuture(chunk, UdpReceiver.getMonotonicUs());
+    // An outage can outlast a step, so a chunk from before one is judged as of that moment.
+    long sinceStepUs =
+        spool.isLastChunkBeforeClockStep() ? UdpReceiver.getMonotonicUs() - stepMonotonicUs : 0;
+    BooleanSupplier isFromFuture =
+        () -> intake.isFromFuture(chunk, UdpReceiver.getMonotonicUs() - sinceStepUs);
     // Connecting also updates the last published window, which can refute the present clock.
-    while (isFromFuture.getAsBoolean() && intake.isAheadOf(chunk, suppliedSender.connect())) {
+    while (isFromFuture.getAsBoolean()
+        && intake.isAheadOf(chunk, suppliedSender.connect() - sinceStepUs / 1000)) {
       if (intake.canOverrule(chunk)) {
         return isFromFuture.getAsBoolean();
       }
       Thread.sleep(CLOCK_CHECK_INTERVAL_MS);
     }
     return false;
+  }
+
+  /**
+   * An owner counts what it has received, even if a later clock step makes this relay discard it.
+   */
+  private void awaitClusterTime(SpoolChunk chunk, Intake intake) throws InterruptedException {
+    while (intake.isAheadOf(chunk, clusterTimeMs) && intake.hasUnverifiedTimes(chunk)) {
+      clusterTimeMs = suppliedSender.connect();
+      if (intake.isAheadOf(chunk, clusterTimeMs)) {
+        Thread.sleep(CLOCK_CHECK_INTERVAL_MS);
+      }
+    }
   }
 
   private void setInputIdle(boolean isIdle) {
@@ -103,6 +124,12 @@ final class Forwarder {
   void replaceSender(long senderId) {
     Sender successor = sender.getSender();
     loop.execute(() -> successor.replaceSender(senderId));
+  }
+
+  void handleBackwardStep(long monotonicUs) {
+    stepMonotonicUs = monotonicUs;
+    spool.markClockStep();
+    restartSender();
   }
 
   synchronized void restartSender() {

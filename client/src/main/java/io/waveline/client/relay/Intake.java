@@ -7,15 +7,14 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.flow.Datagram;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.SflowAgents;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.Refusal;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -155,9 +154,15 @@ final class Intake implements AdmissionSink {
    * Returns whether the clock is credible enough to discard {@code chunk}. Any thread may call it.
    */
   boolean canOverrule(SpoolChunk chunk) {
-    Set<Boolean> answers = new HashSet<>();
-    chunk.forEachMessage(message -> answers.add(clock.canOverrule(message)));
-    return !answers.contains(false);
+    return !chunk.hasMessage(message -> !clock.canOverrule(message));
+  }
+
+  /**
+   * Returns whether no exporter vouches for some times in {@code chunk}. Any thread may call it.
+   */
+  boolean hasUnverifiedTimes(SpoolChunk chunk) {
+    return !clock.isConfirmedByExportTime()
+        && chunk.hasMessage(message -> message.getProtocol() == ExportProtocol.SFLOW5);
   }
 
   /**

@@ -245,7 +245,7 @@ public final class Relay implements Closeable {
   }
 
   private void restartSender() {
-    forwarder.restartSender();
+    forwarder.handleBackwardStep(UdpReceiver.getMonotonicUs());
   }
 
   private void awaitAndMaintain() throws InterruptedException {
@@ -254,8 +254,8 @@ public final class Relay implements Closeable {
     }
     try {
       SenderState state = readSenderState();
-      spool.deleteResolvedFiles(state.resolvedMs());
       updateStatus(state);
+      spool.deleteResolvedFiles(state.resolvedMs());
       spool.sync();
       locator.saveHistory(state.historyId());
       saveState();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class Spool {
     long lastExportTimeMs = Frame.NO_TIME;
     long previousExportTimeMs = Frame.NO_TIME;
     int chunkCount;
+    boolean precedesClockStep;
 
     /** The chunk at {@link #readPosition}, if the reader had caught up when it was written. */
     @Nullable SpoolChunk nextChunk;
@@ -147,6 +149,17 @@ final class Spool {
     } else if (!readMemoryChunks.isEmpty()) {
       releaseChunk(readMemoryChunks.removeLast());
     }
+  }
+
+  /** Separates the chunks so far from those that the stepped clock will date. */
+  synchronized void markClockStep() {
+    sealOutput();
+    Stream.concat(readFiles.stream(), unreadFiles.stream())
+        .forEach(file -> file.precedesClockStep = true);
+  }
+
+  synchronized boolean isLastChunkBeforeClockStep() {
+    return !unreadFiles.isEmpty() && unreadFiles.getFirst().precedesClockStep;
   }
 
   /** Makes the reader start again at the oldest file, as after a restart. */

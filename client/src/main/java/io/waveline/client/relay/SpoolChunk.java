@@ -6,6 +6,7 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -55,6 +56,16 @@ record SpoolChunk(byte[] data) {
 
   long getLastExportTimeMs() {
     return LittleEndian.getLong(data, LAST_EXPORT_TIME_OFFSET);
+  }
+
+  boolean hasMessage(Predicate<FlowMessage> condition) {
+    FlowMessage message = new FlowMessage();
+    for (int offset = MESSAGES_OFFSET; offset < data.length; offset += message.getLength()) {
+      if (condition.test(message.wrap(data, offset))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void forEachMessage(Consumer<FlowMessage> action) {

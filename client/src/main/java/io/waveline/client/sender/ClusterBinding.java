@@ -9,10 +9,16 @@ import org.jspecify.annotations.Nullable;
  * a history, and only of the same cluster name.
  */
 final class ClusterBinding {
+  private static final long CLOCK_SAMPLE_LIFETIME_MS = 5_000;
+
   private @Nullable String clusterId;
   private long historyId = Frame.NO_HISTORY;
   private boolean hadReadyNode;
+
+  /** Of the node whose clock is furthest ahead, so that one slow clock holds no message back. */
   private long clockOffsetMs;
+
+  private long clockExpiryMs = Long.MIN_VALUE;
 
   long getHistoryId() {
     return historyId;
@@ -44,7 +50,10 @@ final class ClusterBinding {
       return false;
     }
     hadReadyNode |= identity.isReady();
-    clockOffsetMs = identity.wallClockMs() - monotonicMs;
+    if (monotonicMs >= clockExpiryMs || identity.wallClockMs() >= getClusterTimeMs(monotonicMs)) {
+      clockOffsetMs = identity.wallClockMs() - monotonicMs;
+      clockExpiryMs = monotonicMs + CLOCK_SAMPLE_LIFETIME_MS;
+    }
     return true;
   }
 

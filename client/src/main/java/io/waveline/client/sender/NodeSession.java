@@ -153,7 +153,7 @@ final class NodeSession implements Connection.Handler {
   public void onFrame(Connection source, byte[] data) {
     Frame frame = FrameCodec.decode(data);
     stopProbing();
-    if (frame instanceof Frame.Identity identity && !hasAnswered) {
+    if (frame instanceof Frame.Identity identity) {
       hasAnswered = listener.acceptIdentity(this, identity);
       isIdentityRejected = !hasAnswered;
       lastFailure =

@@ -260,6 +260,8 @@ public final class Sender {
     for (NodeSession session : sessions.getSessions()) {
       if (hasFlowInput && tickCount % ROUND_TRIP_TICKS == 0 && session.isResponsive()) {
         session.send(new Frame.TimedPing(loop.getMonotonicMs()));
+        // The answer updates the cluster's time.
+        session.send(new Frame.Identify());
       }
       session.getQueue().releaseHold();
       if (tickCount % LOOKUP_RETRY_TICKS == 0) {

@@ -9,6 +9,7 @@ import io.waveline.client.sender.MessageBatch;
 import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.client.sender.SenderListener;
 import io.waveline.common.BinaryWriter;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -102,6 +103,41 @@ class ForwarderTest {
     assertThat(runtime.call(cluster.recordCountByMessage::size)).isEqualTo(1);
   }
 
+  @Test
+  void ignoresAWatermarkFromBeforeABackwardStepAlsoAfterItsTimeHasCome() throws Exception {
+    SpoolChunk message = spool.poll();
+    spool.close();
+    assertThat(spool.poll()).isNull();
+    spool.deleteResolvedFiles(Long.MAX_VALUE);
+    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 60_000, Frame.NO_TIME, new BinaryWriter()));
+    runtime.call(() -> cluster.wallClockMs = EXPORT_TIME_MS + 100_000);
+    forwarder.handleBackwardStep(UdpReceiver.getMonotonicUs() - 100_000_000);
+    spool.append(message);
+
+    forwardUntil(100_000, () -> cluster.committedMs != Frame.NO_TIME);
+
+    assertThat(runtime.call(() -> cluster.committedMs)).isEqualTo(EXPORT_TIME_MS + 5_000);
+  }
+
+  @Test
+  void holdsSflowBackWhileItIsAheadOfTheClustersClock() throws Exception {
+    long futureMs = EXPORT_TIME_MS + 70_000;
+    BinaryWriter messages = new BinaryWriter();
+    new FlowMessageWriter()
+        .start(ExportProtocol.SFLOW5, 0, 1, 0, 0, 0, futureMs)
+        .addRecord(new FlowRecord())
+        .finish()
+        .writeTo(messages);
+    spool.append(SpoolChunk.encode(futureMs + 5_000, futureMs, messages));
+
+    forwardUntil(
+        75_000, () -> cluster.heartbeatCount > 8 && !cluster.recordCountByMessage.isEmpty());
+    assertThat(runtime.call(cluster.recordCountByMessage::size)).isEqualTo(1);
+
+    runtime.call(() -> cluster.wallClockMs = futureMs);
+    waitUntil(() -> cluster.recordCountByMessage.size() == 2);
+  }
+
   private void forwardUntil(long clockOffsetMs, BooleanSupplier condition) throws Exception {
     long monotonicUs = UdpReceiver.getMonotonicUs();
     CaptureClock clock =
@@ -114,6 +150,10 @@ class ForwarderTest {
               forwarder.forwardNextChunk(intake);
               return true;
             });
+    waitUntil(condition);
+  }
+
+  private void waitUntil(BooleanSupplier condition) throws Exception {
     while (!runtime.call(condition::getAsBoolean)) {
       Thread.sleep(20);
     }

@@ -54,6 +54,7 @@ class RelayTest {
 
   @BeforeEach
   void startCluster() throws IOException {
+    cluster.wallClockMs = System.currentTimeMillis() + 90_000;
     clusterRuntime = new SystemRuntime("cluster", 1, null);
     node =
         clusterRuntime.call(

@@ -105,6 +105,15 @@ class AcknowledgementTest {
     assertThat(cluster.verifyWindow(0, 9).status()).isEqualTo(Verification.Status.MATCH);
   }
 
+  @Test
+  void verifiesAGapAfterAnIdleWindowThatHadOnlyCopies() {
+    deliverWindow(0, createSflowMessages(0, 1, 1));
+    deliverWindow(20, createSflowMessages(20, 1, 1));
+    deliverWindow(60, createSflowMessages(60, 1, 2));
+
+    assertThat(cluster.verifyWindow(0, 40).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
   private Map<Frame.Outcome, Integer> deliverWindow(int window, List<FlowMessage> messages) {
     TestSender sender = cluster.startSender();
     messages.forEach(sender::addMessage);

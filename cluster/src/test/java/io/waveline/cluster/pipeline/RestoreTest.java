@@ -58,19 +58,20 @@ class RestoreTest {
 
   @Test
   void countsMessagesOfWindowsThatOnlyTheLostHistoryHadCommitted() throws IOException {
-    sender.advanceWatermark(40);
-    cluster.waitUntil(() -> sender.sender.getCommittedMs() == PipelineCluster.getWindowStartMs(40));
+    sender.advanceWatermark(100);
+    cluster.waitUntil(
+        () -> sender.sender.getCommittedMs() == PipelineCluster.getWindowStartMs(100));
     for (int id : NODE_IDS) {
       TestBackups.restoreDisk(cluster, id, archive.toByteArray());
     }
-    sender.sendWindows(38, 40);
+    sender.sendWindows(98, 100);
 
     NODE_IDS.forEach(cluster::startNode);
     cluster.waitUntil(sender::isResolved);
 
     assertThat(sender.getOutcomeCounts())
         .isEqualTo(Map.of(Outcome.ACKED, 4 * TestFabric.RACK_COUNT));
-    assertThat(cluster.getWindowLine(39).recordCount()).isEqualTo(4 * TestFabric.RACK_COUNT);
+    assertThat(cluster.getWindowLine(99).recordCount()).isEqualTo(4 * TestFabric.RACK_COUNT);
   }
 
   @Test

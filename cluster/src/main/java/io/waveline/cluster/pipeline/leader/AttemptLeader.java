@@ -15,6 +15,7 @@ import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.common.ContentHash;
+import io.waveline.common.Windows;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,7 @@ public final class AttemptLeader {
   private List<ShardLoad> shardLoads = List.of();
   private List<ShardLoad> plannedLoads = List.of();
   private List<SenderDelay> senderDelays = List.of();
+  private long senderDelaysWindowMs;
   private StepFailures stepFailures = StepFailures.NONE;
   private boolean proposing;
   private boolean stepRunning;
@@ -105,6 +107,7 @@ public final class AttemptLeader {
 
   public void setAssignment(Assignment newAssignment) {
     assignment = newAssignment;
+    senderDelaysWindowMs = state.getNextWindowStartMs();
     // An assignment from before this process started can be of any age.
     boolean isCurrent =
         newAssignment.nodes().stream()
@@ -127,6 +130,7 @@ public final class AttemptLeader {
    */
   public void acceptProbe(List<SenderDelay> newDelays, List<ShardLoad> newLoads) {
     senderDelays = newDelays;
+    senderDelaysWindowMs = state.getNextWindowStartMs();
     if (!newLoads.isEmpty()) {
       shardLoads = newLoads;
     }
@@ -158,6 +162,7 @@ public final class AttemptLeader {
     hasBacklog = report.frozenWindowCount() > 1;
     countRoundMs = report.countRoundMs();
     senderDelays = report.senderDelays();
+    senderDelaysWindowMs = state.getNextWindowStartMs();
     if (report.nextWindowMs() >= expectedNextWindowMs
         && report.routingWatermarkMs() >= expectedRoutingWatermarkMs) {
       localizerLagMs = 0;
@@ -359,8 +364,15 @@ public final class AttemptLeader {
         .stateLog()
         .propose(
             new Command.StartAttempt(
-                next.attempt(), next.withHistory(senderDelays, stepFailures).encode()),
+                next.attempt(), next.withHistory(listSenderDelays(), stepFailures).encode()),
             _ -> proposing = false);
+  }
+
+  /** A node without a role gets no probes, so later commits show that its delays are outdated. */
+  private List<SenderDelay> listSenderDelays() {
+    return state.getNextWindowStartMs() > senderDelaysWindowMs + 2 * Windows.LENGTH_MS
+        ? senderDelays.stream().map(SenderDelay::resetTimeouts).toList()
+        : senderDelays;
   }
 
   /** Returns null until the topology of the next window is loaded. */

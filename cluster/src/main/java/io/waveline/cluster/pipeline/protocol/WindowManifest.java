@@ -110,6 +110,10 @@ public record WindowManifest(
     return parts.stream().mapToLong(Part::computeMessageBytes).sum();
   }
 
+  public WindowManifest withoutMessages() {
+    return new WindowManifest(checkpoint, List.of(), List.of(), new RejectedMessages());
+  }
+
   public byte[] encode() {
     BinaryWriter writer = new BinaryWriter().writeByte(VERSION);
     writer.writeList(batchHashes, (hash, _) -> writer.writeLong(hash));

@@ -82,7 +82,10 @@ public final class WindowVerifier {
               reason -> fail(Status.UNAVAILABLE, "cannot fetch the manifest: " + reason));
     }
 
-    private void acceptManifest(WindowManifest manifest) {
+    private void acceptManifest(WindowManifest stored) {
+      // A gap's windows share the checkpoint of the window before it, but not its messages.
+      WindowManifest manifest =
+          services.state().isInGap(commit.line().startMs()) ? stored.withoutMessages() : stored;
       if (manifest.computeMessageBytes() > availableBytes.getAsLong()) {
         fail(
             Status.UNAVAILABLE,
