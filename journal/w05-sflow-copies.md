@@ -13,9 +13,9 @@ number 0. A datagram without a hash to compare follows its nearest neighbour tha
 and is answered `expired` through the manifest, since nothing proves that it is a copy.
 
 **Cost.** A new checkpoint section, also sent with the first query: under 2 KB for each agent, and up to 330 KB of recent hashes in
-all. Earlier checkpoints supply their two windows of numbers. A restarted agent that is first heard at number n can have about n / 4
+all. Earlier checkpoints supply their two windows of numbers. A restarted agent that is first heard at a number n that was counted within a day can have about n / 4
 datagrams refused, if no window before then reaches a retained hash.
 
-**Limits.** Numbers are forgotten a day after their agent restarted or fell silent. An agent with a constant number is remembered for 16 windows.
+**Limits.** A copy that is delayed by over a day can count again. An agent with a constant number is remembered for 16 windows.
 
 **Tests.** `AcknowledgementTest.countsNoDelayedSflowCopyAndAcknowledgesOnlyTheRecognizedOnes`, `SflowStreamTest`.

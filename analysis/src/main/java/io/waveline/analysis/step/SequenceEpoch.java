@@ -28,6 +28,9 @@ final class SequenceEpoch {
   /** The windows since a datagram was added. */
   int idleWindowCount;
 
+  /** The windows since the first datagram was added. */
+  int windowCount;
+
   /** Sorted, except between {@link #addDatagram} and {@link #limitSize}. */
   private List<Fingerprint> fingerprints = new ArrayList<>();
 
@@ -48,6 +51,13 @@ final class SequenceEpoch {
 
   long measureDistance(long sequence) {
     return Math.abs(sequence - headSequence);
+  }
+
+  /** Estimates how many windows ago {@code sequence} was counted, at a constant rate. */
+  double estimateAgeWindows(long sequence) {
+    double share =
+        (double) (headSequence - sequence) / (double) (headSequence - sequences.getMinimum() + 1);
+    return idleWindowCount + share * (windowCount - idleWindowCount);
   }
 
   void addSequence(long sequence) {
@@ -79,13 +89,15 @@ final class SequenceEpoch {
   void writeTo(BinaryWriter writer) {
     sequences.writeTo(writer);
     Fingerprint.writeAll(
-        fingerprints, writer.writeVarLong(headSequence).writeVarLong(idleWindowCount));
+        fingerprints,
+        writer.writeVarLong(headSequence).writeVarLong(idleWindowCount).writeVarLong(windowCount));
   }
 
   static SequenceEpoch readFrom(BinaryReader reader) {
     SequenceEpoch epoch = new SequenceEpoch(SequenceRanges.readFrom(reader));
     epoch.headSequence = reader.readVarLong();
     epoch.idleWindowCount = reader.readVarInt();
+    epoch.windowCount = reader.readVarInt();
     epoch.fingerprints = Fingerprint.readAll(reader);
     return epoch;
   }

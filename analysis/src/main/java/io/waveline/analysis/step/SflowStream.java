@@ -13,7 +13,9 @@ import java.util.TreeSet;
 /** The epochs of one sFlow sub-agent, which tell its new datagrams from copies of counted ones. */
 final class SflowStream {
   private static final int MAX_EPOCH_COUNT = 16;
-  private static final long MAX_IDLE_WINDOW_COUNT = 86_400_000 / Windows.LENGTH_MS;
+
+  /** A number that returns after a longer time is taken for a restart without further evidence. */
+  private static final long MAX_AGE_WINDOWS = 86_400_000 / Windows.LENGTH_MS;
 
   /** A number that precedes all of an epoch's by more than this is no reordered datagram of it. */
   private static final int MAX_REORDER_DISTANCE = 64;
@@ -56,6 +58,7 @@ final class SflowStream {
         if (novelties.get(index) == Novelty.NEW
             && epoch.sequences.contains(sequence)
             && !epoch.canCompare(datagrams.get(index))
+            && epoch.estimateAgeWindows(sequence) <= MAX_AGE_WINDOWS
             && measureDistance(sequence, copiedSequences)
                 <= measureDistance(sequence, reusedSequences)) {
           novelties.set(index, Novelty.UNKNOWN);
@@ -94,9 +97,10 @@ final class SflowStream {
   void finishWindow(int recentCount) {
     for (SequenceEpoch epoch : epochs) {
       epoch.idleWindowCount++;
+      epoch.windowCount++;
       epoch.limitSize(recentCount);
     }
-    epochs.removeIf(epoch -> epoch.idleWindowCount > MAX_IDLE_WINDOW_COUNT);
+    epochs.removeIf(epoch -> epoch.idleWindowCount > MAX_AGE_WINDOWS);
   }
 
   int getEpochCount() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.step.SflowStream.Novelty;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -60,6 +61,26 @@ class SflowStreamTest {
       assertThat(countWindow(datagrams, createDatagrams(0, 99_000 + 100L * window, 100)))
           .isEqualTo(datagrams);
     }
+  }
+
+  @Test
+  void countsARestartedAgentAtOnceIfItsNumbersAreADayOld() {
+    countWindow(createDatagrams(0, 1, 2_000), List.of());
+    for (int window = 0; window < 20_000; window++) {
+      countWindow(createDatagrams(0, 2_001 + window, 1), List.of());
+    }
+
+    assertThat(countWindow(createDatagrams(1, 1_030, 10), List.of())).hasSize(10);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W4", message = "counted datagrams")
+  void countsARestartedAgentWhoseFirstThousandDatagramsWereLost() {
+    countWindow(createDatagrams(0, 1, 10_000), List.of());
+
+    assertThat(countWindow(createDatagrams(1, 1_030, 10), List.of()))
+        .as("counted datagrams")
+        .hasSize(10);
   }
 
   @Test
