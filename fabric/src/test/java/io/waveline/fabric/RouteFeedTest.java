@@ -132,6 +132,14 @@ final class RouteFeedTest {
   }
 
   @Test
+  void firstBatchHasTablesThatAreDatedAfterItsWatermark() throws IOException {
+    RouteBatch batch = openFeed(FEED).readTables(500);
+
+    assertThat(batch.getWatermarkMs()).isEqualTo(500);
+    assertThat(batch.getUpdates()).extracting(RouteUpdate::timeMs).contains(1000L);
+  }
+
+  @Test
   void refusesBinaryInput() {
     assertThatThrownBy(() -> openFeed("\0\0\0{zzzz").readBatch())
         .isInstanceOf(InvalidInputException.class);

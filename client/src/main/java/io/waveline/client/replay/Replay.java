@@ -105,7 +105,7 @@ public final class Replay {
       RouteBatch tables =
           firstCaptureUs == Long.MAX_VALUE
               ? null
-              : routes.readThrough(firstCaptureUs / 1000 - Windows.LENGTH_MS);
+              : routes.readTables(firstCaptureUs / 1000 - Windows.LENGTH_MS);
       awaitValidation(validation);
       List<Endpoint> seeds = cluster.discoverSeeds().endpoints();
       try (AckLog log = options.ackLog() == null ? null : new AckLog(options.ackLog());

@@ -154,6 +154,18 @@ public final class RouteFeedReader implements Closeable {
     return new RouteBatch(columns, watermarkMs);
   }
 
+  /**
+   * Like {@link #readThrough}, for the first batch. It includes the full tables even if they are
+   * dated later, because a watermark that precedes them would confirm a restored cluster's routes.
+   */
+  public RouteBatch readTables(long watermarkMs) throws IOException {
+    RouteBatch batch = readThrough(watermarkMs);
+    RouteUpdate nextUpdate = deferredUpdates.isEmpty() ? pendingUpdate : deferredUpdates.getFirst();
+    return batch.getUpdateCount() > 0 || nextUpdate == null
+        ? batch
+        : readThrough(nextUpdate.timeMs() + MAX_DISORDER_MS).selectUpdates(_ -> true, watermarkMs);
+  }
+
   @Override
   public void close() throws IOException {
     lines.close();
