@@ -13,7 +13,7 @@ Only exceptions and ended processes counted as failures. `BigDecimal` refuses in
 ## Fix
 
 A process halts when one work item has run for 5 minutes, and its successor reports the step as failed. Reporting without halting was rejected: Java cannot stop a
-thread, so each attempt would lose more of the compute pool. Figures that are not finite are printed as such.
+thread, so each attempt would lose more of the compute pool. The halt writes its own marker, because that of a running step is also left by a kill. Figures that are not finite are printed as such.
 
 ## Cost
 

@@ -16,26 +16,29 @@ final class StepDeadline {
   /** Counting checks keeps a pause of the process out of the durations. */
   private static final long CHECK_PERIOD_MS = 5_000;
 
-  private final Set<AtomicLong> runningDurationsMs = ConcurrentHashMap.newKeySet();
+  private final Set<WorkItem> runningItems = ConcurrentHashMap.newKeySet();
+
+  private record WorkItem(AtomicLong durationMs, Runnable beforeHalt) {}
 
   StepDeadline(EventLoop loop) {
     loop.scheduleRepeating(CHECK_PERIOD_MS, this::checkDurations);
   }
 
   /** Runs {@code work} on the calling thread, which may be any. */
-  <T> T runWork(Supplier<T> work) {
-    AtomicLong durationMs = new AtomicLong();
-    runningDurationsMs.add(durationMs);
+  <T> T runWork(Supplier<T> work, Runnable beforeHalt) {
+    WorkItem item = new WorkItem(new AtomicLong(), beforeHalt);
+    runningItems.add(item);
     try {
       return work.get();
     } finally {
-      runningDurationsMs.remove(durationMs);
+      runningItems.remove(item);
     }
   }
 
   private void checkDurations() {
-    for (AtomicLong durationMs : runningDurationsMs) {
-      if (durationMs.addAndGet(CHECK_PERIOD_MS) > TIMEOUT_MS) {
+    for (WorkItem item : runningItems) {
+      if (item.durationMs().addAndGet(CHECK_PERIOD_MS) > TIMEOUT_MS) {
+        item.beforeHalt().run();
         throw new IllegalStateException(
             "the analysis of a window has not returned within " + TIMEOUT_MS + " ms");
       }

@@ -89,7 +89,7 @@ public final class StepExecutor {
               new StepFailure(
                   attempt,
                   Long.parseLong(marker.group(2)),
-                  "analyzer processes ended during the analysis for lack of memory"));
+                  "analyzer processes ended during the analysis for lack of memory or after a timeout"));
         });
     for (String name : obsoleteNames) {
       disk.delete(DIRECTORY + "/" + name);
@@ -109,7 +109,8 @@ public final class StepExecutor {
       markedAttempt = attempt;
       markedWindowMs = windowStartMs;
     }
-    Supplier<T> limitedWork = () -> deadline.runWork(work);
+    Supplier<T> limitedWork =
+        () -> deadline.runWork(work, () -> markFailed(attempt, windowStartMs));
     offloadCatching(
         windowStartMs == markedWindowMs ? addMarker(limitedWork) : limitedWork,
         onResult,
@@ -150,6 +151,11 @@ public final class StepExecutor {
         changeMarker(() -> disk.delete(path));
       }
     };
+  }
+
+  private void markFailed(long attempt, long windowStartMs) {
+    String path = DIRECTORY + "/" + attempt + "_" + windowStartMs + "_0" + FAILED_SUFFIX;
+    changeMarker(() -> disk.open(path).close());
   }
 
   private static void changeMarker(EventLoop.IoAction action) {
