@@ -2,13 +2,14 @@ package io.waveline.analysis.coverage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * When and how much one exporter usually sends. The probability of a message is learned for each
- * second of a 10 s cycle, so the pauses of an exporter that flushes on a timer are not silence.
+ * When and how much one {@link Source} usually sends. The probability of a message is learned for
+ * each second of a 10 s cycle, so the pauses of an exporter that flushes on a timer are not
+ * silence.
  */
 final class ActivityModel {
   static final int WINDOW_SECONDS = (int) (Windows.LENGTH_MS / 1000);
@@ -16,7 +17,7 @@ final class ActivityModel {
   private static final int MAX_SAMPLE_COUNT = 15;
   private static final int PRIOR_SAMPLE_COUNT = 10;
   private static final int FULL_ACTIVITY = 255;
-  private static final double VOLUME_WEIGHT = 0.25;
+  static final double VOLUME_WEIGHT = 0.25;
   private static final double LONG_TERM_WEIGHT = 0.1;
 
   /**
@@ -28,7 +29,21 @@ final class ActivityModel {
   /** Follows the bits of the phases in the encoding. The first release never set it. */
   private static final int SHORTFALL_BIT = 1 << CYCLE_SECONDS;
 
-  final IpAddress address;
+  /** Bounds of a volume in records per second, which keep every ratio of volumes finite. */
+  private static final double MIN_VOLUME = 1e-3;
+
+  private static final double MAX_VOLUME = 1e9;
+
+  /** A disproved truncation is remembered for this many windows. */
+  private static final int DIP_WINDOW_COUNT = 60;
+
+  /** A volume above this multiple of {@link #baseVolume} is a surge. */
+  static final double SURGE_FACTOR = 2;
+
+  /** Per window, so that a lasting tenfold rise becomes the base in about two hours. */
+  private static final double BASE_GROWTH_IN_SURGE = 1.001;
+
+  final Source source;
 
   /** Share of the samples of each phase that had a message, scaled to {@link #FULL_ACTIVITY}. */
   private final int[] activity = new int[CYCLE_SECONDS];
@@ -37,6 +52,9 @@ final class ActivityModel {
   float recordsPerActiveSecond;
   float longTermRecords;
   float messagesPerActiveSecond;
+
+  /** The long-term volume outside of surges. */
+  float baseVolume;
 
   /** Probability that the exporter's messages were not arriving at the end of the last window. */
   float silenceProbability;
@@ -47,8 +65,65 @@ final class ActivityModel {
   /** Seconds from the last message to the end of the last window. */
   int idleSeconds;
 
-  ActivityModel(IpAddress address) {
-    this.address = address;
+  /** Records after the last message, given that the source fell silent there. */
+  private float unseenRecords;
+
+  /** Whether {@link LastSecondLoss} found too few records in the latest window. */
+  private boolean wasTruncated;
+
+  /** Rises with each truncation that the next sequence number disproves; falls by 1 a window. */
+  private int dipScore;
+
+  /** Whether the traffic of hosts was ever routed through the switch. */
+  boolean wasRouted;
+
+  ActivityModel(Source source) {
+    this.source = source;
+  }
+
+  boolean hasVolume() {
+    return longTermRecords > 0;
+  }
+
+  /** Returns whether no records are expected, because it is new or known to have none to send. */
+  boolean isIdle() {
+    return messagesPerActiveSecond == 0;
+  }
+
+  boolean isSilent() {
+    return silenceProbability > 0.5;
+  }
+
+  /**
+   * Returns whether its volume falls in a window's last second repeatedly, as a paced flush does.
+   */
+  boolean hasRecurringDips() {
+    return dipScore > DIP_WINDOW_COUNT;
+  }
+
+  /** Corrects the model after consecutive sequence numbers have shown that nothing was lost. */
+  void confirmNoLoss() {
+    if (wasTruncated) {
+      dipScore = Math.min(2 * DIP_WINDOW_COUNT, dipScore + DIP_WINDOW_COUNT);
+    }
+    if (isSilent()) {
+      markIdle();
+    }
+  }
+
+  /** A switch that has lost its routes has no flows to export, so its silence is no loss. */
+  void updateRouting(boolean isRouted) {
+    wasRouted |= isRouted;
+    if (wasRouted && !isRouted) {
+      markIdle();
+    }
+  }
+
+  private void markIdle() {
+    Arrays.fill(activity, 0);
+    Arrays.fill(sampleCounts, 0);
+    messagesPerActiveSecond = 0;
+    silenceProbability = 0;
   }
 
   /** Returns the share of seconds like {@code epochSecond} in which the exporter sent a message. */
@@ -68,9 +143,16 @@ final class ActivityModel {
     double pooled =
         (countIdleSamples() + PRIOR_SAMPLE_COUNT * priorIdleShare)
             / (countPooledSamples() + PRIOR_SAMPLE_COUNT);
+    if (!hasIdleSamples()) {
+      return pooled;
+    }
     // Pooling leaves out phases that were idle by chance, which matters while samples are few.
     int sampleCount = sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)];
     return Math.min(1, pooled + 0.8 / (sampleCount * sampleCount * sampleCount));
+  }
+
+  private boolean hasIdleSamples() {
+    return Arrays.stream(activity).anyMatch(share -> share < FULL_ACTIVITY);
   }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */
@@ -108,7 +190,7 @@ final class ActivityModel {
   double estimateShortfall(ExporterObservation observation, int second) {
     return messagesPerActiveSecond < 2
         ? 0
-        : observation.expectedVolume - observation.recordsBySecond[second];
+        : observation.getExpectedVolume(second) - observation.recordsBySecond[second];
   }
 
   /** Returns the records expected up to the second of the last message. */
@@ -122,12 +204,16 @@ final class ActivityModel {
 
   /** Returns the part of an outage's sequence gap that lies in the window in which it ended. */
   double estimateOutageRecords(ExporterObservation observation, long windowSecond) {
-    if (observation.outageRecords == 0) {
+    if (observation.outageRecords == 0 || observation.messageCount == 0) {
       return 0;
+    }
+    if (idleSeconds < CYCLE_SECONDS && !isIdle() && !isSilent()) {
+      // Most of the gap lies in this window, so it is more exact than a forecast.
+      return Math.max(0, observation.outageRecords - unseenRecords);
     }
     double records = estimateShortfall(observation, observation.resumeSecond);
     for (int second = 0; second < observation.resumeSecond; second++) {
-      records += observation.expectedVolume * getActivity(windowSecond + second);
+      records += observation.getExpectedVolume(second) * getActivity(windowSecond + second);
     }
     // Before its first message, the exporter may have been working but idle.
     records -=
@@ -140,23 +226,35 @@ final class ActivityModel {
         records * (observation.resumedRecordCount + 1.0) / (observation.recordCount + 1.0));
   }
 
+  /** Returns whether the window's deliveries may be learned, which hidden loss would distort. */
+  boolean isLearnable(long windowSecond) {
+    return !hasShortfall
+        || Math.floorMod(windowSecond / WINDOW_SECONDS, HIDDEN_LOSS_LEARNING_PERIOD) == 0;
+  }
+
+  void learn(ExporterObservation observation, TailEstimate tail, long windowSecond) {
+    if (observation.messageCount > 0) {
+      if (isLearnable(windowSecond)) {
+        learnActivity(observation, windowSecond);
+      }
+      idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
+      unseenRecords = 0;
+    } else {
+      idleSeconds = isIdle() && observation.isReporting ? 0 : idleSeconds + WINDOW_SECONDS;
+    }
+    unseenRecords =
+        idleSeconds < CYCLE_SECONDS ? unseenRecords + (float) tail.getUnseenRecords() : 0;
+    silenceProbability = (float) tail.getSilenceProbability();
+    wasTruncated = observation.isTruncated;
+    dipScore = Math.max(0, dipScore - 1);
+  }
+
   /**
    * Learns from the seconds up to the last message. Later ones are learned when the next message
    * proves that nothing was lost in them.
    */
-  void learn(ExporterObservation observation, long windowSecond) {
-    if (observation.messageCount == 0) {
-      learnVolume(observation.expectedVolume);
-      idleSeconds += WINDOW_SECONDS;
-      return;
-    }
-    if (hasShortfall
-        && Math.floorMod(windowSecond / WINDOW_SECONDS, HIDDEN_LOSS_LEARNING_PERIOD) != 0) {
-      learnVolume(observation.expectedVolume);
-      idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
-      return;
-    }
-    boolean isNew = messagesPerActiveSecond == 0;
+  private void learnActivity(ExporterObservation observation, long windowSecond) {
+    boolean isNew = isIdle();
     int firstSecond =
         isNew
             ? Integer.numberOfTrailingZeros(observation.activeSeconds)
@@ -169,17 +267,40 @@ final class ActivityModel {
       }
     }
     double weight = isNew ? 1 : VOLUME_WEIGHT;
-    learnVolume(observation.getVolume());
     messagesPerActiveSecond +=
         (float) (weight * (observation.messageRate - messagesPerActiveSecond));
-    idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
   }
 
-  private void learnVolume(double volume) {
-    boolean isNew = longTermRecords == 0;
-    recordsPerActiveSecond +=
-        (float) ((isNew ? 1 : VOLUME_WEIGHT) * (volume - recordsPerActiveSecond));
-    longTermRecords += (float) ((isNew ? 1 : LONG_TERM_WEIGHT) * (volume - longTermRecords));
+  /**
+   * Must precede {@link #learn}: the first volume after an idle period replaces the earlier ones.
+   */
+  void learnVolume(double volume) {
+    if (isIdle() || baseVolume == 0) {
+      baseVolume = (float) volume;
+    }
+    baseVolume =
+        (float)
+            (volume > SURGE_FACTOR * baseVolume
+                ? BASE_GROWTH_IN_SURGE * baseVolume
+                : computeNextMean(baseVolume, volume, LONG_TERM_WEIGHT));
+    setVolumes(computeNextRecent(volume), computeNextLongTerm(volume));
+  }
+
+  double computeNextRecent(double volume) {
+    return computeNextMean(recordsPerActiveSecond, volume, VOLUME_WEIGHT);
+  }
+
+  double computeNextLongTerm(double volume) {
+    return computeNextMean(longTermRecords, volume, LONG_TERM_WEIGHT);
+  }
+
+  private double computeNextMean(double mean, double volume, double weight) {
+    return isIdle() || !hasVolume() ? volume : mean + weight * (volume - mean);
+  }
+
+  void setVolumes(double recent, double longTerm) {
+    recordsPerActiveSecond = (float) Math.clamp(recent, MIN_VOLUME, MAX_VOLUME);
+    longTermRecords = (float) Math.clamp(longTerm, MIN_VOLUME, MAX_VOLUME);
   }
 
   private void addSample(int phase, boolean isActive) {
@@ -192,7 +313,8 @@ final class ActivityModel {
   }
 
   void writeTo(BinaryWriter writer) {
-    StreamKey.writeAddress(address, writer);
+    StreamKey.writeAddress(source.address(), writer);
+    writer.writeByte(source.index());
     // Most exporters send in every second, so a phase is written only if it differs from the last.
     int changedPhases = 0;
     for (int phase = 1; phase < CYCLE_SECONDS; phase++) {
@@ -211,11 +333,19 @@ final class ActivityModel {
         .writeFloat(longTermRecords)
         .writeFloat(messagesPerActiveSecond)
         .writeFloat(silenceProbability)
-        .writeVarLong(idleSeconds);
+        .writeVarLong(idleSeconds)
+        .writeFloat(baseVolume)
+        .writeFloat(unseenRecords)
+        .writeBoolean(wasRouted)
+        .writeBoolean(wasTruncated)
+        .writeByte(dipScore);
   }
 
-  static ActivityModel readFrom(BinaryReader reader) {
-    ActivityModel model = new ActivityModel(StreamKey.readAddress(reader));
+  /** Version 1 has one source for each address, and its volumes can be infinite or NaN. */
+  static ActivityModel readFrom(BinaryReader reader, int version) {
+    ActivityModel model =
+        new ActivityModel(
+            new Source(StreamKey.readAddress(reader), version == 1 ? 0 : reader.readByte()));
     int changedPhases = reader.readVarInt() | 1;
     model.hasShortfall = (changedPhases & SHORTFALL_BIT) != 0;
     for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
@@ -223,11 +353,21 @@ final class ActivityModel {
       model.activity[phase] = isChanged ? reader.readByte() : model.activity[phase - 1];
       model.sampleCounts[phase] = isChanged ? reader.readByte() : model.sampleCounts[phase - 1];
     }
-    model.recordsPerActiveSecond = reader.readFloat();
-    model.longTermRecords = reader.readFloat();
+    float recent = reader.readFloat();
+    float longTerm = reader.readFloat();
+    if (longTerm > 0 && Math.max(recent, longTerm) <= MAX_VOLUME) {
+      model.setVolumes(recent, longTerm);
+    }
     model.messagesPerActiveSecond = reader.readFloat();
     model.silenceProbability = reader.readFloat();
     model.idleSeconds = reader.readVarInt();
+    if (version > 1) {
+      model.baseVolume = reader.readFloat();
+      model.unseenRecords = reader.readFloat();
+      model.wasRouted = reader.readBoolean();
+      model.wasTruncated = reader.readBoolean();
+      model.dipScore = reader.readByte();
+    }
     return model;
   }
 }

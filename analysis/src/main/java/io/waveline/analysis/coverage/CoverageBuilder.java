@@ -8,7 +8,9 @@ import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Sums the exporters' estimates into a window's coverage and exporter report. */
@@ -18,7 +20,26 @@ final class CoverageBuilder {
   private record Entry(
       IpAddress address, int device, long recordCount, long missingRecordCount, long silentMs) {}
 
+  /** The sum over one exporter's sources. */
+  private static final class Totals {
+    int device;
+    long recordCount;
+    long droppedCount;
+    double lostRecords;
+    long silentMs = Long.MAX_VALUE;
+    boolean hasWorkingSource;
+    boolean isReporting;
+    boolean isLossy;
+    boolean hasConstantSequence;
+    boolean hasIrregularSequence;
+
+    boolean hidesLoss() {
+      return hasConstantSequence || hasIrregularSequence;
+    }
+  }
+
   private final Topology topology;
+  private final Map<IpAddress, Totals> exporters = new LinkedHashMap<>();
   private final float[] recordCountByDevice;
   private final float[] missingRecordsByDevice;
   private final BitSet seenDevices = new BitSet();
@@ -37,66 +58,82 @@ final class CoverageBuilder {
     missingRecordsByDevice = new float[topology.getSwitchCount()];
   }
 
-  void addExporter(ActivityModel exporter, ExporterObservation observation, double lostRecords) {
+  void addSource(ActivityModel model, ExporterObservation observation, double lostRecords) {
+    Totals totals = exporters.computeIfAbsent(model.source.address(), _ -> new Totals());
+    totals.device = observation.device;
+    totals.recordCount += observation.recordCount;
+    totals.droppedCount += observation.droppedSampleCount;
+    totals.lostRecords += lostRecords;
+    totals.isReporting |= observation.isReporting;
+    totals.hasConstantSequence |= observation.hasConstantSequence;
+    totals.hasIrregularSequence |= observation.hasIrregularSequence;
+    totals.isLossy |=
+        model.isSilent()
+            || (observation.isTruncated && lostRecords >= 1)
+            || observation.missingRecords
+                    + observation.outageRecords
+                    + (double) observation.droppedSampleCount
+                >= 1;
+    totals.hasWorkingSource |= !model.isSilent() && !model.isIdle();
+    if (model.isSilent()) {
+      totals.silentMs = Math.min(totals.silentMs, model.idleSeconds * 1000L);
+    }
+  }
+
+  private void addExporter(IpAddress address, Totals totals) {
     // One overloaded agent must not make the whole window incomplete, so it weighs at most double.
     double missing =
-        lostRecords + (double) Math.min(observation.droppedSampleCount, observation.recordCount);
-    addProblems(exporter.address, observation);
-    boolean isSilent = exporter.silenceProbability > 0.5;
-    int device = observation.device;
+        totals.lostRecords + (double) Math.min(totals.droppedCount, totals.recordCount);
+    addProblems(address, totals);
+    boolean isSilent = totals.silentMs < Long.MAX_VALUE && !totals.hasWorkingSource;
+    int device = totals.device;
     Entry entry =
         new Entry(
-            exporter.address,
+            address,
             device,
-            observation.recordCount,
+            totals.recordCount,
             Math.max(0, Math.round(missing)),
-            isSilent ? exporter.idleSeconds * 1000L : 0);
-    recordCount += observation.recordCount;
+            isSilent ? totals.silentMs : 0);
+    recordCount += totals.recordCount;
     missingRecords += missing;
-    reportingCount += observation.messageCount > 0 ? 1 : 0;
+    reportingCount += totals.isReporting ? 1 : 0;
     silentCount += isSilent ? 1 : 0;
-    if (isSilent
-        || observation.missingRecords
-                + observation.outageRecords
-                + (double) observation.droppedSampleCount
-            >= 1) {
+    if (totals.isLossy) {
       lossy.add(entry);
     }
     if (device == Topology.NONE) {
       unknown.add(entry);
     } else {
       seenDevices.set(device);
-      constantSequenceSwitches.set(device, observation.hidesLoss());
-      recordCountByDevice[device] = (float) observation.recordCount;
+      constantSequenceSwitches.set(device, totals.hidesLoss());
+      recordCountByDevice[device] = (float) totals.recordCount;
       missingRecordsByDevice[device] =
-          (float) Math.max(0, lostRecords + (double) observation.droppedSampleCount);
+          (float) Math.max(0, totals.lostRecords + (double) totals.droppedCount);
     }
   }
 
-  private void addProblems(IpAddress address, ExporterObservation observation) {
-    long droppedCount = observation.droppedSampleCount;
-    if (droppedCount == 0 && !observation.hidesLoss()) {
+  private void addProblems(IpAddress address, Totals totals) {
+    if (totals.droppedCount == 0 && !totals.hidesLoss()) {
       return;
     }
     String name =
-        observation.device == Topology.NONE
-            ? address.toString()
-            : topology.getDeviceName(observation.device);
-    if (observation.hasConstantSequence) {
+        totals.device == Topology.NONE ? address.toString() : topology.getDeviceName(totals.device);
+    if (totals.hasConstantSequence) {
       problems.addSubject(InputProblem.Kind.SEQUENCE_NUMBERS, name, 0);
     }
-    if (observation.hasIrregularSequence) {
+    if (totals.hasIrregularSequence) {
       problems.addSubject(InputProblem.Kind.IRREGULAR_SEQUENCE_NUMBERS, name, 0);
     }
-    if (droppedCount > 0) {
+    if (totals.droppedCount > 0) {
       problems.addSubject(
           InputProblem.Kind.DROPPED_SAMPLES,
           name,
-          (double) droppedCount / (droppedCount + observation.recordCount));
+          (double) totals.droppedCount / (totals.droppedCount + totals.recordCount));
     }
   }
 
   WindowCoverage build() {
+    exporters.forEach(this::addExporter);
     int[] neverSeen =
         IntStream.range(0, topology.getSwitchCount())
             .filter(

@@ -3,19 +3,26 @@ package io.waveline.analysis.coverage;
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.checkpoint.Checkpoint;
 import io.waveline.analysis.checkpoint.Section;
+import io.waveline.analysis.coverage.SourceAssignment.Delivery;
+import io.waveline.common.BinaryReader;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.TransitSearch;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /** The coverage part of the checkpoint, and the step that advances it by one window. */
 public final class CoverageEstimator {
-  /** How long an idle stream, or an exporter outside the inventory, is remembered. */
+  /** How long a transient stream, or an exporter outside the inventory, is remembered. */
   private static final int STREAM_TIMEOUT_SECONDS = 600;
 
   /** Weight, in messages, of the fabric's datagram loss rate in one exporter's. */
@@ -26,45 +33,41 @@ public final class CoverageEstimator {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 2);
+  private static final Section STREAMS = new Section("streams", 3);
 
-  private static final Section FIRST_STREAMS = new Section("streams", 1);
+  private static final Section ACTIVITY = new Section("exporter_activity", 2);
 
-  private static final Section ACTIVITY = new Section("exporter_activity", 1);
-
-  private final List<StreamModel> streams;
-  private final List<ActivityModel> exporters;
+  private final List<StreamModel> streams = new ArrayList<>();
+  private final Map<Source, ActivityModel> models = new LinkedHashMap<>();
 
   /** Creates the state before the first window. */
-  public CoverageEstimator() {
-    this(new ArrayList<>(), new ArrayList<>());
-  }
-
-  private CoverageEstimator(List<StreamModel> streams, List<ActivityModel> exporters) {
-    this.streams = streams;
-    this.exporters = exporters;
-  }
+  public CoverageEstimator() {}
 
   public static CoverageEstimator readFrom(Checkpoint checkpoint) {
-    return new CoverageEstimator(
-        checkpoint
-            .readSection(
-                STREAMS, reader -> reader.readList(_ -> StreamModel.readFrom(reader, false)))
-            .or(
-                () ->
-                    checkpoint.readSection(
-                        FIRST_STREAMS,
-                        reader -> reader.readList(_ -> StreamModel.readFrom(reader, true))))
-            .orElseGet(ArrayList::new),
-        checkpoint
-            .readSection(ACTIVITY, reader -> reader.readList(ActivityModel::readFrom))
-            .orElseGet(ArrayList::new));
+    CoverageEstimator estimator = new CoverageEstimator();
+    estimator.streams.addAll(readAnyVersion(checkpoint, STREAMS, StreamModel::readFrom));
+    readAnyVersion(checkpoint, ACTIVITY, ActivityModel::readFrom)
+        .forEach(model -> estimator.models.put(model.source, model));
+    return estimator;
+  }
+
+  private static <T> List<T> readAnyVersion(
+      Checkpoint checkpoint, Section latest, BiFunction<BinaryReader, Integer, T> readElement) {
+    List<T> elements = new ArrayList<>();
+    for (int version = 1; version <= latest.version(); version++) {
+      Section section = new Section(latest.name(), version);
+      checkpoint
+          .readSection(
+              section, reader -> reader.readList(_ -> readElement.apply(reader, section.version())))
+          .ifPresent(elements::addAll);
+    }
+    return elements;
   }
 
   public void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(STREAMS, writer -> writer.writeList(streams, StreamModel::writeTo));
     checkpoint.writeSection(
-        ACTIVITY, writer -> writer.writeList(exporters, ActivityModel::writeTo));
+        ACTIVITY, writer -> writer.writeList(models.values(), ActivityModel::writeTo));
   }
 
   public CountedSequences getCountedSequences() {
@@ -75,20 +78,45 @@ public final class CoverageEstimator {
 
   /** Estimates the window's coverage from {@code tallies}, which are sorted by stream. */
   public WindowCoverage advance(WindowContext context, List<StreamTally> tallies) {
-    exporters.removeIf(exporter -> isRetired(exporter.address, context));
-    List<ExporterObservation> observations = alignWithExporters(observeStreams(tallies));
-    correctForLoss(context, observations);
+    models.keySet().removeIf(source -> isRetired(source.address(), context));
+    List<ExporterObservation> observations = alignWithModels(observeStreams(tallies));
+    List<ActivityModel> exporters = List.copyOf(models.values());
+    for (int index = 0; index < exporters.size(); index++) {
+      int device = context.topology().findSwitch(exporters.get(index).source.address());
+      observations.get(index).device = device;
+      boolean hasTail = observations.get(index).getTailSecond() < ActivityModel.WINDOW_SECONDS;
+      if (device != Topology.NONE && (hasTail || !exporters.get(index).wasRouted)) {
+        exporters.get(index).updateRouting(TransitSearch.isOnAnyPath(context.routing(), device));
+      }
+    }
+    correctForLoss(observations);
     long windowSecond = context.startMs() / 1000;
-    List<TailEstimate> tails = createTails(context, observations, windowSecond);
+    VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
+    LastSecondLoss.estimateAll(exporters, observations, forecast);
+    List<TailEstimate> tails = createTails(forecast, exporters, observations, windowSecond);
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
 
-    CoverageBuilder builder = learnExporters(context, observations, tails, windowSecond);
+    CoverageBuilder builder = new CoverageBuilder(context.topology());
+    for (int index = 0; index < exporters.size(); index++) {
+      ActivityModel exporter = exporters.get(index);
+      ExporterObservation observation = observations.get(index);
+      double missingRecords =
+          observation.missingRecords
+              + observation.hiddenLossRecords
+              + exporter.estimateOutageRecords(observation, windowSecond)
+              + (observation.hiddenLossRecords > 0
+                  ? tails.get(index).getExpectedRecords()
+                  : tails.get(index).getMissingRecords());
+      forecast.learnVolume(exporter, observation, exporter.isLearnable(windowSecond));
+      exporter.learn(observation, tails.get(index), windowSecond);
+      builder.addSource(exporter, observation, missingRecords);
+    }
     removeExpired(context);
     return builder.build();
   }
 
-  private void correctForLoss(WindowContext context, List<ExporterObservation> observations) {
+  private static void correctForLoss(List<ExporterObservation> observations) {
     double lostMessages = 0;
     double emittedMessages = 1;
     for (ExporterObservation observation : observations) {
@@ -97,9 +125,7 @@ public final class CoverageEstimator {
         emittedMessages += observation.lostMessages + observation.messageCount;
       }
     }
-    for (int index = 0; index < exporters.size(); index++) {
-      ExporterObservation observation = observations.get(index);
-      observation.device = context.topology().findSwitch(exporters.get(index).address);
+    for (ExporterObservation observation : observations) {
       observation.correctForLoss(
           Math.min(
               MAX_LOSS_RATE,
@@ -113,42 +139,62 @@ public final class CoverageEstimator {
     }
   }
 
-  private List<TailEstimate> createTails(
-      WindowContext context, List<ExporterObservation> observations, long windowSecond) {
+  private static List<TailEstimate> createTails(
+      VolumeForecast forecast,
+      List<ActivityModel> exporters,
+      List<ExporterObservation> observations,
+      long windowSecond) {
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
-    VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
     List<TailEstimate> tails = new ArrayList<>();
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
       observation.expectedVolume = forecast.predictVolume(exporter, observation);
+      observation.profile = forecast.getGroup(observation).profile;
       tails.add(new TailEstimate(exporter, observation, windowSecond, trend));
     }
     return tails;
   }
 
-  private CoverageBuilder learnExporters(
-      WindowContext context,
-      List<ExporterObservation> observations,
-      List<TailEstimate> tails,
-      long windowSecond) {
-    CoverageBuilder builder = new CoverageBuilder(context.topology());
-    for (int index = 0; index < exporters.size(); index++) {
-      ActivityModel exporter = exporters.get(index);
-      ExporterObservation observation = observations.get(index);
-      double missingRecords =
-          observation.missingRecords
-              + observation.hiddenLossRecords
-              + exporter.estimateOutageRecords(observation, windowSecond)
-              + tails.get(index).getMissingRecords();
-      exporter.learn(observation, windowSecond);
-      exporter.silenceProbability = (float) tails.get(index).getSilenceProbability();
-      builder.addExporter(exporter, observation, missingRecords);
+  private Map<Source, ExporterObservation> observeStreams(List<StreamTally> tallies) {
+    List<Delivery> deliveries = matchTallies(tallies);
+    Map<IpAddress, List<StreamModel>> streamsByAddress =
+        streams.stream().collect(Collectors.groupingBy(stream -> stream.key.exporter()));
+    Set<IpAddress> dividedAddresses =
+        models.keySet().stream()
+            .filter(source -> source.index() > 0)
+            .map(Source::address)
+            .collect(Collectors.toSet());
+    deliveries.stream()
+        .collect(Collectors.groupingBy(delivery -> delivery.tally().key.exporter()))
+        .forEach(
+            (address, own) -> {
+              List<StreamModel> ownStreams = streamsByAddress.getOrDefault(address, List.of());
+              if (ownStreams.stream().filter(StreamModel::isEstablished).count() > 1
+                  || dividedAddresses.contains(address)) {
+                new SourceAssignment(ownStreams, own, models).assignSources();
+              }
+            });
+
+    Map<Source, ExporterObservation> observations = HashMap.newHashMap(models.size());
+    for (Delivery delivery : deliveries) {
+      StreamModel stream = delivery.stream();
+      StreamTally tally = delivery.tally();
+      // A stream of counter samples alone says nothing about flow export.
+      boolean isFlowExport =
+          tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
+              || tally.activeMessageCount > 0
+              || stream.hasCarriedRecords();
+      stream.observe(
+          tally,
+          isFlowExport
+              ? observations.computeIfAbsent(stream.getSource(), _ -> new ExporterObservation())
+              : new ExporterObservation());
     }
-    return builder;
+    return observations;
   }
 
-  private Map<IpAddress, ExporterObservation> observeStreams(List<StreamTally> tallies) {
+  private List<Delivery> matchTallies(List<StreamTally> tallies) {
     Map<StreamKey, ExporterStreams> groups = LinkedHashMap.newLinkedHashMap(streams.size());
     for (StreamModel stream : streams) {
       stream.advanceWindow();
@@ -158,21 +204,16 @@ public final class CoverageEstimator {
           .add(stream);
     }
 
-    Map<IpAddress, ExporterObservation> observations = HashMap.newHashMap(exporters.size());
-    for (int start = 0, end = 0; start < tallies.size(); start = end) {
-      StreamKey key = tallies.get(start).key.toProtocolKey();
-      while (end < tallies.size() && tallies.get(end).key.toProtocolKey().equals(key)) {
-        end++;
-      }
-      groups
-          .computeIfAbsent(key, _ -> new ExporterStreams())
-          .observeTallies(
-              tallies.subList(start, end),
-              () -> observations.computeIfAbsent(key.exporter(), _ -> new ExporterObservation()));
+    List<Delivery> deliveries = new ArrayList<>();
+    for (List<StreamTally> group : StreamTally.groupByProtocol(tallies)) {
+      deliveries.addAll(
+          groups
+              .computeIfAbsent(group.getFirst().key.toProtocolKey(), _ -> new ExporterStreams())
+              .matchTallies(group, models::remove));
     }
     streams.clear();
     groups.values().forEach(group -> streams.addAll(group.models));
-    return observations;
+    return deliveries;
   }
 
   /**
@@ -186,35 +227,45 @@ public final class CoverageEstimator {
         : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
   }
 
-  /** Adds models for new exporters, and returns one observation for each model, in their order. */
-  private List<ExporterObservation> alignWithExporters(
-      Map<IpAddress, ExporterObservation> unmatched) {
+  /** Adds models for new sources, and returns one observation for each model, in their order. */
+  private List<ExporterObservation> alignWithModels(Map<Source, ExporterObservation> unmatched) {
     List<ExporterObservation> observations = new ArrayList<>();
-    for (ActivityModel exporter : exporters) {
-      ExporterObservation observation = unmatched.remove(exporter.address);
-      // A silent exporter that returns with new sequence numbers has rebooted.
-      if (observation != null && !observation.isContinuous && exporter.silenceProbability > 0.5) {
+    for (ActivityModel model : models.values()) {
+      ExporterObservation observation =
+          Objects.requireNonNullElseGet(unmatched.remove(model.source), ExporterObservation::new);
+      if (observation.hasGaplessStart && !observation.hasLeadingGap && !observation.hidesLoss()) {
+        model.confirmNoLoss();
+      } else if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
+        // A silent exporter that returns with new sequence numbers has rebooted.
         observation.addUnboundedOutage();
       }
-      observations.add(observation == null ? new ExporterObservation() : observation);
+      observations.add(observation);
     }
-    unmatched.entrySet().stream()
-        .sorted(Map.Entry.comparingByKey(Comparator.naturalOrder()))
-        .forEachOrdered(
-            entry -> {
-              exporters.add(new ActivityModel(entry.getKey()));
-              observations.add(entry.getValue());
+    new TreeMap<>(unmatched)
+        .forEach(
+            (source, observation) -> {
+              models.put(source, new ActivityModel(source));
+              observations.add(observation);
             });
     return observations;
   }
 
+  /** An established stream is kept, because its next sequence number can prove an idle period. */
   private void removeExpired(WindowContext context) {
-    long timeoutSeconds = context.settings().silentExporterTimeoutMs() / 1000;
-    streams.removeIf(stream -> stream.getIdleSeconds() > STREAM_TIMEOUT_SECONDS);
-    exporters.removeIf(
-        exporter -> {
-          boolean isListed = context.topology().findSwitch(exporter.address) != Topology.NONE;
-          return exporter.idleSeconds > (isListed ? timeoutSeconds : STREAM_TIMEOUT_SECONDS);
-        });
+    streams.removeIf(
+        stream ->
+            stream.getIdleSeconds() > STREAM_TIMEOUT_SECONDS
+                && (!stream.isEstablished()
+                    || stream.getIdleSeconds()
+                        > getTimeoutSeconds(stream.key.exporter(), context)));
+    models
+        .values()
+        .removeIf(model -> model.idleSeconds > getTimeoutSeconds(model.source.address(), context));
+  }
+
+  private static long getTimeoutSeconds(IpAddress address, WindowContext context) {
+    return context.topology().findSwitch(address) == Topology.NONE
+        ? STREAM_TIMEOUT_SECONDS
+        : context.settings().silentExporterTimeoutMs() / 1000;
   }
 }

@@ -1,6 +1,6 @@
 package io.waveline.analysis.coverage;
 
-/** One exporter's deliveries in one window, summed over its streams. */
+/** One {@link Source}'s deliveries in one window, summed over its streams. */
 final class ExporterObservation {
   private static final double NEGLIGIBLE_LOSS_RATE = 0.01;
   private static final int ITERATION_COUNT = 4;
@@ -17,7 +17,15 @@ final class ExporterObservation {
   /** Records in an active second, as predicted from its history and its peers. */
   double expectedVolume;
 
+  /** The volume of its peers in each second, relative to their mean. */
+  double[] profile = VolumeForecast.FLAT_PROFILE;
+
+  /** Whether any message arrived, also one without records. */
+  boolean isReporting;
+
+  /** The messages with records. */
   int messageCount;
+
   long recordCount;
   long droppedSampleCount;
 
@@ -34,6 +42,22 @@ final class ExporterObservation {
   int activeSeconds;
 
   final long[] recordsBySecond = new long[ActivityModel.WINDOW_SECONDS];
+
+  /** The part of {@link #missingRecords} that lies in each second. */
+  final double[] gapRecords = new double[ActivityModel.WINDOW_SECONDS];
+
+  /**
+   * The results of {@link LastSecondLoss}: a signed record count, and whether it is significant.
+   */
+  double lastSecondShortfall;
+
+  boolean isTruncated;
+
+  /** Whether a gap is too long for random loss, so that the deliveries understate the volume. */
+  boolean hasLongGap;
+
+  /** Whether a stream that carries records continued an earlier window without a gap. */
+  boolean hasGaplessStart;
 
   /** Records lost in outages that began in earlier windows and ended in this one. */
   double outageRecords;
@@ -79,6 +103,19 @@ final class ExporterObservation {
     return hasConstantSequence || hasIrregularSequence;
   }
 
+  boolean isActive(int second) {
+    return (activeSeconds & 1 << second) != 0;
+  }
+
+  boolean hasKnownVolume() {
+    return recordCount > 0 && !hasLongGap;
+  }
+
+  /** Returns the records expected in {@code second}, if the source is active in it. */
+  double getExpectedVolume(int second) {
+    return expectedVolume * profile[second];
+  }
+
   /** Returns the records emitted in an active second. */
   double getVolume() {
     return messageRate * recordCount / messageCount;
@@ -87,6 +124,7 @@ final class ExporterObservation {
   /** Assumes an outage up to the first message, of a size that no sequence gap bounds. */
   void addUnboundedOutage() {
     outageRecords = Double.POSITIVE_INFINITY;
+    hasLongGap = true;
     resumedRecordCount = recordCount;
     resumeSecond = Integer.numberOfTrailingZeros(activeSeconds);
     addGap(-1, resumeSecond);
@@ -96,6 +134,14 @@ final class ExporterObservation {
   void addGap(int secondBefore, int secondAfter) {
     hasLeadingGap |= secondBefore < 0;
     gapSeconds |= (2 << secondAfter) - (1 << Math.max(0, secondBefore));
+  }
+
+  /** Divides {@code records} evenly among the seconds of a gap. */
+  void addGapRecords(int secondBefore, int secondAfter, double records) {
+    int firstSecond = Math.max(0, secondBefore);
+    for (int second = firstSecond; second <= secondAfter; second++) {
+      gapRecords[second] += records / (secondAfter - firstSecond + 1);
+    }
   }
 
   /** Returns the first second after the last message, or 0 if there was none. */

@@ -1,9 +1,10 @@
 package io.waveline.analysis.coverage;
 
+import io.waveline.analysis.coverage.SourceAssignment.Delivery;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,14 @@ final class ExporterStreams {
 
   final List<StreamModel> models = new ArrayList<>(1);
 
-  /** Observes {@code tallies}, which are sorted by domain and port. */
-  void observeTallies(List<StreamTally> tallies, Supplier<ExporterObservation> getObservation) {
+  /**
+   * Returns the stream of each counter in {@code tallies}, which are sorted by domain and port.
+   *
+   * @param onJoined receives each source whose stream has turned out to be part of another one
+   */
+  List<Delivery> matchTallies(List<StreamTally> tallies, Consumer<Source> onJoined) {
+    List<StreamModel> previousModels = List.copyOf(models);
+    List<Delivery> deliveries = new ArrayList<>(1);
     boolean isUnchanged =
         tallies.size() == 1 && models.size() == 1 && findModel(tallies.getFirst()) != null;
     for (StreamTally tally : isUnchanged ? tallies : joinStreams(tallies)) {
@@ -29,10 +36,15 @@ final class ExporterStreams {
         model = new StreamModel(tally.key);
         models.add(model);
       }
-      // Counter samples advance a stream's numbers, but say nothing about flow export.
-      model.observe(
-          tally, tally.activeMessageCount > 0 ? getObservation.get() : new ExporterObservation());
+      deliveries.add(new Delivery(model, tally));
     }
+    for (StreamModel model : previousModels) {
+      if (model.isEstablished()
+          && models.stream().noneMatch(kept -> kept.sourceIndex == model.sourceIndex)) {
+        onJoined.accept(model.getSource());
+      }
+    }
+    return deliveries;
   }
 
   private @Nullable StreamModel findModel(StreamTally tally) {
@@ -94,7 +106,8 @@ final class ExporterStreams {
       List<StreamModel> candidates,
       boolean mayMove) {
     SequenceRule rule = merged.selectRule();
-    long mergedGap = merged.sumOrderedGaps(rule);
+    boolean mayReset = !mayMove && candidates.size() == 1;
+    long mergedGap = merged.sumOrderedGaps(rule, mayReset);
     if (mergedGap < 0) {
       return false;
     }
@@ -109,7 +122,7 @@ final class ExporterStreams {
     List<StreamModel> portModels = new ArrayList<>();
     for (StreamTally tally : tallies) {
       StreamModel model = findModel(tally);
-      separateGap += tally.sumOrderedGaps(rule);
+      separateGap += tally.sumOrderedGaps(rule, mayReset);
       if (model != null) {
         separateGap += Math.max(0, model.measureGap(tally, rule));
         portModels.add(model);

@@ -15,7 +15,7 @@ import java.util.stream.DoubleStream;
  */
 final class HiddenLoss {
   /** Volumes have heavier tails than a normal distribution. */
-  private static final double MIN_STANDARD_SCORE = 5;
+  static final double MIN_STANDARD_SCORE = 5;
 
   /** The least standard deviation of a volume relative to its forecast, besides Poisson noise. */
   private static final double MIN_RELATIVE_DEVIATION = 0.05;
@@ -63,8 +63,7 @@ final class HiddenLoss {
       double expected = exporters.get(index).predictRecords(observation, windowSecond);
       if (expected > 0) {
         double records = expected - (double) observation.recordCount - observation.missingRecords;
-        double variance =
-            expected * (1 + expected * MIN_RELATIVE_DEVIATION * MIN_RELATIVE_DEVIATION);
+        double variance = computeMinVariance(expected);
         (observation.hidesLoss() ? constantScores : measuredScores)
             .add(records / Math.sqrt(variance));
         if (observation.hidesLoss()) {
@@ -74,10 +73,9 @@ final class HiddenLoss {
         }
       }
     }
-    double spread =
-        findMedian(
+    double minScore =
+        computeMinScore(
             DoubleStream.concat(listDeviations(measuredScores), listDeviations(constantScores)));
-    double minScore = MIN_STANDARD_SCORE * Math.max(1, DEVIATION_FACTOR * spread);
     boolean isWidespread = totalRecords > minScore * Math.sqrt(totalVariance);
     shortfalls.removeIf(
         shortfall ->
@@ -91,12 +89,21 @@ final class HiddenLoss {
     shortfalls.forEach(shortfall -> shortfall.exporter.hasShortfall = true);
   }
 
+  static double computeMinVariance(double expected) {
+    return expected * (1 + expected * MIN_RELATIVE_DEVIATION * MIN_RELATIVE_DEVIATION);
+  }
+
+  /** Returns the least significant score, given the scores' deviations from their median. */
+  static double computeMinScore(DoubleStream deviations) {
+    return MIN_STANDARD_SCORE * Math.max(1, DEVIATION_FACTOR * findMedian(deviations));
+  }
+
   private static DoubleStream listDeviations(DoubleArrayList scores) {
     double median = findMedian(scores.doubleStream());
     return scores.doubleStream().map(score -> Math.abs(score - median));
   }
 
-  private static double findMedian(DoubleStream values) {
+  static double findMedian(DoubleStream values) {
     double[] sorted = values.sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }

@@ -33,7 +33,19 @@ final class StreamModel {
   /** A stream that reaches this value keeps it, so that heavy loss is still measured. */
   private static final int MIN_IRREGULARITY = -100;
 
+  /** A source port or a domain that appears in fewer windows may be a proxy's or a transient. */
+  private static final int ESTABLISHED_WINDOW_COUNT = 3;
+
   StreamKey key;
+
+  /** See {@link SourceAssignment}. */
+  int sourceIndex;
+
+  /** Export second of the last record, relative to the present window's start. */
+  int lastRecordSecond;
+
+  /** The windows in which it had records, up to {@link #ESTABLISHED_WINDOW_COUNT}. */
+  private int recordWindowCount;
 
   /** The recent {@link StreamTally#matchCounts}, with the pairs that span two windows. */
   private final int[] matchCounts = new int[SequenceRule.COUNT];
@@ -55,6 +67,18 @@ final class StreamModel {
 
   StreamModel(StreamKey key) {
     this.key = key;
+  }
+
+  Source getSource() {
+    return new Source(key.exporter(), sourceIndex);
+  }
+
+  boolean hasCarriedRecords() {
+    return recordWindowCount > 0;
+  }
+
+  boolean isEstablished() {
+    return recordWindowCount == ESTABLISHED_WINDOW_COUNT;
   }
 
   /** Adds the deliveries and gaps of {@code tally} to {@code observation}. */
@@ -90,7 +114,9 @@ final class StreamModel {
       SequenceRun run = runs.get(index);
       int gap = run.startSequence() - nextSequence;
       if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS
+          && hasPredecessor
           && gap < 0
+          && run.endSequence() - nextSequence <= 0
           && -(double) gap < MAX_REORDER_SECONDS * unitsPerSecond + MAX_RANDOM_GAP_MESSAGES) {
         // A delayed datagram of the window before is not a point from which to measure gaps.
         continue;
@@ -108,6 +134,9 @@ final class StreamModel {
           && gap >= -4 * unitsPerMessage
           && gap <= maxRate * (elapsedSeconds + 1.0)) {
         observation.isContinuous |= lastSecond < 0;
+        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && hasCarriedRecords();
+        observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
+        double earlierMissingUnits = missingUnits;
         double shareInWindow =
             lastSecond >= 0
                 ? 1
@@ -115,7 +144,7 @@ final class StreamModel {
         if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
           randomMissingUnits += gap * shareInWindow;
           missingUnits += gap * shareInWindow;
-        } else if (lastSecond < 0 && elapsedSeconds > 2) {
+        } else if (lastSecond < 0) {
           observation.outageRecords += gap * (countsRecords ? 1 : recordsPerMessage);
           observation.resumedRecordCount += tally.recordCount;
           observation.resumeSecond = Math.max(observation.resumeSecond, run.firstSecond());
@@ -124,6 +153,10 @@ final class StreamModel {
         }
         if (gap > 0) {
           observation.addGap(lastSecond, run.firstSecond());
+          observation.addGapRecords(
+              lastSecond,
+              run.firstSecond(),
+              (missingUnits - earlierMissingUnits) * (countsRecords ? 1 : recordsPerMessage));
         }
       }
       nextSequence = run.endSequence();
@@ -138,6 +171,12 @@ final class StreamModel {
     float windowRate = (float) Math.max(0.01, (double) receivedUnits / WINDOW_SECONDS);
     unitsPerSecond = Math.max(windowRate, 0.75f * unitsPerSecond + 0.25f * windowRate);
 
+    if (tally.activeMessageCount > 0) {
+      lastRecordSecond = tally.getLastActiveSecond();
+      recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
+    }
+
+    observation.isReporting = true;
     observation.messageCount += tally.activeMessageCount;
     observation.droppedSampleCount += tally.droppedSampleCount;
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
@@ -210,6 +249,7 @@ final class StreamModel {
   /** Moves the time origin to the next window's start. */
   void advanceWindow() {
     lastSecond -= WINDOW_SECONDS;
+    lastRecordSecond -= hasCarriedRecords() ? WINDOW_SECONDS : 0;
     earlierRuns = latestRuns;
     latestRuns = List.of();
   }
@@ -236,17 +276,18 @@ final class StreamModel {
     for (int count : matchCounts) {
       writer.writeByte(count);
     }
+    writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
   }
 
-  /** The first layout has the next sequence number and no rule. */
-  static StreamModel readFrom(BinaryReader reader, boolean isFirstLayout) {
+  /** Version 1 has the next sequence number and no rule, and version 2 has no source. */
+  static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
     model.lastSequence = reader.readInt();
     model.lastSecond = (int) reader.readSignedVarLong();
     model.unitsPerSecond = reader.readFloat();
     model.latestRuns = reader.readList(SequenceRun::readFrom);
     model.earlierRuns = reader.readList(SequenceRun::readFrom);
-    if (isFirstLayout) {
+    if (version == 1) {
       // A message of size 1 advances the number by 1 under both standard rules.
       model.lastSequence--;
       model.lastSize = 1;
@@ -254,6 +295,11 @@ final class StreamModel {
       model.lastSize = reader.readVarInt();
       model.irregularity = (int) reader.readSignedVarLong();
       Arrays.setAll(model.matchCounts, _ -> reader.readByte());
+    }
+    if (version >= 3) {
+      model.sourceIndex = reader.readByte();
+      model.recordWindowCount = reader.readByte();
+      model.lastRecordSecond = (int) reader.readSignedVarLong();
     }
     return model;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What one stream delivered in one window. */
 public final class StreamTally {
@@ -38,9 +39,7 @@ public final class StreamTally {
 
   int messageCount;
 
-  /**
-   * The messages that show flow export at work: all but the sFlow datagrams without flow samples.
-   */
+  /** The messages with flow records, decoded or not; templates and counter samples are none. */
   int activeMessageCount;
 
   /** The sFlow samples that the agent discarded before export. */
@@ -72,7 +71,7 @@ public final class StreamTally {
     recordCount += records;
     undecodedBytes += undecoded;
     recordsBySecond[second] += records;
-    if (records > 0 || unit != SequenceUnit.UNTIMED_DATAGRAMS) {
+    if (records > 0 || (undecoded > 0 && unit != SequenceUnit.UNTIMED_DATAGRAMS)) {
       activeMessageCount++;
       activeSeconds |= 1 << second;
     }
@@ -82,8 +81,42 @@ public final class StreamTally {
     droppedSampleCount += sampleCount;
   }
 
-  /** Joins the messages into runs, under the rule that fits this window best. */
-  public void finish() {
+  /** Finishes {@code tallies}, which are sorted by key. */
+  public static void finishAll(List<StreamTally> tallies) {
+    for (List<StreamTally> group : groupByProtocol(tallies)) {
+      int[] sequences =
+          group.size() == 1
+              ? new int[0]
+              : group.stream()
+                  .flatMapToInt(
+                      tally -> IntStream.range(0, tally.messages.size()).map(tally::getSequence))
+                  .sorted()
+                  .distinct()
+                  .toArray();
+      group.forEach(tally -> tally.finish(sequences));
+    }
+  }
+
+  /** Divides sorted {@code tallies} by exporter and protocol. */
+  static List<List<StreamTally>> groupByProtocol(List<StreamTally> tallies) {
+    List<List<StreamTally>> groups = new ArrayList<>();
+    for (int start = 0, end = 0; start < tallies.size(); start = end) {
+      StreamKey key = tallies.get(start).key.toProtocolKey();
+      while (end < tallies.size() && tallies.get(end).key.toProtocolKey().equals(key)) {
+        end++;
+      }
+      groups.add(tallies.subList(start, end));
+    }
+    return groups;
+  }
+
+  /**
+   * Joins the messages into runs, under the rule that fits this window best.
+   *
+   * @param sequences the ascending numbers of all of the exporter's streams. No run skips one,
+   *     because the streams may share a counter whose steps equal a size by chance.
+   */
+  public void finish(int... sequences) {
     for (int index = 1; index < messages.size(); index++) {
       SequenceRule.countMatches(
           getSequence(index - 1),
@@ -100,7 +133,8 @@ public final class StreamTally {
     int first = 0;
     for (int last = 0; last < messages.size(); last++) {
       if (last + 1 == messages.size()
-          || rule.getEnd(getSequence(last), getSize(last)) != getStart(rule, last + 1)) {
+          || rule.getEnd(getSequence(last), getSize(last)) != getStart(rule, last + 1)
+          || hasNumberBetween(sequences, getSequence(last), getSequence(last + 1))) {
         runs.add(
             new MessageRun(
                 getSequence(first),
@@ -114,6 +148,13 @@ public final class StreamTally {
     }
     messages.clear();
     messages.trim();
+  }
+
+  private static boolean hasNumberBetween(int[] sequences, int sequence, int nextSequence) {
+    return sequences.length > 0
+        && sequence != nextSequence
+        && sequences[(Arrays.binarySearch(sequences, sequence) + 1) % sequences.length]
+            != nextSequence;
   }
 
   private int getStart(SequenceRule rule, int index) {
@@ -159,6 +200,11 @@ public final class StreamTally {
         .allMatch(run -> run.firstSequence() == sequence && run.lastSequence() == sequence);
   }
 
+  /** Returns the last second with an active message, or -1. */
+  int getLastActiveSecond() {
+    return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(activeSeconds);
+  }
+
   double estimateUndecodedRecords() {
     return undecodedBytes / UNDECODED_RECORD_BYTES;
   }
@@ -171,17 +217,23 @@ public final class StreamTally {
     return rule == SequenceRule.MESSAGES ? 1 : Math.max(1, estimateRecordsPerMessage());
   }
 
-  /** Returns the numbers missing between the runs, or -1 if they overlap or go back in time. */
-  long sumOrderedGaps(SequenceRule rule) {
+  /**
+   * Returns the numbers missing between the runs, or -1 if they overlap or go back in time.
+   *
+   * @param mayReset whether the highest numbers may precede all others in time
+   */
+  long sumOrderedGaps(SequenceRule rule, boolean mayReset) {
     long sum = 0;
     for (int index = 1; index < runs.size(); index++) {
       SequenceRun previous = runs.get(index - 1).applyRule(rule);
       SequenceRun run = runs.get(index).applyRule(rule);
       int gap = run.startSequence() - previous.endSequence();
-      if (gap < 0 || run.firstSecond() < previous.lastSecond()) {
+      boolean isEarlier = run.firstSecond() < previous.lastSecond();
+      boolean isReset = mayReset && runs.getLast().lastSecond() <= runs.getFirst().firstSecond();
+      if (gap < 0 || (isEarlier && !isReset)) {
         return -1;
       }
-      sum += gap;
+      sum += isEarlier ? 0 : gap;
     }
     return sum;
   }

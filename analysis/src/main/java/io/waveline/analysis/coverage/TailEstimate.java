@@ -47,11 +47,17 @@ final class TailEstimate {
     double messageRate = Math.max(1, model.messagesPerActiveSecond);
     double secondRemainder = tailSecond == 0 ? 0 : 1 - 1 / messageRate;
     partialSecondRecords =
-        tailSecond == 0 ? 0 : model.estimateShortfall(observation, tailSecond - 1);
+        switch (tailSecond) {
+          case 0 -> 0;
+          case WINDOW_SECONDS -> observation.lastSecondShortfall;
+          default -> model.estimateShortfall(observation, tailSecond - 1);
+        };
     trailingLossRecords =
-        Math.min(
-            volume * secondRemainder / 2,
-            secondRemainder * lossRate / (1 - lossRate) * volume / messageRate);
+        observation.isTruncated && !model.hasRecurringDips()
+            ? observation.lastSecondShortfall
+            : Math.min(
+                volume * secondRemainder / 2,
+                secondRemainder * lossRate / (1 - lossRate) * volume / messageRate);
     if (tailSecond == WINDOW_SECONDS) {
       return;
     }
@@ -65,7 +71,8 @@ final class TailEstimate {
               model.getIdleProbability(windowSecond + second, trend.idleShare()),
               Math.max(minIdle, MIN_IDLE_PROBABILITY));
       noArrivalProbability[second] = idle + (1 - idle) * allLost;
-      expectedRecords[second] = volume * model.getActivity(windowSecond + second);
+      expectedRecords[second] =
+          observation.getExpectedVolume(second) * model.getActivity(windowSecond + second);
       expectedLostRecords[second] =
           expectedRecords[second] * allLost / noArrivalProbability[second];
     }
@@ -118,6 +125,20 @@ final class TailEstimate {
       probability += onset;
     }
     return Math.min(1, probability);
+  }
+
+  /** Returns the records after the last message, given that the exporter fell silent there. */
+  double getUnseenRecords() {
+    return Math.max(0, partialSecondRecords + getExpectedRecords());
+  }
+
+  /** Returns the records expected in the seconds after that of the last message. */
+  double getExpectedRecords() {
+    double records = 0;
+    for (double expected : expectedRecords) {
+      records += expected;
+    }
+    return records;
   }
 
   double getMissingRecords() {

@@ -1,138 +1,112 @@
 package io.waveline.analysis.coverage;
 
+import static io.waveline.analysis.coverage.PeerGroup.MIN_PEER_COUNT;
+
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 
 /**
- * Predicts an exporter's present volume from the exporters of its region and tier that reported.
+ * Predicts a source's present volume from the sources of its region and tier that reported.
  *
- * <p>A surge multiplies every volume, an incast adds the same to each, and when either ends the
- * volumes return to their long-term means. A ridge regression over the peers finds this window's
- * mixture of the three.
+ * <p>Only observed records change a source's long-term volume relative to its peers. While it is
+ * unobserved, that volume is scaled as the sum of the peers' is. Those factors telescope, so their
+ * errors do not accumulate over a long silence.
  */
 final class VolumeForecast {
-  private static final int MIN_PEER_COUNT = 3;
+  /** The rate at which an unobserved recent volume returns to its long-term share, per window. */
+  private static final double REVERSION_WEIGHT = 0.005;
 
-  /** Prior variance of the two coefficients. */
-  private static final double PRIOR_VARIANCE = 0.15;
-
-  /** Keeps the equations solvable when the peers fit exactly. */
-  private static final double MIN_RIDGE = 1e-9;
+  static final double[] FLAT_PROFILE = {1, 1, 1, 1, 1};
 
   private final Topology topology;
-  private final double fabricChange;
-  private final Int2ObjectMap<Regression> groups = new Int2ObjectOpenHashMap<>();
+  private final PeerGroup fabric = new PeerGroup();
+  private final Int2ObjectMap<PeerGroup> groups = new Int2ObjectOpenHashMap<>();
 
   VolumeForecast(
       Topology topology, List<ActivityModel> exporters, List<ExporterObservation> observations) {
     this.topology = topology;
-    double presentVolume = 1;
-    double recentVolume = 1;
     // The volume of an exporter with a constant sequence number may lack lost records.
     boolean hasMeasuredPeers =
-        observations.stream().filter(peer -> peer.messageCount > 0 && !peer.hidesLoss()).count()
+        observations.stream().filter(peer -> peer.hasKnownVolume() && !peer.hidesLoss()).count()
             >= MIN_PEER_COUNT;
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
-      if (observation.messageCount > 0
-          && exporter.recordsPerActiveSecond > 0
-          && !(hasMeasuredPeers && observation.hidesLoss())) {
-        double volume = observation.getVolume();
-        presentVolume += volume;
-        recentVolume += exporter.recordsPerActiveSecond;
-        groups
-            .computeIfAbsent(getGroup(observation), (int _) -> new Regression())
-            .addPeer(exporter, volume);
+      for (PeerGroup group : List.of(fabric, getGroup(observation))) {
+        if (exporter.hasVolume() && (!exporter.isSilent() || observation.messageCount > 0)) {
+          group.memberCount++;
+          group.maxLongTermRecords = Math.max(group.maxLongTermRecords, exporter.longTermRecords);
+          if (observation.hasKnownVolume() && !(hasMeasuredPeers && observation.hidesLoss())) {
+            group.peers.add(new PeerGroup.Peer(exporter, observation));
+          }
+        }
       }
     }
-    fabricChange = presentVolume / recentVolume;
+    fabric.fitVolumes(FLAT_PROFILE);
+    groups.values().forEach(group -> group.fitVolumes(fabric.profile));
   }
 
   /** Returns the records that {@code exporter} is expected to send in an active second. */
   double predictVolume(ActivityModel exporter, ExporterObservation observation) {
-    Regression group = groups.get(getGroup(observation));
-    return group != null && group.count >= MIN_PEER_COUNT
-        ? group.predictVolume(exporter)
-        : exporter.recordsPerActiveSecond * fabricChange;
+    PeerGroup group = getGroup(observation);
+    double scaledVolume = exporter.recordsPerActiveSecond * fabric.regression.getChange();
+    if (group.peers.size() < MIN_PEER_COUNT || !exporter.hasVolume()) {
+      return scaledVolume;
+    }
+    double share = getRepresentedShare(exporter, group);
+    return (1 - share) * scaledVolume
+        + group.regression.predictVolume(
+            share * exporter.recordsPerActiveSecond, share * exporter.longTermRecords);
   }
 
-  private int getGroup(ExporterObservation observation) {
+  /** Advances the volumes of {@code exporter} by this window. */
+  void learnVolume(ActivityModel exporter, ExporterObservation observation, boolean isObserved) {
+    PeerGroup group = getGroup(observation);
+    if (observation.recordCount > 0
+        && (!exporter.hasVolume() || (isObserved && observation.hasKnownVolume()))) {
+      exporter.learnVolume(observation.getVolume() / group.getMeanProfile(observation));
+    } else if (exporter.hasVolume()) {
+      PeerGroup peers =
+          group.memberCount < MIN_PEER_COUNT || group.peers.isEmpty() ? fabric : group;
+      double share = getRepresentedShare(exporter, peers);
+      double longTerm = exporter.longTermRecords;
+      double recent =
+          group.peers.size() < MIN_PEER_COUNT
+              ? exporter.recordsPerActiveSecond
+                  * interpolate(fabric.recentGrowth, peers.recentGrowth, share)
+              : interpolate(
+                  exporter.recordsPerActiveSecond,
+                  observation.expectedVolume,
+                  ActivityModel.VOLUME_WEIGHT);
+      double usualRecent = longTerm * interpolate(getNextLevel(fabric), getNextLevel(peers), share);
+      exporter.setVolumes(
+          interpolate(recent, usualRecent, REVERSION_WEIGHT),
+          longTerm * interpolate(fabric.longTermGrowth, peers.longTermGrowth, share));
+    }
+  }
+
+  private static double getNextLevel(PeerGroup group) {
+    return group.regression.getRecentLevel() * group.recentGrowth;
+  }
+
+  /** Small peers say nothing about a large source; its excess over them follows the fabric. */
+  private static double getRepresentedShare(ActivityModel exporter, PeerGroup group) {
+    return Math.min(1, group.maxLongTermRecords / exporter.longTermRecords);
+  }
+
+  private static double interpolate(double from, double to, double weight) {
+    return from + weight * (to - from);
+  }
+
+  PeerGroup getGroup(ExporterObservation observation) {
     int device = observation.device;
-    return device == Topology.NONE
-        ? -1
-        : topology.getTier(device) * topology.getRegionCount() + topology.getRegionIndex(device);
-  }
-
-  /** Sums of products of a peer's recent, long-term and present volume, and the constant 1. */
-  private static final class Regression {
-    private static final int RECENT = 0;
-    private static final int LONG_TERM = 1;
-    private static final int PRESENT = 2;
-    private static final int CONSTANT = 3;
-
-    private final double[][] moments = new double[4][4];
-    private int count;
-    private double[] coefficients = {};
-
-    void addPeer(ActivityModel exporter, double volume) {
-      double[] values = {exporter.recordsPerActiveSecond, exporter.longTermRecords, volume, 1};
-      for (int row = 0; row < values.length; row++) {
-        for (int column = 0; column < values.length; column++) {
-          moments[row][column] += values[row] * values[column];
-        }
-      }
-      count++;
-    }
-
-    double predictVolume(ActivityModel exporter) {
-      if (coefficients.length == 0) {
-        coefficients = fitCoefficients();
-      }
-      return Math.max(
-          0,
-          coefficients[RECENT] * exporter.recordsPerActiveSecond
-              + coefficients[LONG_TERM] * exporter.longTermRecords
-              + coefficients[CONSTANT]);
-    }
-
-    /** Fits what is left after scaling the recent volumes to two features whose mean is zero. */
-    private double[] fitCoefficients() {
-      double[] sums = moments[CONSTANT];
-      double change = sums[PRESENT] / sums[RECENT];
-      double[] residual = {-change, 0, 1, 0};
-      double[] toMean = {-change, 0, 0, sums[PRESENT] / sums[CONSTANT]};
-      double[] toLongTerm = {-change, sums[PRESENT] / sums[LONG_TERM], 0, 0};
-      double ridge =
-          MIN_RIDGE * (moments[PRESENT][PRESENT] + 1)
-              + multiply(residual, residual) / count / PRIOR_VARIANCE;
-      double meanSquare = multiply(toMean, toMean) + ridge;
-      double longTermSquare = multiply(toLongTerm, toLongTerm) + ridge;
-      double cross = multiply(toMean, toLongTerm);
-      double determinant = meanSquare * longTermSquare - cross * cross;
-      double meanProduct = multiply(toMean, residual);
-      double longTermProduct = multiply(toLongTerm, residual);
-      double meanWeight = (meanProduct * longTermSquare - longTermProduct * cross) / determinant;
-      double longTermWeight = (longTermProduct * meanSquare - meanProduct * cross) / determinant;
-      return new double[] {
-        change * (1 - meanWeight - longTermWeight),
-        longTermWeight * toLongTerm[LONG_TERM],
-        0,
-        meanWeight * toMean[CONSTANT]
-      };
-    }
-
-    /** Returns the sum over the peers of the product of two linear combinations. */
-    private double multiply(double[] left, double[] right) {
-      double sum = 0;
-      for (int row = 0; row < left.length; row++) {
-        for (int column = 0; column < right.length; column++) {
-          sum += left[row] * moments[row][column] * right[column];
-        }
-      }
-      return sum;
-    }
+    int key =
+        device == Topology.NONE
+            ? -1
+            : topology.getTier(device) * topology.getRegionCount()
+                + topology.getRegionIndex(device);
+    return groups.computeIfAbsent(key, (int _) -> new PeerGroup());
   }
 }

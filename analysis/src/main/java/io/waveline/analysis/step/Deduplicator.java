@@ -110,6 +110,7 @@ final class Deduplicator {
       tallies.addAll(domain.computeTallies(countedIndexes::contains));
     }
     tallies.sort(Comparator.comparing(StreamTally::getKey));
+    StreamTally.finishAll(tallies);
     return new InputSummary(sum, tallies, sflowDatagrams, rejected);
   }
 

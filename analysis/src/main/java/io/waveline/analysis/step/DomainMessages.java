@@ -144,7 +144,6 @@ final class DomainMessages {
         tallyEntry((int) sortKey, talliesByPort);
       }
     }
-    talliesByPort.values().forEach(StreamTally::finish);
     return talliesByPort.values();
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.StarFabric;
 import io.waveline.analysis.checkpoint.Checkpoint;
+import io.waveline.analysis.checkpoint.Section;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CoverageEstimatorTest {
@@ -163,6 +165,26 @@ class CoverageEstimatorTest {
       assertThat(estimator.advance(FABRIC.createContext(1), List.of(after)).coverage())
           .isEqualTo(1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 200", "NaN, 100", "Infinity, 100"})
+  void keepsTheFiniteVolumesOfTheFirstActivityLayout(float volume, long expectedMissingCount) {
+    Checkpoint checkpoint = new Checkpoint(0);
+    checkpoint.writeSection(
+        new Section("exporter_activity", 1),
+        writer -> {
+          writer.writeVarLong(2);
+          for (int exporter = 0; exporter < 2; exporter++) {
+            StreamKey.writeAddress(StarFabric.getExporter(exporter), writer);
+            writer.writeVarLong(0).writeByte(255).writeByte(15);
+            writer.writeFloat(exporter == 0 ? 20 : volume).writeFloat(exporter == 0 ? 20 : volume);
+            writer.writeFloat(1).writeFloat(1).writeVarLong(60);
+          }
+        });
+    WindowCoverage coverage =
+        CoverageEstimator.readFrom(checkpoint).advance(FABRIC.createContext(0), List.of());
+    assertThat(coverage.report().missingRecordCount()).isEqualTo(expectedMissingCount);
   }
 
   /** Returns the largest difference between estimated and true coverage in any window. */

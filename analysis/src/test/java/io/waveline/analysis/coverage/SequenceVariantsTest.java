@@ -193,6 +193,40 @@ class SequenceVariantsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "MESSAGES, 1, 4",
+    "INCLUDED_RECORDS, 1, 4",
+    "MESSAGES, 3, 1",
+    "INCLUDED_RECORDS, 3, 1"
+  })
+  void followsANonstandardCounterOverPortsAndDomains(
+      SequenceRule rule, int domainCount, int portCount) {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int sequence = 0; windowIndex < 30; ) {
+      for (int index = 0; index < 50; index++) {
+        int size = random.nextInt(1, 7);
+        sequence += rule == SequenceRule.MESSAGES ? 1 : size;
+        getIpfixTally(random.nextInt(domainCount), random.nextInt(portCount))
+            .addMessage(sequence, size, index / 10, size, 0);
+      }
+      assertThat(advanceWindow(FABRIC).coverage()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void doesNotCountTheResetOfASharedCounterAsLoss() {
+    while (windowIndex < 5) {
+      // Messages are added in sequence order, so those after the reset at index 75 come first.
+      for (int position = 0; position < 30; position++) {
+        int index = 30 * windowIndex + (windowIndex == 2 ? (position + 15) % 30 : position);
+        getIpfixTally(index % 3, 0)
+            .addMessage(20 * (index < 75 ? index : index - 75), 20, index % 30 / 6, 20, 0);
+      }
+      assertThat(advanceWindow(FABRIC).coverage()).isEqualTo(1);
+    }
+  }
+
   @Test
   void countsDroppedSamplesInFullOnlyForTheirOwnSwitch() {
     addRegularMessages(0, SequenceUnit.UNTIMED_DATAGRAMS);
@@ -287,6 +321,12 @@ class SequenceVariantsTest {
     }
   }
 
+  private StreamTally getIpfixTally(int domain, int port) {
+    return tallies.computeIfAbsent(
+        new StreamKey(StarFabric.getExporter(0), 1, domain, port),
+        key -> new StreamTally(key, SequenceUnit.RECORDS));
+  }
+
   private StreamTally getTally(int exporter, int port, SequenceUnit unit) {
     int protocol = unit == SequenceUnit.UNTIMED_DATAGRAMS ? 4 : 1;
     return tallies.computeIfAbsent(
@@ -296,7 +336,7 @@ class SequenceVariantsTest {
 
   /** Passes the tallies and the estimator through their encodings. */
   private WindowCoverage advanceWindow(StarFabric fabric) {
-    tallies.values().forEach(StreamTally::finish);
+    StreamTally.finishAll(List.copyOf(tallies.values()));
     byte[] summary =
         new BinaryWriter().writeList(tallies.values(), StreamTally::writeTo).toByteArray();
     tallies.clear();

@@ -39,7 +39,12 @@ public final class HeldBatch {
   private final List<Connection> connections = new ArrayList<>(1);
 
   HeldBatch(Connection connection, Frame.Batch batch, byte[] messages, int messageCount) {
+    this(batch, messages, messageCount);
     connections.add(connection);
+  }
+
+  /** Creates a batch whose answer no sender awaits. */
+  HeldBatch(Frame.Batch batch, byte[] messages, int messageCount) {
     this.key = new Key(batch.senderId(), batch.requestId());
     this.attempt = batch.attempt();
     this.windowStartMs = batch.windowStartMs();
@@ -107,6 +112,9 @@ public final class HeldBatch {
 
   /** Sends and counts {@code outcomes}, which has one code for each message. */
   void sendOutcomes(byte[] outcomes, PipelineCounters counters) {
+    if (connections.isEmpty()) {
+      return;
+    }
     int ackedCount = 0;
     for (byte outcome : outcomes) {
       ackedCount += outcome == Outcome.ACKED.getCode() ? 1 : 0;

@@ -43,6 +43,8 @@ final class OpenWindow {
 
   private static final long NOT_FROZEN = 0;
 
+  final ShedMessages shedMessages = new ShedMessages();
+
   private final NodeServices services;
   private final long startMs;
   private final BooleanSupplier mayDeferCopies;

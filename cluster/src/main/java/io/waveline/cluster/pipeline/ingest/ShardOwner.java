@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +61,7 @@ public final class ShardOwner {
 
   private Consumer<HeldBatch> onCountedBatch = _ -> {};
   private Runnable onCapacityAvailable = () -> {};
+  private Predicate<HeldBatch> isOwned = _ -> false;
   private long maxBytes;
   private long heapBytes;
   private long lastCommittedBytes;
@@ -163,14 +165,19 @@ public final class ShardOwner {
     if (getWindowBytes(startMs) >= maxBytes) {
       batch = shedBatch(connection, frame, messageCount);
     }
-    getWindow(startMs).addBatch(batch);
-    if (batch.messages.length > 0 && !getWindow(startMs).isFrozen()) {
-      onCountedBatch.accept(batch);
-    }
-    heapBytes += batch.getHeapBytes();
+    holdBatch(batch);
     counters.receivedBytes += frame.messages().length;
     batch.sendReceipt();
     startSegments();
+  }
+
+  private void holdBatch(HeldBatch batch) {
+    OpenWindow window = getWindow(batch.windowStartMs);
+    window.addBatch(batch);
+    if (batch.messages.length > 0 && !window.isFrozen()) {
+      onCountedBatch.accept(batch);
+    }
+    heapBytes += batch.getHeapBytes();
   }
 
   /** Returns the batches that count in the window, or will once it is frozen in this attempt. */
@@ -187,6 +194,13 @@ public final class ShardOwner {
   /** See {@link OpenWindow#freeze}. */
   public void freezeWindow(long attempt, long startMs, Consumer<byte[]> onDurable) {
     OpenWindow window = getWindow(startMs);
+    counters.shedMessageCount += window.shedMessages.getMessageCount();
+    for (HeldBatch batch : window.shedMessages.removeBatches()) {
+      if (isOwned.test(batch)) {
+        counters.shedMessageCount -= batch.messageCount;
+        holdBatch(batch);
+      }
+    }
     window.freeze(attempt, onDurable);
     urgentWindowMs = ClusterState.NO_WINDOW;
     onCapacityAvailable.run();
@@ -196,11 +210,11 @@ public final class ShardOwner {
   /** Keeps the batches whose shards have stayed here; their senders resend the others. */
   public void startAttempt(Attempt attempt, long newMaxBytes, IntPredicate isHolderIntact) {
     maxBytes = newMaxBytes;
+    isOwned = batch -> attempt.ownsShard(batch.shardIndex, batch.attempt);
     urgentWindowMs = hasLargeWindows() ? state.getNextWindowStartMs() : ClusterState.NO_WINDOW;
     for (OpenWindow window : windows.values()) {
       window.reopen();
-      window.retainBatchesAndCopies(
-          batch -> attempt.ownsShard(batch.shardIndex, batch.attempt), isHolderIntact);
+      window.retainBatchesAndCopies(isOwned, isHolderIntact);
     }
     committedWindows
         .values()
@@ -215,6 +229,7 @@ public final class ShardOwner {
     while (!windows.isEmpty() && windows.firstKey() < state.getNextWindowStartMs()) {
       long startMs = windows.firstKey();
       OpenWindow window = windows.pollFirstEntry().getValue();
+      counters.shedMessageCount += window.shedMessages.getMessageCount();
       lastCommittedBytes = window.getHeapBytes();
       heapBytes -= lastCommittedBytes;
       CommittedWindow commit = state.isInGap(startMs) ? null : state.getRecentWindow(startMs);
@@ -280,10 +295,12 @@ public final class ShardOwner {
 
   /**
    * Drops a batch of a window that alone exceeds the memory. Refusing it would hold its sender's
-   * watermark back, and the window with it, forever. It is reported as late after the commit.
+   * watermark back, and the window with it, forever. After the commit its messages are reported as
+   * late, except for the {@link ShedMessages}.
    */
   private HeldBatch shedBatch(Connection connection, Frame.Batch frame, int messageCount) {
-    counters.shedMessageCount += messageCount;
+    counters.shedMessageCount +=
+        getWindow(frame.windowStartMs()).shedMessages.addBatch(frame, messageCount, maxBytes / 8);
     if (frame.windowStartMs() != lastShedWindowMs) {
       lastShedWindowMs = frame.windowStartMs();
       LOG.warn(

@@ -1,0 +1,234 @@
+package io.waveline.analysis.coverage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.waveline.analysis.coverage.ExportGenerator.ExportStream;
+import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
+import io.waveline.common.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A window's status is right whenever its true coverage is over 2 points from 95%. */
+class CoverageStatusTest {
+  @ParameterizedTest
+  @CsvSource({"16, 0.1", "16, 0.5", "8, 0.1", "10, 0.2"})
+  void countsALossThatBeginsInTheLastSecond(int lostCount, double fraction) {
+    ExportGenerator generator = createFabric(16, 0, 300);
+    generator.streams.subList(0, lostCount).forEach(stream -> stream.addLoss(39 + fraction, 42, 1));
+    generator.assertStatusIsRight(60);
+  }
+
+  @Test
+  void chargesAGapAcrossTheBoundaryToTheWindowThatLacksTheRecords() {
+    ExportGenerator generator = createFabric(16, 0, 1000);
+    for (ExportStream stream : generator.streams) {
+      stream.addLoss(39.2, 40, 1);
+      stream.addLoss(50, 50.6, 1);
+    }
+    generator.assertStatusIsRight(60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"38, 38, 2", "38, 38, 5", "39, 39, 2", "38, 39, 4", "39, 39.3, 4"})
+  void countsALossThatBeginsWithASurge(int surgeSecond, double lossSecond, int lostCount) {
+    ExportGenerator generator = createFabric(16, 0, 200);
+    generator.streams.forEach(stream -> stream.scaleRate(surgeSecond, 100, 10));
+    generator.streams.subList(0, lostCount).forEach(stream -> stream.addLoss(lossSecond, 100, 1));
+    generator.runUntil(60);
+    assertErrorIsSmall(generator);
+  }
+
+  @Test
+  void learnsThatAPacedFlushEndsInTheLastSecond() {
+    ExportGenerator generator = createFabric(16, 0, 0);
+    generator.streams.forEach(stream -> stream.recordRate = second -> second % 10 == 4 ? 60 : 300);
+    generator.assertStatusIsRight(900, second -> second >= 30);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void countsTheLossOfOneOfTwoStreams(boolean isSameDomain) {
+    ExportGenerator generator = createFabric(12, 0, 30);
+    for (int exporter = 0; exporter < 12; exporter++) {
+      generator.addStream(exporter, isSameDomain ? 0 : 1, _ -> 30).addLoss(152, 1303, 1);
+    }
+    generator.assertStatusIsRight(1400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void doesNotCountStreamsThatARebootReplaced(int domainCount) {
+    ExportGenerator generator = new ExportGenerator(1, 12, 0);
+    for (int index = 0; index < 12 * domainCount; index++) {
+      int exporter = index % 12;
+      ExportStream stream = generator.addStream(exporter, index / 12, _ -> 30);
+      stream.rebootSecond = 100 + exporter;
+      stream.addLoss(200, 250, index < 12 ? 1 : 0);
+    }
+    generator.assertStatusIsRight(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.002})
+  void countsAnOutageWhileThePeersAreIdle(double idleFactor) {
+    ExportGenerator generator = createFabric(40, 60, 20);
+    generator.streams.subList(40, 60).forEach(stream -> stream.addLoss(600, 800, 1));
+    generator.streams.subList(60, 100).forEach(stream -> stream.scaleRate(100, 800, idleFactor));
+    generator.assertStatusIsRight(800, second -> second >= 160);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "30, 1", "380, 1", "30, 300"})
+  void keepsASilentVolumeThroughItsPeersIdlePeriod(int idleMinutes, int rampSeconds) {
+    ExportGenerator generator = createFabric(40, 4, 20);
+    int returnSecond = 180 + 60 * idleMinutes;
+    for (ExportStream stream : generator.streams.subList(40, 44)) {
+      stream.recordRate =
+          second ->
+              second < 180
+                  ? 20
+                  : 20 * Math.clamp((second - returnSecond + 1.0) / rampSeconds, 0.0, 1.0);
+    }
+    generator.streams.get(43).addLoss(120, 1e9, 1);
+    generator.streams.subList(0, 22).forEach(stream -> stream.addLoss(returnSecond + 600, 1e9, 1));
+    generator.assertStatusIsRight(returnSecond + 660, second -> second >= 240);
+  }
+
+  @Test
+  void survivesAFailoverToIdleSwitches() {
+    ExportGenerator generator = createFabric(6, 6, 20);
+    generator.streams.forEach(stream -> stream.refreshSeconds = 5);
+    generator.streams.subList(6, 9).forEach(stream -> stream.addLoss(1900, 1960, 1));
+    generator.streams.subList(9, 12).forEach(stream -> stream.scaleRate(100, 1910, 0));
+    generator.assertStatusIsRight(2200, second -> second >= 105);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 30", "10, 1.5"})
+  void keepsASilentVolumeForHours(int silentCount, double silentRate) {
+    ExportGenerator generator = createFabric(100, 0, 10);
+    for (ExportStream stream : generator.streams.subList(0, silentCount)) {
+      stream.recordRate = _ -> silentRate;
+      stream.addLoss(200, 1e9, 1);
+    }
+    generator.assertStatusIsRight(3 * 3600);
+    assertErrorIsSmall(generator);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void takesConsecutiveNumbersAsProofOfAnIdleExporter(SequenceUnit unit) {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    for (ExportStream stream : generator.streams) {
+      stream.unit = unit;
+      stream.refreshSeconds = 10;
+    }
+    for (ExportStream stream : generator.streams.subList(0, 8)) {
+      stream.scaleRate(120, 1320, 0);
+      stream.addLoss(1400, 1500, 1);
+    }
+    generator.assertStatusIsRight(1550, second -> second >= 130);
+  }
+
+  @Test
+  void expectsRecordsFromASpineOnlyWhileItIsRouted() {
+    ExportGenerator generator = createFabric(8, 0, 20);
+    generator.addRoute(-300, true);
+    generator.addRoute(100, false);
+    generator.addRoute(300, true);
+    ExportStream spine = generator.addStream(8, 0, _ -> 100);
+    spine.refreshSeconds = Integer.MAX_VALUE;
+    spine.scaleRate(100, 300, 0);
+    spine.addLoss(400, 450, 1);
+    generator.assertStatusIsRight(500);
+  }
+
+  @Test
+  void countsTheSilenceOfASwitchThatWasNeverRouted() {
+    ExportGenerator generator = createFabric(8, 0, 20);
+    generator.addStream(8, 0, _ -> 100).addLoss(100, 150, 1);
+    generator.assertStatusIsRight(200);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W45", message = "windows with a wrong status")
+  void countsALossThatBeginsWithinAFlushInTheLastSecond() {
+    ExportGenerator generator = createFabric(16, 0, 0);
+    for (ExportStream stream : generator.streams) {
+      stream.recordRate = second -> second % 5 == 4 ? 1500 : 0;
+      stream.addLoss(99.5, 102, 1);
+    }
+    generator.assertStatusIsRight(100);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W50", message = "windows with a wrong status")
+  void doesNotCountIdleRacksBeforeTheirNextTemplate() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    generator.streams.subList(0, 8).forEach(stream -> stream.scaleRate(120, 300, 0));
+    generator.assertStatusIsRight(300);
+  }
+
+  /** Each five minutes have one change of the traffic, and then one loss. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void holdsForHoursOfRandomEvents(long seed) {
+    ExportGenerator generator = new ExportGenerator(seed, 60, 20);
+    for (int exporter = 0; exporter < 80; exporter++) {
+      for (int domain = generator.random.nextInt(3); domain >= 0; domain--) {
+        double rate = 60 * Math.exp(0.7 * generator.random.nextGaussian());
+        generator.addStream(exporter, domain, second -> rate * (1 + 0.5 * Math.sin(second / 900.0)))
+                .unit =
+            List.of(SequenceUnit.values()).get(exporter % 3);
+      }
+    }
+    for (int second = 300; second < 7200; second += 300) {
+      addTrafficChange(generator, second);
+      addLoss(generator, second + 100 + generator.random.nextDouble(60));
+      generator.runUntil(second + 300);
+    }
+    generator.assertStatusIsRight(7200);
+  }
+
+  private static void addTrafficChange(ExportGenerator generator, int periodSecond) {
+    int from = periodSecond + generator.random.nextInt(100);
+    int to = from + generator.random.nextInt(20, 190);
+    switch (generator.random.nextInt(3)) {
+      case 0 -> generator.streams.forEach(stream -> stream.scaleRate(from, to, 10));
+      case 1 -> selectStreams(generator, 3).forEach(stream -> stream.scaleRate(from, to + 1200, 0));
+      default -> selectStreams(generator, 30).forEach(stream -> stream.rebootSecond = from);
+    }
+  }
+
+  private static void addLoss(ExportGenerator generator, double from) {
+    double to = from + generator.random.nextDouble(1, 120);
+    double probability = generator.random.nextBoolean() ? 1 : generator.random.nextDouble(0.4);
+    selectStreams(generator, generator.streams.size())
+        .forEach(stream -> stream.addLoss(from, to, probability));
+  }
+
+  private static List<ExportStream> selectStreams(ExportGenerator generator, int maxCount) {
+    int count = 1 + generator.random.nextInt(maxCount);
+    int firstIndex = generator.random.nextInt(generator.streams.size() - count + 1);
+    return generator.streams.subList(firstIndex, firstIndex + count);
+  }
+
+  private static ExportGenerator createFabric(int eastCount, int westCount, double recordRate) {
+    ExportGenerator generator = new ExportGenerator(1, eastCount, westCount);
+    for (int exporter = 0; exporter < eastCount + westCount; exporter++) {
+      generator.addStream(exporter, 0, _ -> recordRate);
+    }
+    return generator;
+  }
+
+  private static void assertErrorIsSmall(ExportGenerator generator) {
+    for (ExportGenerator.Result result : generator.results) {
+      assertThat(result.coverage()).as("%s", result).isCloseTo(result.trueCoverage(), within(0.02));
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+
+/** Follows the routes backward from a switch, until it finds hosts whose traffic reaches it. */
+public final class TransitSearch {
+  /** A switch, and the destination classes that it forwards toward the start of the search. */
+  private record Step(int device, BitSet classes) {}
+
+  private TransitSearch() {}
+
+  /** Returns whether a path between two hosts includes {@code device} at the end of the view. */
+  public static boolean isOnAnyPath(RoutingView routing, int device) {
+    Topology topology = routing.getTopology();
+    DestinationClasses classes = routing.getForwarding().classes();
+    if (classes.getAttachedClasses(device).length > 0) {
+      return true;
+    }
+    BitSet allClasses = new BitSet();
+    allClasses.set(0, classes.size());
+    Int2ObjectMap<BitSet> visited = new Int2ObjectOpenHashMap<>();
+    visited.put(device, allClasses);
+    Deque<Step> steps = new ArrayDeque<>();
+    for (Step step = new Step(device, allClasses); step != null; step = steps.pollLast()) {
+      for (int port = 0; port < topology.getPortCount(step.device); port++) {
+        int ingressLink = topology.getEgressLink(step.device, port) ^ 1;
+        if (!routing.isRouted(ingressLink)) {
+          continue;
+        }
+        int neighbor = topology.getSourceDevice(ingressLink);
+        BitSet forwarded = findForwardedClasses(routing.getForwarding(), neighbor, ingressLink);
+        forwarded.and(step.classes);
+        int[] attachedClasses = classes.getAttachedClasses(neighbor);
+        if (attachedClasses.length > 0) {
+          Arrays.stream(attachedClasses).forEach(forwarded::clear);
+          if (!forwarded.isEmpty()) {
+            return true;
+          }
+          continue;
+        }
+        BitSet visitedClasses = visited.computeIfAbsent(neighbor, (int _) -> new BitSet());
+        forwarded.andNot(visitedClasses);
+        visitedClasses.or(forwarded);
+        if (!forwarded.isEmpty()) {
+          steps.addLast(new Step(neighbor, forwarded));
+        }
+      }
+    }
+    return false;
+  }
+
+  private static BitSet findForwardedClasses(Forwarding forwarding, int device, int egressLink) {
+    DeviceTable table = forwarding.tables()[device];
+    int[] starts = table.runStarts;
+    BitSet forwarded = new BitSet();
+    for (int run = 0; run < starts.length; run++) {
+      if (IntArrayList.wrap(table.timelines[run].getLatestGroup()).contains(egressLink)) {
+        forwarded.set(
+            starts[run], run + 1 < starts.length ? starts[run + 1] : forwarding.classes().size());
+      }
+    }
+    return forwarded;
+  }
+}
