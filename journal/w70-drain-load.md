@@ -13,6 +13,9 @@ have been 95 to 104% full.
   comes from elsewhere. An incomplete window gives no load, and a coverage of 80 to 100% is extrapolated.
 - Only the next hop was checked. The moved traffic is now added to the uplinks of the tiers above.
 
+Two more causes were found by reading. An advisory did not count in the window that raised it. A link that only a default route
+used was `drained` and safe, because the routing view kept only the routes that select a host.
+
 Not chosen: calling the load unknown whenever outside records exist, which would refuse every drain in a fabric with Internet
 clients; and adding the load to the links' counts, which needs egress interfaces and would change congestion verdicts.
 
@@ -22,4 +25,4 @@ The estimates err upward, so some harmless drains are refused. The checkpoint ha
 exists. The links near the far ends of the moved flows are still not checked: that needs a traffic matrix. Flows of hosts that are
 missing from the inventory are seen only where a switch exports them.
 
-Tests: `DrainLoadsTest`, `DrainSafetyTest.addsTheMovedTrafficToTheTiersAbove`.
+Tests: `DrainLoadsTest`, `DrainSafetyTest`.

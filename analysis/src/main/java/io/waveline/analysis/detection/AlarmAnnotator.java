@@ -18,12 +18,16 @@ final class AlarmAnnotator {
   private final RoutingView routing;
   private final DrainSafety.Loads loads;
   private final IntPredicate isImpaired;
+  private final Set<String> newlyAdvisedLinks = new HashSet<>();
   private final Set<String> congestedLinks = new HashSet<>();
 
-  /** {@code isImpaired} selects the links with an open alarm or advisory after this window. */
+  /**
+   * {@code isImpaired} selects the links with an open alarm, or an advisory of an earlier window.
+   */
   AlarmAnnotator(Observation observation, DrainLoads drainLoads, IntPredicate isImpaired) {
     routing = observation.context().routing();
-    this.isImpaired = isImpaired;
+    this.isImpaired =
+        isImpaired.or(link -> newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
     loads =
         new DrainSafety.Loads(
             drainLoads::getLatestUtilization,
@@ -33,6 +37,9 @@ final class AlarmAnnotator {
   }
 
   Detection annotateDetection(Detection detection) {
+    detection.advisoryChanges().stream()
+        .filter(change -> change.reason() == null)
+        .forEach(change -> newlyAdvisedLinks.addAll(change.links()));
     Details details = detection.details();
     Objects.requireNonNullElse(details.findings(), detection.findings())
         .congestion()

@@ -58,7 +58,12 @@ public final class DrainSafety {
       return Optional.of(new Advice(false, "It is the only link of host " + name + "."));
     }
     if (!routing.isRoutedEitherWay(link)) {
-      return Optional.of(new Advice(true, "No route uses it."));
+      return Optional.of(
+          routing.hasAnyRoute(link)
+              ? new Advice(
+                  false,
+                  "Only routes to addresses outside the inventory use it, so its load is not known.")
+              : new Advice(true, "No route uses it."));
     }
     long remainingCount = countRemainingLinks(selectLimitingDirection());
     if (remainingCount < MIN_REMAINING_LINK_COUNT) {

@@ -3,7 +3,9 @@ package io.waveline.analysis.detection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.AlarmChange;
+import io.waveline.analysis.verdict.Verdict;
 import io.waveline.common.IpAddress;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +66,33 @@ class DrainLoadsTest {
 
     assertThat(alarm.drainReason()).startsWith("Its load is not known");
     assertThat(alarm.safeToDrain()).isFalse();
+  }
+
+  @Test
+  void countsAnAdvisoryInTheWindowThatRaisesIt() {
+    raiseAlarm();
+    for (int window = 0;
+        window < 20 && fabric.verdicts.getLast().advisoryChanges().isEmpty();
+        window++) {
+      fabric.runWindows(
+          1,
+          TestFabric.slowLink(UPLINK)
+              .andThen(
+                  flow ->
+                      flow.isStalled =
+                          flow.key.sourcePort() % 3 == 0
+                              && IntStream.range(0, TestFabric.RACK_COUNT)
+                                  .anyMatch(
+                                      rack -> flow.crosses(TestFabric.getUplinkId(rack, 3)))));
+    }
+
+    Verdict verdict = fabric.verdicts.getLast();
+    assertThat(verdict.advisoryChanges())
+        .anyMatch(change -> change.links().contains(TestFabric.getUplinkId(2, 3)));
+    assertThat(verdict.details().links())
+        .filteredOn(link -> link.link().equals(UPLINK))
+        .singleElement()
+        .satisfies(link -> assertThat(link.drainReason()).contains("keep 2 healthy links"));
   }
 
   /** Adds one record of 1 Gbit/s for each of {@code gbps} to the first {@code windowCount}. */

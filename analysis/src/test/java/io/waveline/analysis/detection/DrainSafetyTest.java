@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.WindowContext;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -19,6 +20,7 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +158,61 @@ class DrainSafetyTest {
     assertThat(advice.isSafe()).isEqualTo(expectedSafe);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.0.0.0/0, false", "192.0.2.1/32, true"})
+  void refusesALinkThatRoutesOnlyOutsideNetworks(String prefix, boolean expectedSafe) {
+    Topology topology =
+        buildLeafSpine(4)
+            .addDevice(createSwitch("border"))
+            .addLink(new Link("exit", "s0", 50, "border", 1, 100))
+            .build();
+    RoutingView routing =
+        createRouting(
+            topology,
+            new RouteUpdate(1, "border", Prefix.parse("0.0.0.0/0"), new int[0]),
+            new RouteUpdate(1, "s0", Prefix.parse("10.0.0.1/32"), new int[] {0}),
+            new RouteUpdate(1, "s0", Prefix.parse("10.0.1.1/32"), new int[] {1}),
+            new RouteUpdate(1, "s0", Prefix.parse(prefix), new int[] {50}));
+
+    assertThat(new DrainSafety(routing, topology.findLink("exit"), _ -> false).assessRoutes())
+        .map(DrainSafety.Advice::isSafe)
+        .contains(expectedSafe);
+  }
+
+  /** With two racks, all of the moved traffic goes to r1's other links, which are slower. */
+  @Test
+  @ExpectedFailure(
+      bug = "drain-far-end",
+      message = "safe to drain although r1's links would be full")
+  void refusesADrainThatFillsTheLinksAtTheFarEnd() {
+    TopologyBuilder builder = new TopologyBuilder();
+    Topology uniform = buildLeafSpine(4).build();
+    IntStream.range(0, uniform.getDeviceCount())
+        .mapToObj(uniform::getDevice)
+        .forEach(builder::addDevice);
+    IntStream.range(0, uniform.getLinkCount())
+        .filter(link -> !uniform.getLinkId(link).startsWith("r1-"))
+        .mapToObj(uniform::getLink)
+        .forEach(builder::addLink);
+    for (int spine = 0; spine < 4; spine++) {
+      builder.addLink(new Link("r1-s" + spine, "r1", spine, "s" + spine, 1, 40));
+    }
+    Topology topology = builder.build();
+    DrainSafety.Loads loads =
+        new DrainSafety.Loads(
+            directedLink -> 30 / topology.getSpeedGbps(directedLink >> 1),
+            _ -> 0,
+            _ -> false,
+            _ -> true);
+
+    assertThat(
+            new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
+                .assessLoad(loads)
+                .isSafe())
+        .as("safe to drain although r1's links would be full")
+        .isFalse();
+  }
+
   private static RoutingView createLeafSpine(int spineCount) {
     return createRouting(buildLeafSpine(spineCount).build());
   }
@@ -182,8 +239,8 @@ class DrainSafetyTest {
     List<RouteUpdate> updates = new ArrayList<>(new ShortestPathRoutes(topology).deriveUpdates(0));
     for (RouteUpdate change : changes) {
       updates.removeIf(update -> update.deviceName().equals(change.deviceName()));
-      updates.add(change);
     }
+    updates.addAll(List.of(changes));
     RoutingHistory history = new RoutingHistory();
     history.apply(RouteBatch.of(updates, 2_000_000));
     return WindowContext.create(1_000_000, topology, topology, history, AnalysisSettings.DEFAULT)

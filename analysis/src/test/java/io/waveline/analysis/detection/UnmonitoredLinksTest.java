@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.UnmonitoredLinks.Cause;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.FlowRecord;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,26 @@ class UnmonitoredLinksTest {
         .map(fabric.createContext().topology()::getLinkId)
         .hasSize(30)
         .allMatch(id -> id.startsWith("idle"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fading-records", message = "causes after the records have faded")
+  void reportsRecordsThatFadeAsStopped() {
+    fabric.runWindows(8, HEALTHY);
+    Random random = new Random(1);
+    for (int window = 0; window < 260; window++) {
+      double exportedShare = StrictMath.pow(0.988, window);
+      omitRecords(
+          record ->
+              (isFirstHost(record.sourceLow) || isFirstHost(record.destinationLow))
+                  && random.nextDouble() > exportedShare);
+      fabric.runWindows(1, HEALTHY);
+    }
+    omitRecords(record -> isFirstHost(record.sourceLow) || isFirstHost(record.destinationLow));
+
+    assertThat(countLinksAfter(12))
+        .as("causes after the records have faded")
+        .isEqualTo(Map.of(Cause.STOPPED_RECORDS, 1));
   }
 
   private static boolean isFirstHost(long address) {

@@ -11,7 +11,7 @@ import java.util.Arrays;
  */
 public final class DeviceTable {
   static final DeviceTable EMPTY =
-      new DeviceTable(new int[] {0}, new GroupTimeline[] {GroupTimeline.NO_ROUTE});
+      new DeviceTable(new int[] {0}, new GroupTimeline[] {GroupTimeline.NO_ROUTE}, new int[0]);
 
   /** The first class of each run, starting with 0. */
   public final int[] runStarts;
@@ -27,7 +27,11 @@ public final class DeviceTable {
   /** The members of all groups in force at the end of the view, ascending. */
   private final int[] routedLinks;
 
-  DeviceTable(int[] runStarts, GroupTimeline[] timelines) {
+  /** Like {@link #routedLinks}, for all routes to networks, even if they select no host. */
+  private final int[] networkLinks;
+
+  DeviceTable(int[] runStarts, GroupTimeline[] timelines, int[] networkLinks) {
+    this.networkLinks = networkLinks;
     this.runStarts = runStarts;
     this.timelines = timelines;
     long lastMs = Long.MIN_VALUE;
@@ -48,6 +52,10 @@ public final class DeviceTable {
 
   public GroupTimeline getTimeline(int destinationClass) {
     return timelines[SortedArrays.findFloorIndex(runStarts, destinationClass)];
+  }
+
+  boolean hasNetworkRoute(int directedLink) {
+    return Arrays.binarySearch(networkLinks, directedLink) >= 0;
   }
 
   boolean isRouted(int directedLink) {

@@ -8,8 +8,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * holds the prefixes that contain the current one.
  */
 final class DeviceTableCompiler {
+  /** A prefix with fewer host bits is a loopback address or a point-to-point subnet. */
+  private static final int MIN_NETWORK_HOST_BITS = 3;
+
   private final Topology topology;
   private final DestinationClasses classes;
   private final int device;
@@ -48,11 +53,15 @@ final class DeviceTableCompiler {
 
   /** Returns null if a prefix divides a destination class, so that finer classes are needed. */
   @Nullable DeviceTable compileTable(DeviceRoutes routes, Function<Prefix, Range> findRange) {
+    Set<NextHops> networkHops = new HashSet<>();
     for (int row = 0, endRow; row < routes.size(); row = endRow) {
       Prefix prefix = routes.prefixes[row];
       endRow = row + 1;
       while (endRow < routes.size() && routes.prefixes[endRow].equals(prefix)) {
         endRow++;
+      }
+      if ((prefix.address().isIpv4() ? 32 : 128) - prefix.length() >= MIN_NETWORK_HOST_BITS) {
+        networkHops.add(routes.nextHops[endRow - 1]);
       }
       Range range = findRange.apply(prefix);
       if (skipOwnClasses(range.start(), range.end()) == range.end()) {
@@ -69,7 +78,15 @@ final class DeviceTableCompiler {
     coverClassesBefore(classes.size());
     return runStarts.isEmpty()
         ? DeviceTable.EMPTY
-        : new DeviceTable(runStarts.toIntArray(), runTimelines.toArray(GroupTimeline[]::new));
+        : new DeviceTable(
+            runStarts.toIntArray(),
+            runTimelines.toArray(GroupTimeline[]::new),
+            networkHops.stream()
+                .map(this::resolveGroup)
+                .flatMapToInt(Arrays::stream)
+                .distinct()
+                .sorted()
+                .toArray());
   }
 
   private void coverClassesBefore(int endClass) {

@@ -112,6 +112,16 @@ public final class RoutingView {
         .toArray();
   }
 
+  /** Returns whether a route uses {@code link}, be it only for addresses outside the inventory. */
+  public boolean hasAnyRoute(int link) {
+    return isRoutedEitherWay(link)
+        || IntStream.of(2 * link, 2 * link + 1)
+            .anyMatch(
+                directedLink ->
+                    forwarding.tables()[topology.getSourceDevice(directedLink)].hasNetworkRoute(
+                        directedLink));
+  }
+
   public Forwarding getForwarding() {
     return forwarding;
   }

@@ -161,9 +161,7 @@ public final class LinkEndpoints {
             snapshot.openAdvisories().stream()
                 .filter(advisory -> advisory.links().contains(id))
                 .toList(),
-            routing
-                .map(view -> view.isRoutedEitherWay(view.getTopology().findLink(id)))
-                .orElse(null),
+            routing.map(view -> view.hasAnyRoute(view.getTopology().findLink(id))).orElse(null),
             advice.map(DrainSafety.Advice::isSafe).orElse(null),
             advice
                 .map(DrainSafety.Advice::reason)

@@ -127,7 +127,7 @@ public final class FabricHealth {
       return false;
     }
     int link = routing.getTopology().findLink(linkId);
-    return link != Topology.NONE && !routing.isRoutedEitherWay(link);
+    return link != Topology.NONE && !routing.hasAnyRoute(link);
   }
 
   private static Health createDefaultHealth(Topology topology, FabricSnapshot snapshot) {
