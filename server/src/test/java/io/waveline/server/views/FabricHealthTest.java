@@ -13,6 +13,7 @@ import io.waveline.analysis.verdict.LinkSet;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.server.TestCluster;
@@ -93,6 +94,22 @@ class FabricHealthTest {
     assertThat(Stream.of("edge0", "edge1"))
         .map(id -> health.getLinkHealth(TOPOLOGY.findLink(id)).state())
         .containsExactly(last, other);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "truncated-findings", message = "state after a truncated finding")
+  void remembersATruncatedFindingForAMinute() {
+    String listed = "{link: core1}, ".repeat(Findings.MAX_LINE_COUNT);
+    FabricHealth health =
+        createHealth(
+            List.of(),
+            "{}",
+            "{window: {findings: {congestion: [%s]}}, details: {findings: {congestion: [%s{link: edge0}]}}}"
+                .formatted(listed, listed));
+
+    assertThat(health.getLinkHealth(TOPOLOGY.findLink("edge0")).state())
+        .as("state after a truncated finding")
+        .isNotEqualTo(State.HEALTHY);
   }
 
   @Test
