@@ -17,16 +17,19 @@ final class SequenceEpoch {
   /** Retained at the start of a range, where the numbers of a restarted agent enter it. */
   private static final int RANGE_START_FINGERPRINT_COUNT = 2;
 
-  /** Fingerprints for each doubling of the distance from number 0, and from the head. */
+  /** The fewest fingerprints for each doubling of the distance from number 0, and from the head. */
   private static final int FINGERPRINTS_PER_OCTAVE = 4;
 
   final SequenceRanges sequences;
 
-  /** The number that was counted last. */
+  /** The highest number. */
   long headSequence;
 
   /** The windows since a datagram was added. */
   int idleWindowCount;
+
+  /** The latest of its numbers that a later epoch used again, as after a restart; or -1. */
+  long lastReusedSequence = -1;
 
   /** The windows since the first datagram was added. */
   int windowCount;
@@ -62,7 +65,7 @@ final class SequenceEpoch {
 
   void addSequence(long sequence) {
     sequences.addSequence(sequence);
-    headSequence = sequence;
+    headSequence = Math.max(headSequence, sequence);
     idleWindowCount = 0;
   }
 
@@ -80,7 +83,10 @@ final class SequenceEpoch {
 
   private boolean isRetained(long sequence, int recentCount) {
     long distance = measureDistance(sequence);
-    long stride = Long.highestOneBit(Math.min(sequence, distance) / FINGERPRINTS_PER_OCTAVE);
+    // The denser they are, the sooner a restart is proven after lost datagrams.
+    int restartDensity = Math.max(FINGERPRINTS_PER_OCTAVE, recentCount / 8);
+    long stride =
+        Long.highestOneBit(Math.min(sequence / restartDensity, distance / FINGERPRINTS_PER_OCTAVE));
     return distance < recentCount
         || sequence % Math.max(1, stride) == 0
         || sequence - sequences.getRangeStart(sequence) < RANGE_START_FINGERPRINT_COUNT;
@@ -90,7 +96,11 @@ final class SequenceEpoch {
     sequences.writeTo(writer);
     Fingerprint.writeAll(
         fingerprints,
-        writer.writeVarLong(headSequence).writeVarLong(idleWindowCount).writeVarLong(windowCount));
+        writer
+            .writeVarLong(headSequence)
+            .writeVarLong(idleWindowCount)
+            .writeVarLong(windowCount)
+            .writeSignedVarLong(lastReusedSequence));
   }
 
   static SequenceEpoch readFrom(BinaryReader reader) {
@@ -98,6 +108,7 @@ final class SequenceEpoch {
     epoch.headSequence = reader.readVarLong();
     epoch.idleWindowCount = reader.readVarInt();
     epoch.windowCount = reader.readVarInt();
+    epoch.lastReusedSequence = reader.readSignedVarLong();
     epoch.fingerprints = Fingerprint.readAll(reader);
     return epoch;
   }

@@ -8,7 +8,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** The epochs of one sFlow sub-agent, which tell its new datagrams from copies of counted ones. */
 final class SflowStream {
@@ -17,7 +19,7 @@ final class SflowStream {
   /** A number that returns after a longer time is taken for a restart without further evidence. */
   private static final long MAX_AGE_WINDOWS = 86_400_000 / Windows.LENGTH_MS;
 
-  /** A number that precedes all of an epoch's by more than this is no reordered datagram of it. */
+  /** A number this near to an epoch's head continues it, despite loss and reordering. */
   private static final int MAX_REORDER_DISTANCE = 64;
 
   /** How a datagram relates to those of earlier windows. */
@@ -43,9 +45,9 @@ final class SflowStream {
     for (SequenceEpoch epoch : epochs) {
       NavigableSet<Long> copiedSequences = new TreeSet<>(List.of(epoch.headSequence));
       NavigableSet<Long> reusedSequences = new TreeSet<>();
-      epochs
-          .subList(epochs.indexOf(epoch) + 1, epochs.size())
-          .forEach(later -> reusedSequences.add(later.headSequence));
+      if (epoch.lastReusedSequence >= 0) {
+        reusedSequences.add(epoch.lastReusedSequence);
+      }
       for (Fingerprint datagram : datagrams) {
         if (epoch.canCompare(datagram)) {
           (epoch.hasFingerprint(datagram) ? copiedSequences : reusedSequences)
@@ -73,14 +75,16 @@ final class SflowStream {
     int previousEpochCount = epochs.size();
     for (Fingerprint datagram : datagrams) {
       long sequence = datagram.sequence();
-      epochs.reversed().stream()
-          .filter(
-              epoch ->
-                  !epoch.sequences.contains(sequence)
-                      && sequence >= epoch.sequences.getMinimum() - MAX_REORDER_DISTANCE)
-          .min(Comparator.comparingLong(epoch -> epoch.measureDistance(sequence)))
-          .orElseGet(() -> epochs.size() > previousEpochCount ? epochs.getLast() : addEpoch())
-          .addDatagram(datagram);
+
+      SequenceEpoch target =
+          findEpoch(sequence)
+              .orElseGet(() -> epochs.size() > previousEpochCount ? epochs.getLast() : addEpoch());
+      target.addDatagram(datagram);
+      for (SequenceEpoch earlier : epochs.subList(0, epochs.indexOf(target))) {
+        if (earlier.sequences.contains(sequence)) {
+          earlier.lastReusedSequence = sequence;
+        }
+      }
     }
     if (epochs.size() > MAX_EPOCH_COUNT) {
       epochs.remove(
@@ -115,6 +119,29 @@ final class SflowStream {
     SflowStream stream = new SflowStream();
     stream.epochs.addAll(reader.readList(SequenceEpoch::readFrom));
     return stream;
+  }
+
+  /**
+   * Returns the epoch that {@code sequence} continues, fills a gap of, or follows after an outage.
+   */
+  private Optional<SequenceEpoch> findEpoch(long sequence) {
+    return findNearestEpoch(
+            sequence, epoch -> epoch.measureDistance(sequence) <= MAX_REORDER_DISTANCE)
+        .or(
+            () ->
+                findNearestEpoch(
+                    sequence,
+                    epoch ->
+                        sequence >= epoch.sequences.getMinimum() - MAX_REORDER_DISTANCE
+                            && sequence < epoch.headSequence))
+        .or(() -> findNearestEpoch(sequence, epoch -> sequence > epoch.headSequence));
+  }
+
+  private Optional<SequenceEpoch> findNearestEpoch(
+      long sequence, Predicate<SequenceEpoch> condition) {
+    return epochs.reversed().stream()
+        .filter(epoch -> !epoch.sequences.contains(sequence) && condition.test(epoch))
+        .min(Comparator.comparingLong(epoch -> epoch.measureDistance(sequence)));
   }
 
   private SequenceEpoch addEpoch() {

@@ -9,6 +9,8 @@ import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -81,6 +83,33 @@ class SflowStreamTest {
     assertThat(countWindow(createDatagrams(1, 1_030, 10), List.of()))
         .as("counted datagrams")
         .hasSize(10);
+  }
+
+  @Property(seed = "1", tries = 500)
+  void countsNoCopyAcrossARestartDespiteLossAtBothRelays(@ForAll long seed) {
+    stream = new SflowStream();
+    Random random = new Random(seed);
+    int rate = random.nextInt(1, 100);
+    int delayWindows = random.nextInt(1, 8);
+    List<List<Fingerprint>> windows =
+        IntStream.range(0, 45)
+            .mapToObj(window -> createDatagrams(window / 30, 1 + (long) (window % 30) * rate, rate))
+            .toList();
+    Predicate<Fingerprint> isReceived =
+        datagram -> random.nextInt(10) > 0 && !datagram.equals(new Fingerprint(1, 0));
+    List<Fingerprint> counted = new ArrayList<>();
+
+    for (int window = 0; window < windows.size(); window++) {
+      List<Fingerprint> copies =
+          window < delayWindows ? List.of() : windows.get(window - delayWindows);
+      counted.addAll(
+          countWindow(
+              copies.stream().filter(isReceived).toList(),
+              windows.get(window).stream().filter(isReceived).toList()));
+    }
+
+    assertThat(counted.size() - Set.copyOf(counted).size()).as("repeats").isZero();
+    assertThat(counted.size()).isGreaterThan(windows.size() * rate * 85 / 100);
   }
 
   @Test

@@ -36,6 +36,9 @@ public final class SenderTracker {
    */
   public static final long STALL_TIMEOUT_MS = 12_000;
 
+  /** Routes that have not advanced for this long have stopped, and are not merely delayed. */
+  private static final long ROUTE_SILENCE_MS = 6_000;
+
   private static final long LIVE_TIMEOUT_MS = 2_000;
   private static final long FORGET_TIMEOUT_MS = 120_000;
 
@@ -88,6 +91,8 @@ public final class SenderTracker {
   private long windowStallMs;
 
   private long ageMs;
+  private long lastRoutingWatermarkMs = NO_TIME;
+  private long routingChangeAgeMs;
 
   /** {@code registeredIds} are waited for although they have not been heard in this attempt. */
   SenderTracker(long attempt, Collection<String> registeredIds, List<SenderDelay> senderDelays) {
@@ -230,7 +235,12 @@ public final class SenderTracker {
    */
   void advanceStalls(long elapsedMs, long endMs, long routingWatermarkMs) {
     frontierMs = Math.min(findHighestLiveWatermarkMs(), routingWatermarkMs);
-    if (routingWatermarkMs < Math.min(findHighestLiveWatermarkMs(), endMs + GRACE_PERIOD_MS)) {
+    if (routingWatermarkMs != lastRoutingWatermarkMs) {
+      lastRoutingWatermarkMs = routingWatermarkMs;
+      routingChangeAgeMs = ageMs;
+    }
+    if (ageMs - routingChangeAgeMs >= ROUTE_SILENCE_MS
+        && routingWatermarkMs < Math.min(findHighestLiveWatermarkMs(), endMs + GRACE_PERIOD_MS)) {
       // Publication would stop at the routes anyway, and a sender may be cut off with their feed.
       senders.values().stream().filter(Sender::isRegistered).forEach(Sender::resetTimeouts);
       return;

@@ -159,14 +159,19 @@ class SenderTrackerTest {
   @Test
   void waitsForSenderThatReturnsShortlyAfterItsRouteFeed() {
     for (long nowMs = 8_000; nowMs < 66_000; nowMs += 1_000) {
-      sendHeartbeat(1, Windows.getStartMs(nowMs - 4_000), SenderState.ACTIVE);
-      tracker.advanceTime(1_000);
-      tracker.advanceGracePeriods(1_000);
-      tracker.advanceStalls(1_000, 5_000, nowMs < 58_000 ? 8_000 : nowMs);
-      tracker.expireSenders(5_000);
+      passSecondWithRoutes(nowMs, nowMs < 58_000 ? 8_000 : nowMs);
     }
 
     assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
+  }
+
+  @Test
+  void expiresDeadSenderOnTimeWhileDelayedRoutesAdvance() {
+    for (long nowMs = 9_000; nowMs < 9_000 + SenderTracker.GRACE_PERIOD_MS; nowMs += 1_000) {
+      passSecondWithRoutes(nowMs, nowMs - 5_000);
+    }
+
+    assertThat(tracker.listRegisteredIds()).containsExactly("1");
   }
 
   @Test
@@ -204,10 +209,19 @@ class SenderTrackerTest {
     tracker.acceptHeartbeat(new Heartbeat(senderId, ATTEMPT, 0, watermarkMs, state, List.of()), 0);
   }
 
+  private void passSecondWithRoutes(long nowMs, long routingWatermarkMs) {
+    sendHeartbeat(1, Windows.getStartMs(nowMs - 4_000), SenderState.ACTIVE);
+    passSecond(routingWatermarkMs);
+  }
+
   private void passSecond() {
+    passSecond(Long.MAX_VALUE);
+  }
+
+  private void passSecond(long routingWatermarkMs) {
     tracker.advanceTime(1_000);
     tracker.advanceGracePeriods(1_000);
-    tracker.advanceStalls(1_000, 5_000, Long.MAX_VALUE);
+    tracker.advanceStalls(1_000, 5_000, routingWatermarkMs);
     tracker.expireSenders(5_000);
   }
 }
