@@ -11,6 +11,7 @@ import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,6 +181,25 @@ class SwitchAttributionTest {
     assertThat(runPolledWindows(12, HEALTHY).runWindows(5, delay).listAlarmChanges()).isEmpty();
     utilization = fullWindowCount;
     assertThat(runPolledWindows(1, delay).listAlarmChanges()).hasSize(expectedAlarmCount);
+  }
+
+  @Test
+  void delayOfAKnownQueueRaisesAnAlarmOnAnIdlePortWithRareDiscards() {
+    fabric.samplingInterval = 2;
+    utilization = 0.2;
+    discardRate = 1e-5;
+    Predicate<Flow> isQueued = flow -> flow.destination >= 18 && flow.destination % 6 == 0;
+    Consumer<Flow> queues =
+        TestFabric.delayFlows(isQueued.or(flow -> flow.source >= 18 && flow.source % 6 == 0))
+            .andThen(
+                flow -> flow.durationMs += isQueued.test(flow) ? (double) flow.octets / 2000 : 0);
+    runPolledWindows(12, HEALTHY);
+    runPolledWindows(6, queues);
+
+    assertThat(
+            runPolledWindows(12, TestFabric.delayFlows(flow -> flow.hasHost(HOST)))
+                .listAlarmChanges())
+        .containsExactly("host2 raised");
   }
 
   @ParameterizedTest

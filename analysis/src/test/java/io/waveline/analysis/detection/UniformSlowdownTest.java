@@ -54,7 +54,7 @@ class UniformSlowdownTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {850, 1000, 1150})
+  @ValueSource(doubles = {600, 780, 1000})
   void namesACeilingOnFlowsOfOneThroughput(double ceilingOctetsPerMs) {
     Consumer<Flow> uniform =
         flow -> {

@@ -114,9 +114,31 @@ public record Attribution(
             interruption
                 .map(longest -> flows.filterFlows(flow -> !longest.explainsFlow(flow)))
                 .orElse(flows));
+    if (interruption.isPresent() && attribution.fault.getSymptom() == Symptom.UNKNOWN) {
+      attribution = attribution.judgeCongestionBy(suspect, flows);
+    }
     return interruption.filter(Interruption::isOngoing).isPresent() && !attribution.isLinkFault()
         ? compareCauses(suspect, flows, new SilentHost())
         : attribution.addExtent(suspect);
+  }
+
+  /**
+   * Healthy flows refute no queue, so only the flows of an interruption show whether load caused
+   * it. Congestion would discard them, and with them the first outage of a flapping link.
+   */
+  private Attribution judgeCongestionBy(Suspect suspect, FlowSelection allFlows) {
+    if (findFirst(Attribution::isCongestion).isEmpty()
+        || compareCause(new Congestion(), suspect, LinkFault.fitFlows(allFlows))
+            .filter(Alternative::isRuledOut)
+            .isEmpty()) {
+      return this;
+    }
+    return new Attribution(
+        fault, alternatives.stream().filter(other -> !isCongestion(other)).toList(), extent);
+  }
+
+  private static boolean isCongestion(Alternative alternative) {
+    return alternative.comparison.category() == Category.CONGESTION;
   }
 
   /**
@@ -324,6 +346,7 @@ public record Attribution(
             other ->
                 isAtHost
                     && best.computeLogOdds() < 0
+                    && fault.getSymptom() != Symptom.FLAPPING
                     && other.comparison.category() == Category.CONGESTION)
         .orElse(best);
   }

@@ -10,7 +10,8 @@ import java.util.TreeMap;
 
 /**
  * The flows of an incast can be most of those of a core link, and have the delay and the ceiling of
- * the queue that they fill elsewhere.
+ * the queue that they fill elsewhere. They have its loss too, and then so do those of parallel
+ * links.
  */
 final class SurgeFlows {
   private SurgeFlows() {}
@@ -18,7 +19,11 @@ final class SurgeFlows {
   /** Returns the flows beside the main port, if a surge on that port may account for the fault. */
   static Optional<FlowSelection> selectOtherFlows(Suspect suspect, LinkFault fault) {
     Symptom symptom = fault.getSymptom();
-    if ((symptom != Symptom.LATENCY && symptom != Symptom.REDUCED_RATE)
+    boolean mayBeQueue =
+        symptom == Symptom.LATENCY
+            || symptom == Symptom.REDUCED_RATE
+            || (symptom == Symptom.LOSS && suspect.hasSlowParallelLinks());
+    if (!mayBeQueue
         || suspect.load().directions().stream().noneMatch(Suspect.Direction::hasArrivalSurge)) {
       return Optional.empty();
     }

@@ -21,11 +21,17 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
         .toList();
   }
 
-  /** Returns whether both directions are known to have had spare capacity and no discards. */
+  /**
+   * Returns whether both directions are known to have had spare capacity. Microbursts give most
+   * busy ports a few discards.
+   */
   boolean hasSpareCapacity() {
     List<PortTraffic> intervals = listIntervals();
     return intervals.stream().map(PortTraffic::directedLink).distinct().count() == 2
-        && intervals.stream().noneMatch(traffic -> isFull(traffic) || traffic.discardCount() > 0);
+        && intervals.stream()
+            .noneMatch(
+                traffic ->
+                    isFull(traffic) || traffic.computeDiscardRate() >= PortTraffic.MIN_LOSS_RATE);
   }
 
   boolean isFull(PortTraffic traffic) {

@@ -102,7 +102,7 @@ final class SampleCollector {
     LinkSample sample = Objects.requireNonNullElseGet(candidate.sample, LinkSample::new);
     candidate.sample = sample;
     for (int direction = 0; direction < 2; direction++) {
-      addLoad(sample.getLoad(direction), direction);
+      addLoad(sample.getLoad(direction), direction, reportedHops);
     }
     IntSet explainedHashes = findExplainedHashes();
     records.removeIf(record -> explainedHashes.contains(record.hash()));
@@ -191,7 +191,7 @@ final class SampleCollector {
   }
 
   /** Places the largest records at their own times, and the rest of the load across the window. */
-  private void addLoad(LoadTimeline timeline, int direction) {
+  private void addLoad(LoadTimeline timeline, int direction, ReportedHops reportedHops) {
     long windowStartMs = observation.context().startMs();
     double msPerByte =
         Windows.LENGTH_MS / observation.capacities().getCapacityBytes(candidate.link);
@@ -204,17 +204,19 @@ final class SampleCollector {
     timeline.advanceTo(observation.context().getEndMs());
     for (OutlierFlow record : records) {
       if (record.loadBytes() >= request.minLoadBytes() && !record.hasFlag(OutlierFlow.ACK_ONLY)) {
-        float probability = record.getCrossingProbability(candidate.link, direction);
+        // The counts spread a record over its possible links, even if a later switch reports one.
+        OutlierFlow narrowed = record.withWeights(reportedHops.narrowWeights(record));
         double bytes =
-            record.loadBytes() * probability
-                + concentration * getUncertainBytes(record, direction, msPerByte);
+            record.loadBytes() * narrowed.getCrossingProbability(candidate.link, direction)
+                + concentration * getUncertainBytes(narrowed, direction, msPerByte);
         long endMs = windowStartMs + record.endOffsetMs();
         timeline.addLoad(
             endMs - (long) Math.max(record.durationMs(), record.resolutionUs() / 1000f),
             endMs,
             bytes * msPerByte,
             record.durationMs() >= LinkFlowFactory.LONG_RECORD_MS);
-        remainingBytes -= record.loadBytes() * probability;
+        remainingBytes -=
+            record.loadBytes() * record.getCrossingProbability(candidate.link, direction);
       }
     }
     long middleMs =

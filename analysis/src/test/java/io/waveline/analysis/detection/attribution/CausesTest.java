@@ -84,6 +84,15 @@ class CausesTest {
   }
 
   @Test
+  void takesTheFirstOutageOfABusyLinkForNoCongestion() {
+    link.downwardUtilization = 0.3;
+    link.impairFlows(flow -> (flow.startMs - ONSET_MS) / 5000 == 1, CausesTest::silenceHost);
+
+    assertThat(link.attributeCause().findLeadingAlternative().comparison().category())
+        .isNotEqualTo(Category.CONGESTION);
+  }
+
+  @Test
   void findsAReducedRateOnACoreLink() {
     link.isHostLink = false;
     assertFault(link.impairFlows(flow -> flow.limitRate(100)), Symptom.REDUCED_RATE);

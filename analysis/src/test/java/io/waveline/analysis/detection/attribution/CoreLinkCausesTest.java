@@ -50,9 +50,9 @@ class CoreLinkCausesTest {
   }
 
   @Test
-  void attributesOnePortOnSeveralParallelLinksToItsService() {
+  void attributesOnePortOnOneOrSeveralParallelLinksToItsService() {
     link.impairFlows(flow -> flow.port == TestLink.PORTS[0], flow -> flow.addLatency(4));
-    assertThat(link.attributeCause().isLinkFault()).isTrue();
+    assertLeadingCause(WideService.class);
     link.siblings = List.of(new SiblingGroup(Topology.NONE, "parallel links", 63, 10, 100));
     assertLeadingCause(WideService.class);
   }
@@ -65,6 +65,29 @@ class CoreLinkCausesTest {
     link.impairFlows(flow -> flow.isExported = flow.port == surgePort || flow.drawFraction() < 0.2)
         .impairFlows(flow -> delaysAllPorts || flow.port == surgePort, flow -> flow.addLatency(4));
     assertThat(link.attributeCause().isLinkFault()).isEqualTo(delaysAllPorts);
+  }
+
+  @Test
+  void findsADelayOnAHashOfTheFlows() {
+    link.impairFlows(flow -> flow.drawFraction() < 0.25, flow -> flow.addLatency(4));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void findsLossDuringASurgeOnParallelLinksOnlyIfOtherPortsHaveIt(boolean hurtsAllPorts) {
+    int surgePort = TestLink.PORTS[0];
+    link.hasArrivalSurge = true;
+    link.siblings = List.of(new SiblingGroup(Topology.NONE, "parallel links", 7, 2, 100));
+    link.impairFlows(
+            flow ->
+                flow.isExported =
+                    hurtsAllPorts
+                        || flow.port == surgePort
+                        || (flow.packets == 1 && flow.drawFraction() < 0.04))
+        .impairFlows(
+            flow -> hurtsAllPorts || flow.port == surgePort, flow -> flow.losePackets(0.02));
+    assertThat(link.attributeCause().isLinkFault()).isEqualTo(hurtsAllPorts);
   }
 
   private void assertLeadingCause(Class<?> expected) {

@@ -75,6 +75,22 @@ class PacketSamplingTest {
     assertLeadingCause(attributeCause(flow -> 10 * flow.healthyMs), Category.UNIFORM_SLOWDOWN);
   }
 
+  @Test
+  void waitsForLongFlowsOnACoreLinkAlthoughItsFlowsSeemBlocked() {
+    TestLink link = new TestLink();
+    link.isHostLink = false;
+    ToDoubleFunction<Transfer> stalls =
+        flow ->
+            flow.healthyMs
+                + ((int) flow.packets % 4 == 0
+                    ? 1000 * ((2 << ((int) flow.packets / 4 % 6)) - 1)
+                    : 0);
+    assertFault(attributeCause(link, stalls), Symptom.BLACKHOLE);
+
+    link.onsetMs = TestLink.NOW_MS - 8000;
+    assertThat(attributeCause(link, stalls).isLinkFault()).isFalse();
+  }
+
   private static void assertFault(Attribution attribution, Symptom expected) {
     assertThat(attribution.alternatives()).allMatch(Alternative::isRuledOut);
     assertThat(attribution.fault().getSymptom()).isEqualTo(expected);
@@ -86,13 +102,16 @@ class PacketSamplingTest {
   }
 
   private static Attribution attributeCause(ToDoubleFunction<Transfer> durationMs) {
+    return attributeCause(new TestLink(), durationMs);
+  }
+
+  private static Attribution attributeCause(TestLink link, ToDoubleFunction<Transfer> durationMs) {
     FlowModel model =
         new FlowModel(
             sampleFlows(1000, durationMs),
             key -> new ThroughputDistribution(HISTOGRAMS.get(GroupKey.getSizePool(key)), 0),
             1e-4);
-    return Attribution.attributeCause(
-        new TestLink().describeSuspect(), FlowSelection.selectAll(model));
+    return Attribution.attributeCause(link.describeSuspect(), FlowSelection.selectAll(model));
   }
 
   private static Map<Long, float[]> learnHistograms() {

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
+import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Optional;
 
@@ -85,6 +86,10 @@ public record Suspect(
 
   /** {@code share} of the suspect's slow flows, {@code flowCount} in all, may cross the link. */
   public record NearbyQueue(String linkId, double share, double flowCount) {}
+
+  public boolean hasSlowParallelLinks() {
+    return siblings.stream().anyMatch(group -> group.device() == Topology.NONE);
+  }
 
   /** Returns the time that a megabyte takes at the link's speed. */
   double getMsPerMegabyte() {

@@ -53,6 +53,13 @@ public final class UnexportedLoad implements Cause {
             .isKnownDelay(fault.fit().harm().getValue(Parameter.DELAY_MS), suspect.speedGbps())) {
       evidence = Math.min(0, evidence);
     }
+    // Between sampled packets, a queue's timeouts look like blocking.
+    if (fault.flows().isPacketSampled()
+        && fault.fit().harm().getValue(Parameter.BLOCKING) > 0
+        && !suspect.isHostLink()
+        && elapsedMs < suspect.load().sliceLatencyMs()) {
+      evidence = Math.min(0, evidence);
+    }
     String reason =
         suspect.load().isComplete()
             ? "the slowdown began %d s ago, and a long flow is first exported after %d s"

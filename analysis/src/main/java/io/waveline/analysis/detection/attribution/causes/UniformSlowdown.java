@@ -5,6 +5,7 @@ import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.verdict.Symptom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,8 @@ public final class UniformSlowdown implements Cause {
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
     // The flows of an incast can have any pace, and outnumber those that would stay fast.
     if (!suspect.isHostLink()
-        || suspect.load().directions().getLast().hasArrivalSurge()
+        || (suspect.load().directions().getLast().hasArrivalSurge()
+            && fault.getSymptom() != Symptom.FLAPPING)
         || suspect.nowMs() - suspect.onsetMs() < computeWaitMs(suspect.load())) {
       return Optional.empty();
     }

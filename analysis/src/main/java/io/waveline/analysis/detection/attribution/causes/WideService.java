@@ -1,12 +1,12 @@
 package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
-import io.waveline.fabric.Topology;
 import java.util.Optional;
 
 /**
  * A service that is slow on many hosts. An even hash spreads its flows over all parallel links, but
- * a polarized one over only some, so the healthy majority does not clear those.
+ * a polarized one over only some, so the healthy majority does not clear those. Nor does it clear a
+ * link whose few slow flows stand out by chance.
  */
 public final class WideService implements Cause {
   @Override
@@ -24,7 +24,8 @@ public final class WideService implements Cause {
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
     FlowSelection flows = fault.flows();
     if (flows.indexes().length == 0
-        || suspect.siblings().stream().noneMatch(group -> group.device() == Topology.NONE)) {
+        || !(suspect.hasSlowParallelLinks()
+            || (!suspect.isHostLink() && fault.isEvident() && !fault.hurtsMostFlows()))) {
       return Optional.empty();
     }
     int port = fault.findSlowestPort();
@@ -37,7 +38,10 @@ public final class WideService implements Cause {
         new Comparison(
             evidence,
             Category.UNSPECIFIC,
-            "several parallel links are slow, %s on port %d"
-                .formatted(isRuledOut(evidence) ? "but not only" : "above all", port)));
+            "%s are slow, %s on port %d"
+                .formatted(
+                    suspect.hasSlowParallelLinks() ? "several parallel links" : "some flows",
+                    isRuledOut(evidence) ? "but not only" : "above all",
+                    port)));
   }
 }

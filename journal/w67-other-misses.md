@@ -1,0 +1,24 @@
+# W67: other missed faults (open)
+
+Found by an independent model with its own workloads: 411 of 430 clear faults and 40 of 50 marginal ones were named. Those workloads are not available, so the misses of `operations` were read instead.
+
+## Fixed
+
+- **A busy host link that flaps every 20 s was never named** (`faults-on-one-port:503122`). Its longest interruption is no evidence. The other flows were healthy, and so refuted no queue; the link's ordinary
+  rise in load then made it "congested", which discards the evidence after two quiet windows. So every outage was the first. Congestion is now judged on all flows if those beside the interruption show no
+  harm. That fault is named after 31 s. The test is `CausesTest.takesTheFirstOutageOfABusyLinkForNoCongestion`.
+- A flapping link is no longer reported as congested when congestion is ruled out.
+- Faults on host links whose shape fits no model now get an advisory ([W64](w64-uniform-slowdown.md)). Of 20 flapping links in a simple generator, 11 had an alarm and 9 nothing; those 9 have an advisory.
+
+## Open
+
+| Miss | What the recorded episodes show | Next step |
+| --- | --- | --- |
+| A fault beside a scan or a restarting service | The unanswered attempts take the fit, as blocking, and a filter explains them | Try the link again without the unanswered attempts, as it is without a slow service |
+| A fault on a link with an incast | Congestion is not ruled out | Nothing tried |
+| Flapping in an overlay (`faults-in-overlay:503004`) | Tunneled records show few stalls: 90 nats in 100 s, and several causes stay within 2 nats of the fault | Its arrivals rise 2.4 times in both directions, which may be evidence |
+| Loss of 1 to 2% in one direction of a host link | A ceiling with too few timeouts to beat a queue; an advisory | Nothing tried |
+| Many faults with one onset | They hide each other | Nothing tried |
+| A blackhole of a quarter of a host's connections, amid pooled and tunneled traffic | Not reproduced | A filter that hashes connections has the same records, so it should be a uniform slowdown |
+
+The expected failure is `evaluation/scenarios/regressions/same-onset.yaml`.

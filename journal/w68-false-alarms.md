@@ -1,0 +1,31 @@
+# W68: false alarms (open)
+
+An independent model collected four seeds that had been left out of CI, each with one false alarm. The rate is about 227 a week.
+
+## Method
+
+A patched `Assessor` wrote each suspect, its flows and their peer groups' distributions to a file, and one line with all log odds. Repeating attribution on selected episodes then takes seconds. The recorder
+was throwaway code. A link's index in the topology is not the number in its id.
+
+## Fixed
+
+| Run | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `opaque-every-hop:7100018651` | Elephants behind an opaque hash counted evenly on all their possible links, so the full link showed 23% load. They were too slow to count as bulk transfers, whose worst case is assumed | A large record's load goes to the link that later switches report, as its slowness already did | `regressions/reported-load.yaml` |
+| `slow-services:296578` | A service was slow in one pod, and one link between regions stood out by chance: 3% of its flows, on one port. `WideService` was considered only if parallel links were slow too | It is considered on any core link on which most flows stay fast | `CoreLinkCausesTest.attributesOnePortOnOneOrSeveralParallelLinksToItsService` |
+| `wrong-routes:294138` | No wrong route: an incast had 44 times the link's usual flows, and lost packets in its queue elsewhere. `SurgeFlows` allowed only a delay or a ceiling | It allows loss too, if parallel links are slow | `CoreLinkCausesTest.findsLossDuringASurgeOnParallelLinksOnlyIfOtherPortsHaveIt` |
+| [Packet sampling](packet-sampling.md) | The timeouts at the start of a bulk transfer fitted blocking, which ruled out unexported load | Under packet sampling, blocking on a core link waits for one active timeout, which delays such blackholes by as much | `PacketSamplingTest.waitsForLongFlowsOnACoreLinkAlthoughItsFlowsSeemBlocked` |
+
+The wider `WideService` lost none of 77 recorded alarms for faults of core links.
+
+## Open
+
+| Cause | What the recorded episodes show | Next step |
+| --- | --- | --- |
+| `second-timestamps:2390`, the expected failure | Two weak faults below slow only flows between regions, which have the border link in common. The fit is a ceiling on 30% of its flows | Test whether the slow flows of a core link come from fewer pods than its other flows |
+| Repeated pauses of a host | They fit flapping by 95 to 293 nats. The simulator silences the host, much as for a dead link | Show the ambiguity, or use the retries of the host's own connections |
+| A changed idle timeout in an overlay | `ConnectionOverhead` won for 90 s by 1 to 21 nats of 700. It lost in the windows with twice the flows, and three of those cleared its objections | The evidence grows with the sample, so it is model error. Compare an exactly constant wait |
+| Bulk copies on core links | The queue's delay was not yet known, or below 0.15 ms, or the fit took both directions with a share of 75% | Nothing tried |
+| A bulk copy on a host link, by waiting | Waiting gave 5 of the 11 nats, and the prior against a large window 6. That prior ignores the buffer's size, although a window is about the buffer over the number of flows | Without both, most latency on host links is an advisory; see [W66](w66-latency-near-queue-delay.md) |
+| An incast with 8% loss and timeouts of 26 ms | Its sampled load was 26%, and the queue's fit jumped by 18 nats between two windows | The rival's search is unstable beside `TIMEOUT_CEILING` |
+| Elephants, 174 s after their start | Congestion had won for 160 s. Then the fit changed to an intermittent delay in both directions; the reason was not found | Nothing tried |
