@@ -23,6 +23,8 @@ The wait for missing load ends 30 s after the onset. It had no end, so a link un
 - **The sums alone.** On recorded episodes of `operations`, 15 of 17 changed idle timeouts and several tenants' limits and new workloads got an advisory:
   a weak harm on a small share of the flows opposes no class. Slow services, address filters and connection overhead now displace the advisory if they fit
   decisively better, and a host that receives a surge of flows gets none.
+- **The fault's blocking as a uniform harm.** Its scope can be the host's role as a server, and a scan can have all sampled flows. Restarts, reboots, closed ports and scans
+  then got 47 advisories in about 500 recorded episodes. Where flows are blocked, a filter now displaces the advisory as soon as it is more probable, which leaves 5.
 
 ## Cost
 

@@ -7,6 +7,8 @@ Found by an independent model with its own workloads: 411 of 430 clear faults an
 - **A busy host link that flaps every 20 s was never named** (`faults-on-one-port:503122`). Its longest interruption is no evidence. The other flows were healthy, and so refuted no queue; the link's ordinary
   rise in load then made it "congested", which discards the evidence after two quiet windows. So every outage was the first. Congestion is now judged on all flows if those beside the interruption show no
   harm. That fault is named after 31 s. The test is `CausesTest.takesTheFirstOutageOfABusyLinkForNoCongestion`.
+- **A fault beside a scan or a closed port.** The unanswered attempts took the fit, as blocking, and a filter explained them. The link is now tried again on the answered flows. On recorded
+  episodes that names 3 more of 20 loss and latency faults, with no alarm in about 1,050 episodes of other events. The test is `CausesTest.findsLossBesideAScan`.
 - A flapping link is no longer reported as congested when congestion is ruled out.
 - Faults on host links whose shape fits no model now get an advisory ([W64](w64-uniform-slowdown.md)). Of 20 flapping links in a simple generator, 11 had an alarm and 9 nothing; those 9 have an advisory.
 
@@ -14,11 +16,11 @@ Found by an independent model with its own workloads: 411 of 430 clear faults an
 
 | Miss | What the recorded episodes show | Next step |
 | --- | --- | --- |
-| A fault beside a scan or a restarting service | The unanswered attempts take the fit, as blocking, and a filter explains them | Try the link again without the unanswered attempts, as it is without a slow service |
+| Mild faults beside a scan or a closed port | The attempts take most of the sample, and resets on open connections stay in it | Sample unanswered attempts at a rate of their own |
 | A fault on a link with an incast | Congestion is not ruled out | Nothing tried |
 | Flapping in an overlay (`faults-in-overlay:503004`) | Tunneled records show few stalls: 90 nats in 100 s, and several causes stay within 2 nats of the fault | Its arrivals rise 2.4 times in both directions, which may be evidence |
 | Loss of 1 to 2% in one direction of a host link | A ceiling with too few timeouts to beat a queue; an advisory | Nothing tried |
 | Many faults with one onset | They hide each other | Nothing tried |
-| A blackhole of a quarter of a host's connections, amid pooled and tunneled traffic | Not reproduced | A filter that hashes connections has the same records, so it should be a uniform slowdown |
+| A blackhole of a quarter of a host's connections, amid pooled and tunneled traffic | Not reproduced: with four models of what such flows export, 23 of 24 got an alarm, in d35e9d7 too | Needs the workload |
 
 The expected failure is `evaluation/scenarios/regressions/same-onset.yaml`.

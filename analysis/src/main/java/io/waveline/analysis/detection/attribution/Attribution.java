@@ -18,11 +18,9 @@ import io.waveline.analysis.detection.attribution.causes.PausingProcess;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
-import io.waveline.analysis.detection.attribution.causes.SlowPort;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
-import io.waveline.analysis.detection.attribution.causes.UniformSlowdown;
 import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
 import io.waveline.analysis.detection.attribution.causes.WideService;
@@ -80,9 +78,6 @@ public record Attribution(
   /** Packet sampling gives a slow flow less evidence, of which another cause needs this share. */
   private static final double MIN_DECISIVE_SAMPLED_SHARE = 0.03;
 
-  /** A selective cause displaces a uniform slowdown only by this many nats more. */
-  private static final double MIN_SELECTION_EVIDENCE = 6;
-
   /** One cause and how it compares with the fault. */
   public record Alternative(Cause cause, Comparison comparison) {
     /** Returns the log of the posterior odds of the link fault against the cause. */
@@ -109,7 +104,7 @@ public record Attribution(
     }
     Optional<Interruption> interruption = Interruption.findLongest(flows.listFlows());
     Attribution attribution =
-        attributeBesideService(
+        attributeBesideFailedAttempts(
             suspect,
             interruption
                 .map(longest -> flows.filterFlows(flow -> !longest.explainsFlow(flow)))
@@ -119,7 +114,10 @@ public record Attribution(
     }
     return interruption.filter(Interruption::isOngoing).isPresent() && !attribution.isLinkFault()
         ? compareCauses(suspect, flows, new SilentHost())
-        : attribution.addExtent(suspect);
+        : new Attribution(
+            attribution.fault,
+            attribution.alternatives,
+            SlowdownExtent.findExtent(suspect, attribution));
   }
 
   /**
@@ -141,53 +139,29 @@ public record Attribution(
     return alternative.comparison.category() == Category.CONGESTION;
   }
 
-  /**
-   * If no fault wins on a host link, an advisory depends less on how its flows are slow than on
-   * which of them are.
-   */
-  private Attribution addExtent(Suspect suspect) {
-    if (isLinkFault() || !isImpairmentCertain() || findPossible(Category.CONGESTION).isPresent()) {
-      return this;
-    }
-    return new Attribution(
-        fault,
-        alternatives,
-        compareCause(new SlowPort(), suspect, fault).or(() -> findUniformSlowdown(suspect)));
-  }
-
-  /** A cause that selects ports, peers or connections displaces it by a decisively better fit. */
-  private Optional<Alternative> findUniformSlowdown(Suspect suspect) {
-    if (findOtherCause().comparison.category() == Category.CONGESTION
-        || findUnsettledCeiling().isPresent()
-        || findFirst(other -> other.cause instanceof CpuQuota).isPresent()) {
-      return Optional.empty();
-    }
-    double selectiveEvidence =
-        findMinEvidence(
-            cause ->
-                cause instanceof SlowServices
-                    || cause instanceof AddressFilter
-                    || cause instanceof ConnectionOverhead);
-    double margin = MIN_SELECTION_EVIDENCE + computeTolerance();
-    return compareCause(new UniformSlowdown(), suspect, fault)
-        .filter(
-            uniform ->
-                Math.min(uniform.comparison.evidence(), findMinEvidence(SlowHost.class::isInstance))
-                    <= selectiveEvidence + margin);
-  }
-
-  private double findMinEvidence(Predicate<Cause> isIncluded) {
-    return alternatives.stream()
-        .filter(other -> isIncluded.test(other.cause))
-        .mapToDouble(other -> other.comparison.evidence())
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
-  }
-
-  private static Optional<Alternative> compareCause(Cause cause, Suspect suspect, LinkFault fault) {
+  static Optional<Alternative> compareCause(Cause cause, Suspect suspect, LinkFault fault) {
     return cause
         .compareWithFault(suspect, fault)
         .map(comparison -> new Alternative(cause, comparison));
+  }
+
+  /**
+   * The unanswered attempts of a scan or a closed port take the fit from a fault that coincides
+   * with them. If they are no blackhole, the link is therefore tried again on the answered flows.
+   */
+  private static Attribution attributeBesideFailedAttempts(Suspect suspect, FlowSelection flows) {
+    Attribution attribution = attributeBesideService(suspect, flows);
+    if (attribution.isLinkFault()
+        || !attribution.isImpairmentCertain()
+        || !attribution.fault.blocksFlows()) {
+      return attribution;
+    }
+    return Optional.of(flows.filterFlows(flow -> !flow.hasTrait(LinkFlow.UNANSWERED)))
+        .filter(answered -> answered.indexes().length < flows.indexes().length)
+        .filter(FlowSelection::hasExcessOutliers)
+        .map(answered -> compareCauses(suspect, answered))
+        .filter(other -> other.isLinkFault() && !other.fault.blocksFlows())
+        .orElse(attribution);
   }
 
   /**
@@ -281,7 +255,7 @@ public record Attribution(
         : Optional.empty();
   }
 
-  private boolean isImpairmentCertain() {
+  boolean isImpairmentCertain() {
     return findFirst(other -> other.cause instanceof CountCause && !other.isRuledOut()).isEmpty();
   }
 
@@ -325,7 +299,7 @@ public record Attribution(
         && !fault.flows().isPacketSampled();
   }
 
-  private double computeTolerance() {
+  double computeTolerance() {
     double logPosterior = fault.fit().computeLogPosterior();
     if (fault.flows().isPacketSampled()) {
       return MIN_DECISIVE_SAMPLED_SHARE * logPosterior;
@@ -351,7 +325,7 @@ public record Attribution(
         .orElse(best);
   }
 
-  private Optional<Alternative> findFirst(Predicate<Alternative> condition) {
+  Optional<Alternative> findFirst(Predicate<Alternative> condition) {
     return alternatives.stream().filter(condition).findFirst();
   }
 

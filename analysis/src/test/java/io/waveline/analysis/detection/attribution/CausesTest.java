@@ -93,6 +93,22 @@ class CausesTest {
   }
 
   @Test
+  void findsLossBesideAScan() {
+    link.impairFlows(flow -> flow.losePackets(0.02))
+        .impairFlows(flow -> flow.isUnanswered = !flow.isServed && flow.isNew)
+        .impairFlows(flow -> flow.isExported = flow.isUnanswered || flow.octets < 3e5);
+    assertFault(link, Symptom.LOSS);
+  }
+
+  @Test
+  void takesListenersThatHaveExitedForNoUniformSlowdown() {
+    link.impairFlows(flow -> flow.isServed, CausesTest::silenceHost);
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+    assertThat(link.attributeCause().findLeadingAlternative().comparison().category())
+        .isIn(Category.HOST, Category.SERVICE);
+  }
+
+  @Test
   void findsAReducedRateOnACoreLink() {
     link.isHostLink = false;
     assertFault(link.impairFlows(flow -> flow.limitRate(100)), Symptom.REDUCED_RATE);

@@ -47,6 +47,10 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
         && fit.harm().getValue(DELAY_MS) >= PathHarms.MIN_NOTABLE_DELAY_MS;
   }
 
+  public boolean blocksFlows() {
+    return isEvident() && fit.harm().getValue(BLOCKING) > 0;
+  }
+
   boolean sparesFlows() {
     return fit.harm().getValue(SHARE) < 1;
   }

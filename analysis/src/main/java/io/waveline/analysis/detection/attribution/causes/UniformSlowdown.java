@@ -51,12 +51,15 @@ public final class UniformSlowdown implements Cause {
               PathHarms.ANY_DIRECTION
                   .withRequired(Parameter.FACTOR)
                   .withOptional(Parameter.SPARES_PACED)
+                  .withOptional(Parameter.NARROW_FACTOR)
                   .withOptional(Parameter.SHARE)),
           LinkFault.addModelError(
               PathHarms.ANY_DIRECTION
                   .withRequired(Parameter.WAIT_MS)
                   .withOptional(Parameter.CONSTANT_WAIT)
-                  .withOptional(Parameter.SHARE)),
+                  .withOptional(Parameter.SHARE)
+                  .withOptional(Parameter.SWITCHES_PER_SECOND)
+                  .withOptional(Parameter.FACTOR)),
           PathHarms.ANY_DIRECTION.withRequired(Parameter.ARBITRARY_SHARE));
 
   @Override

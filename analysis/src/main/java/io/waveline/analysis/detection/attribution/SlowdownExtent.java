@@ -1,0 +1,69 @@
+package io.waveline.analysis.detection.attribution;
+
+import io.waveline.analysis.detection.attribution.Attribution.Alternative;
+import io.waveline.analysis.detection.attribution.causes.AddressFilter;
+import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
+import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
+import io.waveline.analysis.detection.attribution.causes.CpuQuota;
+import io.waveline.analysis.detection.attribution.causes.SlowPort;
+import io.waveline.analysis.detection.attribution.causes.SlowServices;
+import io.waveline.analysis.detection.attribution.causes.Suspect;
+import io.waveline.analysis.detection.attribution.causes.UniformSlowdown;
+import java.util.Optional;
+
+/**
+ * If no fault wins on a host link, an advisory depends less on how its flows are slow than on which
+ * of them are.
+ */
+final class SlowdownExtent {
+  /** A selective cause displaces a uniform slowdown only by this many nats beyond model error. */
+  private static final double MIN_SELECTION_EVIDENCE = 6;
+
+  private SlowdownExtent() {}
+
+  /**
+   * Returns one slow port or a uniform slowdown, given an {@code attribution} without an extent.
+   */
+  static Optional<Alternative> findExtent(Suspect suspect, Attribution attribution) {
+    if (attribution.isLinkFault() || !attribution.isImpairmentCertain()) {
+      return Optional.empty();
+    }
+    Category category = attribution.findLeadingAlternative().comparison().category();
+    if (category == Category.CONGESTION) {
+      return Optional.empty();
+    }
+    Optional<Alternative> port =
+        Attribution.compareCause(new SlowPort(), suspect, attribution.fault());
+    if (port.isPresent()
+        || category == Category.HOST_CEILING
+        || attribution.findFirst(other -> other.cause() instanceof CpuQuota).isPresent()) {
+      return port;
+    }
+    return Attribution.compareCause(new UniformSlowdown(), suspect, attribution.fault())
+        .filter(
+            uniform ->
+                attribution
+                    .findFirst(other -> displacesSlowdown(other, uniform, attribution))
+                    .isEmpty());
+  }
+
+  /**
+   * Returns whether {@code other} selects ports, peers or connections, and so fits decisively
+   * better. Closed ports and scans block flows far more often than links do, so they need no
+   * margin.
+   */
+  private static boolean displacesSlowdown(
+      Alternative other, Alternative uniform, Attribution attribution) {
+    double evidence = other.comparison().evidence() - uniform.comparison().evidence();
+    boolean isBlocked = attribution.fault().blocksFlows();
+    boolean isDecisive = evidence < -MIN_SELECTION_EVIDENCE - attribution.computeTolerance();
+    return switch (other.cause()) {
+      case AddressFilter _, ConnectionFilter _ ->
+          isBlocked ? other.cause().computeLogOdds(evidence) < 0 : isDecisive;
+      case SlowServices _ -> isBlocked ? evidence < 0 : isDecisive;
+      case ConnectionOverhead _ -> isDecisive;
+      default -> false;
+    };
+  }
+}
