@@ -29,7 +29,7 @@ The wait for missing load ends 30 s after the onset. It had no end, so a link un
 ## Cost
 
 A starved host, a live migration and a power cap give the same records as this fault, and now get the advisory too. So does a slow service that has nearly all of a
-host's flows, as in an overlay. A certain suspect on a host link takes up to five more small fits.
+host's flows, as in an overlay. Advisories on everyday events rose by a fifth ([figures](w68-false-alarms.md#paired-with-the-release)). A certain suspect on a host link takes up to five more small fits.
 
 ## Tests
 

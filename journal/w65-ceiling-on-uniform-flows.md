@@ -15,6 +15,9 @@ Found by the black-box checker (6 of 10 ceilings), and by an independent model t
 `analyze` on 1,000 s of the checker's workload at 20,000 records/s, with its withheld messages: d35e9d7 names 2 of 5 ceilings, after 43 and 48 s. Now all 5 are named,
 after 18 to 33 s. The 17 loss faults have the same times.
 
+On the first 950 s of d35e9d7's own checker workload with `--regions 3 --rate 100000 --start-at 1800000000`, d35e9d7 names 1 of 5, and the new build all 5, after 18 to 33 s. The run on a
+cluster with random faults was not repeated.
+
 ## Tests
 
 `UniformSlowdownTest.namesACeilingOnFlowsOfOneThroughput` and `CausesTest.takesSlowTransfersThatAHostCompletesForNoInterruption`.

@@ -18,6 +18,26 @@ was throwaway code. A link's index in the topology is not the number in its id.
 
 The wider `WideService` lost none of 77 recorded alarms for faults of core links.
 
+## Paired with the release
+
+```
+waveline evaluate week:9300000428 faults-among-operations faults-on-operations faults-on-pools mixed packet-4096 some-opaque \
+    --seeds 4 --first-seed 9300002 --no-oracle
+```
+
+| Fresh seeds, no port counters | d35e9d7 | With the fixes of W64 to W69, and of other bugs |
+| --- | --- | --- |
+| Of 150 faults inside the promise: an alarm | 97, median 17.4 s | The same 97, median 17.6 s |
+| Only an advisory | 26 | 28 |
+| Nothing | 27 | 25 |
+| False alarms in 1,387 events | 0 | 0 |
+| Advisories on those events | 78 | 94 |
+
+Starved hosts went from 3 advisories to 15, and live migrations from 2 to 7. `week:9300001428` was started too, and is left out: it took d35e9d7 34 minutes, and the new build was stopped
+before its end. So few events cannot show a change in the rate of false alarms.
+
+`slow-services:296578` and `wrong-routes:294138` take several CPU-minutes each, so CI has only the unit tests of their causes.
+
 ## Open
 
 | Cause | What the recorded episodes show | Next step |
