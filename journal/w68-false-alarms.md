@@ -34,7 +34,7 @@ waveline evaluate week:9300000428 faults-among-operations faults-on-operations f
 | Advisories on those events | 78 | 94 |
 
 Starved hosts went from 3 advisories to 15, and live migrations from 2 to 7. `week:9300001428` was started too, and is left out: it took d35e9d7 34 minutes, and the new build was stopped
-before its end. So few events cannot show a change in the rate of false alarms.
+before its end. d35e9d7 had 2 false alarms in its 1,296 events, both from bulk copies on core links, which no fix here addresses. So few events cannot show a change in the rate of false alarms.
 
 `slow-services:296578` and `wrong-routes:294138` take several CPU-minutes each, so CI has only the unit tests of their causes.
 
