@@ -5,9 +5,7 @@ import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 
 class CheckpointMigrationTest {
@@ -28,10 +26,7 @@ class CheckpointMigrationTest {
             .runWindows(5, slowLink(ALARMED_LINK))
             .runWindows(1, bothFaults);
     assertThat(fabric.listAlarmChanges()).containsExactly(ALARMED_LINK + " raised");
-    try (InputStream file =
-        new GZIPInputStream(getClass().getResourceAsStream("checkpoint-version-2.gz"))) {
-      fabric.checkpoint = file.readAllBytes();
-    }
+    fabric.loadCheckpoint("checkpoint-version-2.gz");
 
     fabric.runWindows(1, bothFaults);
     assertThat(fabric.verdicts.getLast().details().diagnostics().warmingUp()).isFalse();

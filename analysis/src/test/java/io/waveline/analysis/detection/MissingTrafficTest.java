@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.fabric.SamplingMode;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,6 +64,15 @@ class MissingTrafficTest {
     fabric.silentRack = 0;
     fabric.runWindows(14, blackhole).silentRack = -1;
     assertThat(fabric.runWindows(10, blackhole).listAlarmChanges())
+        .containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void continuesACollapseOfAnalysisVersion3() throws IOException {
+    Consumer<Flow> blackhole = dropFlows(flow -> flow.crosses(UPLINK));
+    fabric.runWindows(2, blackhole).loadCheckpoint("checkpoint-version-3-collapse.gz");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.runWindows(1, blackhole).listAlarmChanges())
         .containsExactly(UPLINK + " raised");
   }
 

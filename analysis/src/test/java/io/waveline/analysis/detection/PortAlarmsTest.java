@@ -7,6 +7,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -73,6 +74,17 @@ class PortAlarmsTest {
     inputErrorCount++;
     pollPort(1, 0);
     assertThat(pollPort(1, 0.01)).isEmpty();
+  }
+
+  @Test
+  void keepsASpeedAlarmOfAnalysisVersion3() throws IOException {
+    pollPort(3, 0);
+    speedBps /= 2;
+    pollPort(4, 0);
+    fabric.loadCheckpoint("checkpoint-version-3-ports.gz");
+    assertThat(pollPort(7, 0)).containsExactly(RAISED);
+    speedBps = FULL_SPEED_BPS;
+    assertThat(pollPort(7, 0)).containsExactly(RAISED, UPLINK + " RECOVERED");
   }
 
   @Test

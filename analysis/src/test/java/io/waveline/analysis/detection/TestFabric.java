@@ -21,6 +21,8 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 
 /** A leaf-spine fabric with synthetic traffic, analyzed one window at a time. */
 final class TestFabric {
@@ -181,6 +184,13 @@ final class TestFabric {
 
   static Consumer<Flow> slowFlows(Predicate<Flow> isSlow) {
     return flow -> flow.durationMs *= isSlow.test(flow) ? 10 : 1;
+  }
+
+  /** Replaces the checkpoint by one that a release wrote after the same windows. */
+  void loadCheckpoint(String resourceName) throws IOException {
+    try (InputStream file = new GZIPInputStream(getClass().getResourceAsStream(resourceName))) {
+      checkpoint = file.readAllBytes();
+    }
   }
 
   long getWindowStartMs() {
