@@ -10,8 +10,10 @@ Two designs were rejected without being built. A longer memory only moves the fa
 
 After an incast, its sampled flows still delayed the alarm by 55 to 120 s. A link's evidence is now discarded two export latencies after the load that filled it is gone.
 
+With a limit of one octave for offsets, two healthy hosts that drifted by factors of 2.5 and 3 got 8 advisories in one run of 85 minutes among other events. With 1.6 or 2 octaves, the same drifts alone got none in two runs. But 2 octaves named a growing latency on a host link only at three times the size, so the limit is 1.6.
+
 **Still open.** A ramp is named later than a step. In the two-hour ramps on 96 hosts, three of four faults got an alarm within 30 s as steps of the size reached after 58 minutes, but only after 75 to 77 minutes as ramps. The baseline that measures the departure lags, and in a small fabric the peer groups probably absorb a part of the fault. A limit of 0.4 nats instead of 1.5 named two faults 5 to 6 minutes earlier, one 6 minutes later and one not within the run, and was dropped. A host link that is faulty from the start has no reference.
 
-**Cost.** The checkpoint has a new section, with 4 bytes for each host and about 90 for each link with an excess. A link whose queue stays full is listed under `congestion` for as long. A slow drift of a healthy host by a factor of 2 is now attributed once, like a step.
+**Cost.** The checkpoint has a new section, with 4 bytes for each host and about 90 for each link with an excess. A link whose queue stays full is listed under `congestion` for as long. A slow drift of a healthy host by over a factor of 3 is now attributed like a step, and can get an advisory.
 
 **Test.** `BaselineMemoryTest` and the scenario `long-memory`; `OpenMemoryBugsTest` for what is open.

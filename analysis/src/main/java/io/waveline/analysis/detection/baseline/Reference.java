@@ -18,8 +18,11 @@ final class Reference {
   /** The departure of the outlier rates, in nats per window, that would be named as a step. */
   private static final float MIN_RATE_LIMIT = 1.5f;
 
-  /** The same for the fall of a host's offset, in octaves. */
-  static final float MIN_OFFSET_LIMIT = 1;
+  /** The fall of a host's offset, in octaves, beyond the daily variation of a healthy host. */
+  private static final float MIN_OFFSET_LIMIT = 1.6f;
+
+  /** A host's offset may differ from its reference by this many octaves without consequence. */
+  static final float OFFSET_SLACK = 1;
 
   /** A healthy link's rates drift by this factor beyond the tolerance of the null model. */
   private static final double DRIFT_FACTOR = 1.25;
@@ -110,8 +113,7 @@ final class Reference {
     double departure = computeDeparture(link, isBusy ? Severity.SEVERE : Severity.MILD, window);
     double offsetFall = window.hosts().computeFall(link, referenceOffsets);
     spreadingWindowCount = Math.max(0, spreadingWindowCount - 1);
-    if (detectEnd(link, window)
-        && (departure >= MIN_RATE_LIMIT || offsetFall >= MIN_OFFSET_LIMIT)) {
+    if (detectEnd(link, window) && (departure >= MIN_RATE_LIMIT || offsetFall >= OFFSET_SLACK)) {
       rateLimit = MIN_RATE_LIMIT;
       offsetLimit = MIN_OFFSET_LIMIT;
       restoreBaseline(link, window, referenceOffsets, 0);
@@ -124,7 +126,7 @@ final class Reference {
       return false;
     }
     if (offsetFall >= offsetLimit && !isBusy) {
-      offsetLimit = (float) (offsetFall + MIN_OFFSET_LIMIT / 2);
+      offsetLimit = (float) (offsetFall + OFFSET_SLACK);
       restoreBaseline(link, window, referenceOffsets, 0);
       return true;
     }

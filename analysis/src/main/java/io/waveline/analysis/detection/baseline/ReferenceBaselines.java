@@ -16,9 +16,6 @@ public final class ReferenceBaselines {
   /** From this age on a baseline is a reference, and from half of it on it can be restored. */
   private static final int REFERENCE_AGE = 48;
 
-  /** A host's offset may differ from its reference by this many octaves without consequence. */
-  private static final double OFFSET_SLACK = Reference.MIN_OFFSET_LIMIT / 2;
-
   private final HostOffsets offsets;
 
   /** By link. The reference of any other link is the fabric's rate. */
@@ -75,9 +72,9 @@ public final class ReferenceBaselines {
     links.or(window.acceptedLinks());
     for (int link = 0; link < topology.getLinkCount(); link++) {
       if (window.baselines().getAge(link) >= REFERENCE_AGE || references.containsKey(link)) {
-        offsets.limitFall(link, window.hosts(), OFFSET_SLACK);
+        offsets.limitFall(link, window.hosts(), Reference.OFFSET_SLACK);
         if (window.model().hasExcess(link)
-            || window.hosts().computeFall(link, offsets) > OFFSET_SLACK) {
+            || window.hosts().computeFall(link, offsets) > Reference.OFFSET_SLACK) {
           links.set(link);
         }
       } else if (topology.isHostLink(link)) {
