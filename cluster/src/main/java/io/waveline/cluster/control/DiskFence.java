@@ -2,7 +2,6 @@ package io.waveline.cluster.control;
 
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.RaftGroupMembersState;
-import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
@@ -233,25 +232,9 @@ final class DiskFence {
     }
   }
 
-  /**
-   * Answers at once if there are two voters, and no third can have committed entries without this
-   * node. Returns false if a barrier is required.
-   */
-  boolean admitOtherOfTwoVoters(PeerMessage request) {
-    RaftState state = raft.getState();
-    boolean admitted =
-        isIntact()
-            && (store.getCommittedGroupIndex() == state.effectiveGroupMembers().getLogIndex()
-                || state
-                    .votingMembers()
-                    .containsAll(state.committedGroupMembers().getVotingMembers()))
-            && state.votingMemberCount() == 2
-            && state.isVotingMember(state.localEndpoint())
-            && state.isVotingMember(new NodeId(request.senderId()));
-    if (admitted) {
-      respondWithAdmission(request, raft.getLastEntry().getIndex(), true);
-    }
-    return admitted;
+  /** Requires the checks of {@link PairAdmission}. */
+  void admitOtherOfTwoVoters(PeerMessage request) {
+    respondWithAdmission(request, raft.getLastEntry().getIndex(), true);
   }
 
   void admitAfterBarrier(PeerMessage request) {

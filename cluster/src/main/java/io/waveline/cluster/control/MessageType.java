@@ -20,5 +20,10 @@ final class MessageType {
   /** The term of a leader that has stepped down, and asks the receiver to succeed it. */
   static final int HANDOVER = 5;
 
+  /**
+   * A group's log index and the sender's last term, answered with whether a later group is known.
+   */
+  static final int GROUP_QUERY = 6;
+
   private MessageType() {}
 }

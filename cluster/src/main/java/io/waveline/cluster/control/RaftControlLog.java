@@ -61,6 +61,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final RaftHost raft;
   private final ElectionScheduler elections;
   private final DiskFence fence;
+  private final PairAdmission pairAdmission;
   private final CopyTracker copies;
   private final PendingRemovals pendingRemovals;
   private @Nullable Leadership leadership;
@@ -106,6 +107,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             witnesses,
             elections::campaignNow,
             refusal::complete);
+    pairAdmission = new PairAdmission(messenger, store, raft, directory);
     copies = new CopyTracker(loop, store);
     pendingRemovals = new PendingRemovals(loop, messenger, raft, directory);
     view = createView();
@@ -314,6 +316,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       }
       case MessageType.DISK_REPORT -> fence.handleReport(message, reader);
       case MessageType.REMOVAL_QUERY -> pendingRemovals.handleQuery(message);
+      case MessageType.GROUP_QUERY -> pairAdmission.handleQuery(message, reader);
       case MessageType.HANDOVER -> raft.succeedLeader(reader.readVarInt());
       case MessageType.ADMISSION -> handleAdmissionRequest(message);
       default -> throw new InvalidInputException("unknown control message type " + type);
@@ -349,10 +352,19 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   private void handleAdmissionRequest(PeerMessage request) {
-    if (fence.admitOtherOfTwoVoters(request)) {
-      return;
-    }
-    if (isLeader()) {
+    if (fence.isIntact() && pairAdmission.isPairedWith(request.senderId())) {
+      long groupIndex = raft.getState().effectiveGroupMembers().getLogIndex();
+      pairAdmission.queryLearners(
+          () -> {
+            if (fence.isIntact()
+                && groupIndex == raft.getState().effectiveGroupMembers().getLogIndex()) {
+              fence.admitOtherOfTwoVoters(request);
+            } else {
+              request.respond();
+            }
+          },
+          request::respond);
+    } else if (isLeader()) {
       proposeInternal(
           Proposal.BARRIER,
           new BinaryWriter(),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,59 @@ class MembershipChangeTest {
     ids.forEach(id -> cluster.startNode(id, ids));
     cluster.waitUntilReady();
     assertThat(cluster.getNode(0).values()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void admitsEmptyDiskOnlyAfterTheLearnerHasAnswered(boolean isPromoted) {
+    ControlCluster cluster = ControlCluster.startReady(8, 2);
+    assertThat(cluster.getLeaderId()).isZero();
+    List<Integer> ids = List.of(0, 1, 2);
+    AtomicBoolean hasCopies = new AtomicBoolean();
+    cluster.startNode(2, ids);
+    cluster.getNode(2).log().addCopyStore(onFinished -> onFinished.accept(hasCopies.get()));
+    cluster.getNode(0).log().addMember(ControlCluster.createMember(2), () -> {}, _ -> {});
+    cluster.waitUntilReady();
+    cluster.getMachine(1).kill();
+    if (isPromoted) {
+      hasCopies.set(true);
+      cluster.waitUntil(() -> cluster.getNode(0).log().isVoter(2));
+      cluster.commitValues(0, 3);
+    }
+    List.of(0, 2).forEach(id -> cluster.getMachine(id).kill());
+    cluster.getMachine(0).getDisk().wipe();
+
+    List.of(0, 1).forEach(id -> cluster.startNode(id, ids));
+    cluster.simulation.runFor(20_000);
+    assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
+
+    cluster.startNode(2, ids);
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(0).values()).hasSize(isPromoted ? 3 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void removedMemberOfAPairAdmitsNoEmptyDisk(int removedId) {
+    ControlCluster cluster = ControlCluster.startReady(9, 2);
+    int remainingId = 1 - removedId;
+    removeAndStop(cluster, remainingId, removedId);
+    cluster.waitUntil(() -> cluster.getRunningNodes().size() == 1);
+    List.of(2, 3).forEach(cluster::addVoter);
+    cluster.commitValues(remainingId, 3);
+    List<Integer> ids = List.of(remainingId, 2, 3);
+    ids.forEach(id -> cluster.getMachine(id).kill());
+    cluster.getMachine(remainingId).getDisk().wipe();
+
+    cluster.startNode(removedId);
+    cluster.startNode(remainingId, ids);
+    cluster.simulation.runFor(40_000);
+    assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
+
+    cluster.getMachine(removedId).kill();
+    List.of(2, 3).forEach(id -> cluster.startNode(id, ids));
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(remainingId).values()).hasSize(3);
   }
 
   @ParameterizedTest
