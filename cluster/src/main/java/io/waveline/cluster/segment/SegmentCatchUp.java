@@ -12,9 +12,12 @@ import java.util.function.Consumer;
 
 /**
  * One pass that asks the live neighbours for their segments, and fetches those that belong here.
+ *
+ * <p>If a neighbour answers, one that this node has long been unable to reach counts as down.
  */
 final class SegmentCatchUp {
   private static final int MAX_CONCURRENT_FETCHES = 8;
+  private static final long UNREACHABLE_TIMEOUT_MS = 15_000;
 
   private final EventLoop loop;
   private final int localId;
@@ -22,11 +25,16 @@ final class SegmentCatchUp {
   private final HolderSelector selector;
   private final SegmentRepair repair;
   private final Consumer<Boolean> onFinished;
+
+  /** For each peer, the start of its consecutive failed listings. It is shared with the retries. */
+  private final Map<Integer, Long> failureStartTimesMs;
+
   private final Map<Integer, List<Integer>> holderIdsByOrigin = new HashMap<>();
   private final Map<SegmentId, Deque<Integer>> sourceIds = new LinkedHashMap<>();
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
   private int openRequestCount;
   private boolean complete = true;
+  private boolean needsListing;
 
   SegmentCatchUp(
       EventLoop loop,
@@ -34,7 +42,9 @@ final class SegmentCatchUp {
       SegmentTransport transport,
       HolderSelector selector,
       SegmentRepair repair,
+      Map<Integer, Long> failureStartTimesMs,
       Consumer<Boolean> onFinished) {
+    this.failureStartTimesMs = failureStartTimesMs;
     this.loop = loop;
     this.localId = localId;
     this.transport = transport;
@@ -45,18 +55,23 @@ final class SegmentCatchUp {
 
   void start() {
     List<Integer> peerIds = selector.listAliveNeighbours();
+    long startMs = loop.getMonotonicMs();
+    needsListing = !peerIds.isEmpty();
     openRequestCount = peerIds.size() + 1;
     for (int peerId : peerIds) {
       transport.listAllCopies(
           peerId,
           ids -> {
+            needsListing = false;
+            failureStartTimesMs.remove(peerId);
             ids.stream()
                 .filter(id -> repair.needsCopy(id) && belongsHere(id))
                 .forEach(id -> sourceIds.computeIfAbsent(id, _ -> new ArrayDeque<>()).add(peerId));
             finishListing();
           },
           () -> {
-            complete = false;
+            long failureStartMs = failureStartTimesMs.computeIfAbsent(peerId, _ -> startMs);
+            complete &= loop.getMonotonicMs() - failureStartMs >= UNREACHABLE_TIMEOUT_MS;
             finishListing();
           });
     }
@@ -91,6 +106,10 @@ final class SegmentCatchUp {
       }
     }
     if (openRequestCount == 0) {
+      complete &= !needsListing;
+      if (complete) {
+        failureStartTimesMs.clear();
+      }
       onFinished.accept(complete);
     }
   }

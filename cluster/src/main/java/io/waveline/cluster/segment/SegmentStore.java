@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class SegmentStore {
     transport = new SegmentTransport(loop, messenger, this::getLog, selector::recordWorkBacklog);
     repair = new SegmentRepair(loop, localId, transport, selector, this::getLog);
     transport.start(repair::acceptOffer);
+    Map<Integer, Long> failureStartTimesMs = new HashMap<>();
     membership.addCopyStore(
         onFinished -> {
           if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
@@ -66,7 +68,9 @@ public final class SegmentStore {
           } else {
             reportLostFiles(
                 membership,
-                new SegmentCatchUp(loop, localId, transport, selector, repair, onFinished)::start);
+                new SegmentCatchUp(
+                        loop, localId, transport, selector, repair, failureStartTimesMs, onFinished)
+                    ::start);
           }
         });
     loop.scheduleRepeating(

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.control.ControlCluster;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
 import java.util.ArrayList;
@@ -37,6 +38,25 @@ class CopyRecoveryTest {
           .isGreaterThanOrEqualTo(storedBytes);
     }
     assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void recoversDiskWhileTheLinkToAnotherFollowerIsCut() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    assertThat(cluster.getAnalyzer(0).getControlLog().isLeader()).isTrue();
+    long storedBytes = cluster.getStatistics(1).storedSegmentBytes();
+    cluster.getMachine(1).kill();
+    cluster.getMachine(1).getDisk().wipe();
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(List.of(ControlCluster.getHost(1)), List.of(ControlCluster.getHost(2)));
+
+    cluster.startNode(1);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(1)::isReady, 40_000)).isTrue();
+    assertThat(cluster.getStatistics(1).storedSegmentBytes()).isGreaterThanOrEqualTo(storedBytes);
   }
 
   @Test
