@@ -23,8 +23,7 @@ Rejected:
 
 ## Cost
 
-The restore command has one more field, and logged ones without it keep their effect. A feed that repeats part of the
-changes before the backup, without the full tables that the manual requires, now loses the other routes of those devices until it sends them.
+The restore command has one more field, and logged ones without it keep their effect. change-taken-for-table.md narrows the recognition of tables.
 
 ## Test
 

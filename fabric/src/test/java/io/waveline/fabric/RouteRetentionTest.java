@@ -3,8 +3,10 @@ package io.waveline.fabric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.FeedScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -13,6 +15,8 @@ import io.waveline.fabric.tracing.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the routing history keeps of withdrawn routes, restored routes and earlier releases. */
 final class RouteRetentionTest {
@@ -82,9 +86,52 @@ final class RouteRetentionTest {
 
     Tracer tracer = new Tracer(history.getView(topology, 0, 6_000));
     FlowKey key = LeafSpine.createKey(1);
-    assertThat(tracer.traceFlow(key, 3_000, 3_000).status()).isEqualTo(TraceStatus.UNTRACEABLE);
+    assertThat(tracer.traceFlow(key, 3_000, 3_000).status()).isEqualTo(TraceStatus.AMBIGUOUS);
     assertThat(tracer.traceFlow(key.reverse(), 3_000, 3_000).status()).isEqualTo(TraceStatus.EXACT);
     assertThat(tracer.traceFlow(key, 5_000, 6_000).status()).isEqualTo(TraceStatus.EXACT);
+  }
+
+  @Test
+  void unknownRouteKeepsItsLinksRouted() {
+    restoreBackup();
+    commitBatch(
+        6_000,
+        createUpdate(5_000, DEFAULT_PREFIX, 11, 12),
+        createUpdate(5_000, RACK_PREFIX, 12, 11));
+
+    int uplink = topology.findEgressLink(topology.findDevice("t1"), 11);
+    assertThat(history.getView(topology, 0, 1_000).isRouted(uplink)).isTrue();
+    assertThat(history.getView(topology, 0, 3_000).isRouted(uplink)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_500})
+  void changeThatRepeatsARestoredRouteIsNoFullTable(long timeMs) {
+    restoreDevices();
+    RouteUpdate[] routes = {
+      createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11)
+    };
+
+    commitBatch(2_000, createUpdate(timeMs, DEFAULT_PREFIX, 11, 12));
+    commitBatch(100_000);
+    commitBatch(101_000, createDefaultRoute("x"));
+
+    assertLatestRoutes(routes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tablesInSeveralBatchesReplaceOnlyTheRoutesOfTheirFeed(boolean isSameFeed) {
+    restoreDevices();
+    commitBatch(2_000, createUpdate(0, DEFAULT_PREFIX, 11, 12));
+
+    history.apply(
+        RouteBatch.of(List.of(createDefaultRoute("x")), 3_000)
+            .withScope(isSameFeed ? new FeedScope("", 3) : new FeedScope("east", 1)));
+
+    assertLatestRoutes(
+        createUpdate(0, DEFAULT_PREFIX, 11, 12),
+        isSameFeed ? createUpdate(0, RACK_PREFIX) : createUpdate(0, RACK_PREFIX, 11));
   }
 
   @Test
@@ -95,6 +142,17 @@ final class RouteRetentionTest {
     commitBatch(3_000, createUpdate(2_500, RACK_PREFIX));
 
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
+  }
+
+  @Test
+  void repeatDoesNotReplaceALateLineWithEqualStatedTime() {
+    assertRepeatHasNoEffect(createUpdate(1_000, DEFAULT_PREFIX, 12).withTimeMs(1_001));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "equal-route-times", message = "latest routes")
+  void repeatDoesNotReplaceALineOfAnotherRequestWithEqualTime() {
+    assertRepeatHasNoEffect(createUpdate(1_000, DEFAULT_PREFIX, 12));
   }
 
   @Test
@@ -133,6 +191,24 @@ final class RouteRetentionTest {
     }
   }
 
+  private void assertRepeatHasNoEffect(RouteUpdate laterUpdate) {
+    RouteUpdate repeatedUpdate = createUpdate(1_000, DEFAULT_PREFIX, 11);
+    commitBatch(1_000, repeatedUpdate);
+    commitBatch(2_000, laterUpdate);
+    commitBatch(1_000, repeatedUpdate);
+    commitBatch(3_000);
+    assertLatestRoutes(laterUpdate.withTimeMs(0));
+  }
+
+  private void restoreDevices() {
+    commitBatch(0, createDefaultRoute("x"), createDefaultRoute("y"));
+    restoreBackup();
+  }
+
+  private static RouteUpdate createDefaultRoute(String deviceName) {
+    return new RouteUpdate(0, deviceName, Prefix.parse(DEFAULT_PREFIX), new int[] {1});
+  }
+
   private void restoreBackup() {
     commitBatch(
         1_000, createUpdate(100, DEFAULT_PREFIX, 11, 12), createUpdate(500, RACK_PREFIX, 11));
@@ -150,6 +226,7 @@ final class RouteRetentionTest {
     expected.apply(RouteBatch.of(List.of(expectedRoutes), 0));
     long timeMs = history.getWatermarkMs();
     assertThat(history.getView(topology, timeMs, timeMs).getDigest())
+        .as("latest routes")
         .isEqualTo(expected.getView(topology, 0, 0).getDigest());
   }
 

@@ -4,6 +4,7 @@ import io.waveline.cluster.control.ControlLog;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.FeedScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import java.util.List;
@@ -81,10 +82,12 @@ public final class RouteAdmission {
       List<String> regions,
       boolean isFutureDataset,
       Consumer<Outcome> callback) {
+    FeedScope scope = FeedScope.of(regions, routing.getCurrentTopology());
     Supplier<Runnable> preparation =
         () -> {
           try {
-            Request request = createRequest(decoder.get(), regions, isFutureDataset, callback);
+            Request request =
+                createRequest(decoder.get().withScope(scope), regions, isFutureDataset, callback);
             return () -> repairWatermark(request);
           } catch (InvalidInputException failure) {
             return () -> callback.accept(Outcome.ofRefusal(String.valueOf(failure.getMessage())));

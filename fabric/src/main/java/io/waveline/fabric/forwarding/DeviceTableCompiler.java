@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,15 +135,17 @@ final class DeviceTableCompiler {
   }
 
   private int[] resolveGroup(NextHops nextHops) {
-    if (nextHops.equals(NextHops.UNKNOWN)) {
-      return new int[] {Topology.NONE};
-    }
     int[] links = new int[nextHops.ifindexes.length];
     boolean isUniform = links.length > 1;
     for (int member = 0; member < links.length; member++) {
       int link = topology.findEgressLink(device, nextHops.ifindexes[member]);
       links[member] = link < 0 || topology.isHostLink(link >> 1) ? Topology.NONE : link;
       isUniform &= links[member] == links[0];
+    }
+    if (nextHops.isUnknown()) {
+      return IntStream.concat(
+              IntStream.of(GroupTimeline.AMBIGUOUS), Arrays.stream(links).filter(link -> link >= 0))
+          .toArray();
     }
     return isUniform ? Arrays.copyOf(links, 1) : links;
   }

@@ -149,7 +149,7 @@ public final class FlatTablesBuilder {
     int groupOffset = members.size() - memberOffset;
     boolean isResolved = group.length > 0 && groupOffset <= FlatTables.MAX_GROUP_OFFSET;
     for (int link : group) {
-      isResolved &= link != Topology.NONE;
+      isResolved &= link >= 0;
     }
     if (!isResolved) {
       return FlatTables.UNRESOLVED;

@@ -10,7 +10,8 @@ import java.util.List;
 /**
  * The ECMP group that one device uses for a destination, over the span of a view. A group is an
  * array of directed links, empty when there is no route; a member that leads to no switch is {@link
- * Topology#NONE}. Consecutive versions differ.
+ * Topology#NONE}. An unknown group is {@link #AMBIGUOUS} followed by its possible members.
+ * Consecutive versions differ.
  */
 public final class GroupTimeline {
   /** The result of {@link #selectLink} when the versions disagree. */
@@ -148,7 +149,10 @@ public final class GroupTimeline {
   }
 
   private static int selectMember(int[] group, int hash) {
-    return group.length == 0 ? Topology.NONE : group[Ecmp.selectMember(hash, group.length)];
+    if (group.length == 0) {
+      return Topology.NONE;
+    }
+    return group[0] == AMBIGUOUS ? AMBIGUOUS : group[Ecmp.selectMember(hash, group.length)];
   }
 
   /** Starts without a route, and takes versions in time order. */

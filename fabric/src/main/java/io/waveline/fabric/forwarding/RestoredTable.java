@@ -1,68 +1,97 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import io.waveline.fabric.routes.NextHops;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /**
- * How a device's routes from a backup differ from its lines in one batch, taken as its full table.
+ * A device's lines in one batch, taken as its full table and compared with its routes from a
+ * backup.
  *
- * @param tableTimeMs the time of the earliest line
- * @param hasRepeatedRoute whether a line repeats a restored route, which a feed of changes does not
+ * @param timeMs when the earliest line takes effect
+ * @param coversRestoredRoutes whether the lines have a default route or half of the restored
+ *     prefixes
+ * @param hasRepeatedRoute whether the first line of a prefix repeats its restored route
+ * @param impliedUpdates withdrawals of the omitted routes. Until {@code timeMs}, the routes that
+ *     differ are unknown, because the time of their change is.
  */
 record RestoredTable(
-    RouteSlot slot,
-    long tableTimeMs,
-    List<Prefix> omitted,
-    List<Prefix> changed,
-    boolean hasRepeatedRoute) {
+    String deviceName,
+    long timeMs,
+    boolean coversRestoredRoutes,
+    boolean hasRepeatedRoute,
+    RouteBatch impliedUpdates) {
   /** {@code rows} are sorted by prefix and time. */
   static RestoredTable compareRows(
-      RouteSlot slot, List<Prefix> restored, RouteColumns columns, int[] rows) {
-    Set<Prefix> omitted = new LinkedHashSet<>(restored);
-    List<Prefix> changed = new ArrayList<>();
-    long tableTimeMs = Long.MAX_VALUE;
-    boolean hasRepeatedRoute = false;
-    Prefix previous = null;
+      RouteSlot slot, List<Prefix> restored, RouteColumns columns, int[] rows, long watermarkMs) {
+    Map<Prefix, NextHops> table = new LinkedHashMap<>();
+    long timeMs = Long.MAX_VALUE;
     for (int row : rows) {
-      Prefix prefix = columns.prefixes.get(row);
-      if (!prefix.equals(previous)) {
-        previous = prefix;
-        tableTimeMs = Math.min(tableTimeMs, columns.timesMs.get(row));
-        boolean isRestored = omitted.remove(prefix);
-        if (columns.nextHops.get(row).equals(slot.routes.findLatestNextHops(prefix))) {
-          hasRepeatedRoute |= isRestored;
-        } else {
-          changed.add(prefix);
-        }
+      table.putIfAbsent(columns.prefixes.get(row), columns.nextHops.get(row));
+      timeMs = Math.min(timeMs, Math.max(watermarkMs + 1, columns.timesMs.get(row)));
+    }
+    List<Prefix> omitted = restored.stream().filter(prefix -> !table.containsKey(prefix)).toList();
+    boolean coversRestoredRoutes =
+        2 * omitted.size() <= restored.size()
+            || table.keySet().stream().anyMatch(prefix -> prefix.length() == 0);
+    List<RouteUpdate> updates = new ArrayList<>();
+    for (Prefix prefix : omitted) {
+      table.put(prefix, NextHops.WITHDRAWN);
+      updates.add(createUpdate(timeMs, slot, prefix, NextHops.WITHDRAWN));
+    }
+    boolean hasRepeatedRoute = false;
+    for (Map.Entry<Prefix, NextHops> route : table.entrySet()) {
+      NextHops previous = slot.routes.findLatestNextHops(route.getKey());
+      if (previous.equals(route.getValue())) {
+        hasRepeatedRoute |= Collections.binarySearch(restored, route.getKey()) >= 0;
+      } else if (timeMs > watermarkMs + 1) {
+        updates.add(
+            createUpdate(
+                watermarkMs + 1,
+                slot,
+                route.getKey(),
+                NextHops.createUnknown(previous, route.getValue())));
       }
     }
-    return new RestoredTable(slot, tableTimeMs, List.copyOf(omitted), changed, hasRepeatedRoute);
+    return new RestoredTable(
+        slot.deviceName,
+        timeMs,
+        coversRestoredRoutes,
+        hasRepeatedRoute,
+        RouteBatch.of(updates, watermarkMs));
   }
 
-  /**
-   * Returns withdrawals of the omitted routes. Between {@code watermarkMs} and the table, the
-   * routes that differ are unknown, because the time of their change is.
-   */
-  List<RouteUpdate> createUpdates(long watermarkMs) {
-    List<RouteUpdate> updates = new ArrayList<>();
-    if (tableTimeMs > watermarkMs + 1) {
-      Stream.concat(omitted.stream(), changed.stream())
-          .forEach(prefix -> updates.add(createUpdate(watermarkMs + 1, prefix, NextHops.UNKNOWN)));
-    }
-    omitted.forEach(prefix -> updates.add(createUpdate(tableTimeMs, prefix, NextHops.WITHDRAWN)));
-    return updates;
+  static RestoredTable readFrom(BinaryReader reader) {
+    return new RestoredTable(
+        reader.readString(),
+        reader.readLong(),
+        reader.readBoolean(),
+        reader.readBoolean(),
+        RouteBatch.decode(reader.readBytes()));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer
+        .writeString(deviceName)
+        .writeLong(timeMs)
+        .writeBoolean(coversRestoredRoutes)
+        .writeBoolean(hasRepeatedRoute)
+        .writeBytes(impliedUpdates.encode());
   }
 
   /** Every line of a feed has a later stated time, and so replaces the update. */
-  private RouteUpdate createUpdate(long timeMs, Prefix prefix, NextHops nextHops) {
+  private static RouteUpdate createUpdate(
+      long timeMs, RouteSlot slot, Prefix prefix, NextHops nextHops) {
     return new RouteUpdate(
         timeMs, slot.deviceName, prefix, nextHops.ifindexes, UpdateTimes.RESTORED_TIME_MS + 1);
   }

@@ -5,9 +5,9 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.IndexGroups;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.FeedScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
-import io.waveline.fabric.routes.RouteUpdate;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
@@ -42,20 +42,13 @@ public final class RoutingHistory {
    */
   private boolean hasAllUpdateTimes;
 
-  private RestorePhase restorePhase = RestorePhase.NONE;
+  /** Null unless the routes were restored from a backup. */
+  private @Nullable FullTableDetector tableDetector;
+
   private long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
   private long watermarkMs = Long.MIN_VALUE;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
-
-  /** Snapshots store the name. */
-  private enum RestorePhase {
-    NONE,
-    /** Every update since the restore changed a route, as in a feed without full tables. */
-    AWAITING_TABLES,
-    /** The next batch that names a device has its full table. */
-    RECEIVING_TABLES
-  }
 
   /** The routes of one device. The compiler reads them without a lookup by name. */
   static final class RouteSlot {
@@ -86,13 +79,16 @@ public final class RoutingHistory {
             slot.routes = slot.routes.merge(changes, rows, start, end, Long.MIN_VALUE));
     if (version >= 2) {
       RouteColumns times = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
+      if (version >= 3) {
+        times.readStatedTimes(reader);
+      }
       history.groupRows(
           times, (slot, rows, start, end) -> slot.updateTimes.recordRows(times, rows, start, end));
     }
     if (version >= 3) {
       history.pendingUpdates.restoreFrom(reader);
       history.hasAllUpdateTimes = reader.readBoolean();
-      history.restorePhase = RestorePhase.valueOf(reader.readString());
+      history.tableDetector = reader.readBoolean() ? FullTableDetector.readFrom(reader) : null;
       history.nextWithdrawalCheckMs = reader.readLong();
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         history.getSlot(reader.readString()).updateTimes.retainedFromMs = reader.readLong();
@@ -118,11 +114,13 @@ public final class RoutingHistory {
         new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeLong(retainedFromMs);
     columns.writeTo(writer);
     times.writeTo(writer);
+    times.writeStatedTimes(writer);
     pendingUpdates.writeTo(writer);
-    writer
-        .writeBoolean(hasAllUpdateTimes)
-        .writeString(restorePhase.name())
-        .writeLong(nextWithdrawalCheckMs);
+    writer.writeBoolean(hasAllUpdateTimes).writeBoolean(tableDetector != null);
+    if (tableDetector != null) {
+      tableDetector.writeTo(writer);
+    }
+    writer.writeLong(nextWithdrawalCheckMs);
     writer.writeList(
         slots.stream().filter(slot -> slot.updateTimes.retainedFromMs > Long.MIN_VALUE).toList(),
         (slot, _) ->
@@ -153,8 +151,8 @@ public final class RoutingHistory {
           slot -> slot.updateTimes.estimateMissingTimes(slot.routes, retainedFromMs, watermarkMs));
     }
     discardWithdrawals();
-    if (restorePhase != RestorePhase.NONE) {
-      pendingUpdates.addBatch(replaceRestoredTables(batch));
+    if (tableDetector != null) {
+      replaceRestoredTables(batch, tableDetector);
     }
     pendingUpdates.addBatch(batch);
     mergePendingUpdates(watermarkMs + 1);
@@ -176,7 +174,7 @@ public final class RoutingHistory {
     rewindWatermark(watermarkMs);
     slots.forEach(slot -> slot.updateTimes.markRestored(slot.routes));
     hasAllUpdateTimes = true;
-    restorePhase = RestorePhase.AWAITING_TABLES;
+    tableDetector = new FullTableDetector();
   }
 
   /**
@@ -276,8 +274,8 @@ public final class RoutingHistory {
     }
   }
 
-  /** Returns the updates that the full tables in {@code batch} imply for restored routes. */
-  private RouteBatch replaceRestoredTables(RouteBatch batch) {
+  /** Adds the updates that the full tables in {@code batch} imply for restored routes. */
+  private void replaceRestoredTables(RouteBatch batch, FullTableDetector detector) {
     List<RestoredTable> tables = new ArrayList<>();
     groupRows(
         batch.getColumns(),
@@ -286,20 +284,24 @@ public final class RoutingHistory {
           if (!restored.isEmpty()) {
             tables.add(
                 RestoredTable.compareRows(
-                    slot, restored, batch.getColumns(), Arrays.copyOfRange(rows, start, end)));
+                    slot,
+                    restored,
+                    batch.getColumns(),
+                    Arrays.copyOfRange(rows, start, end),
+                    watermarkMs));
           }
         });
-    if (tables.stream().anyMatch(RestoredTable::hasRepeatedRoute)) {
-      restorePhase = RestorePhase.RECEIVING_TABLES;
+    FeedScope scope = batch.getScope();
+    if (scope.switchCount() == 0) {
+      scope =
+          new FeedScope(
+              scope.name(),
+              (int) slots.stream().filter(slot -> slot.updateTimes.size() > 0).count());
     }
-    List<RouteUpdate> updates = new ArrayList<>();
-    if (restorePhase == RestorePhase.RECEIVING_TABLES) {
-      for (RestoredTable table : tables) {
-        updates.addAll(table.createUpdates(watermarkMs));
-        table.slot().updateTimes.clearRestored();
-      }
+    for (RestoredTable table : detector.addCandidates(scope, tables, watermarkMs)) {
+      pendingUpdates.addBatch(table.impliedUpdates());
+      getSlot(table.deviceName()).updateTimes.clearRestored();
     }
-    return RouteBatch.of(updates, batch.getWatermarkMs());
   }
 
   private RouteSlot getSlot(String deviceName) {

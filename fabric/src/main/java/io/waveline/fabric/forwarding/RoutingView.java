@@ -95,9 +95,7 @@ public final class RoutingView {
         .distinct()
         .map(
             timeline ->
-                Arrays.stream(timeline.getLatestGroup())
-                    .filter(member -> member != Topology.NONE)
-                    .toArray())
+                Arrays.stream(timeline.getLatestGroup()).filter(member -> member >= 0).toArray())
         .filter(group -> IntArrayList.wrap(group).contains(directedLink))
         .toList();
   }

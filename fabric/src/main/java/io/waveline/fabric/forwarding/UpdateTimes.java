@@ -3,6 +3,7 @@ package io.waveline.fabric.forwarding;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
+import io.waveline.fabric.routes.RouteUpdate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -28,6 +29,9 @@ final class UpdateTimes {
   private Prefix[] prefixes = {};
   private long[] timesMs = {};
 
+  /** Orders equal stated times: a line that followed a watermark of its feed takes effect later. */
+  private long[] effectiveTimesMs = {};
+
   /**
    * Records the rows from {@code start} to {@code end}, which are sorted by prefix and time, and
    * removes those that are older than their prefix's latest update. Returns the new end.
@@ -35,6 +39,7 @@ final class UpdateTimes {
   int recordRows(RouteColumns updates, int[] rows, int start, int end) {
     Prefix[] mergedPrefixes = new Prefix[prefixes.length + end - start];
     long[] mergedTimesMs = new long[mergedPrefixes.length];
+    long[] mergedEffectiveTimesMs = new long[mergedPrefixes.length];
     int size = 0;
     int ownIndex = 0;
     int newEnd = start;
@@ -43,6 +48,7 @@ final class UpdateTimes {
           && (index == end
               || prefixes[ownIndex].compareTo(updates.prefixes.get(rows[index])) <= 0)) {
         mergedPrefixes[size] = prefixes[ownIndex];
+        mergedEffectiveTimesMs[size] = effectiveTimesMs[ownIndex];
         mergedTimesMs[size++] = timesMs[ownIndex++];
         continue;
       }
@@ -50,16 +56,23 @@ final class UpdateTimes {
       Prefix prefix = updates.prefixes.get(row);
       boolean hasEntry = size > 0 && mergedPrefixes[size - 1].equals(prefix);
       long statedTimeMs = updates.getStatedTimeMs(row);
-      if (statedTimeMs >= (hasEntry ? mergedTimesMs[size - 1] : retainedFromMs)) {
+      long effectiveTimeMs = updates.timesMs.get(row);
+      boolean isLatest =
+          hasEntry && statedTimeMs == mergedTimesMs[size - 1]
+              ? effectiveTimeMs >= mergedEffectiveTimesMs[size - 1]
+              : statedTimeMs >= (hasEntry ? mergedTimesMs[size - 1] : retainedFromMs);
+      if (isLatest) {
         if (!hasEntry) {
           mergedPrefixes[size++] = prefix;
         }
         mergedTimesMs[size - 1] = statedTimeMs;
+        mergedEffectiveTimesMs[size - 1] = effectiveTimeMs;
         rows[newEnd++] = row;
       }
     }
     prefixes = Arrays.copyOf(mergedPrefixes, size);
     timesMs = Arrays.copyOf(mergedTimesMs, size);
+    effectiveTimesMs = Arrays.copyOf(mergedEffectiveTimesMs, size);
     return newEnd;
   }
 
@@ -69,6 +82,7 @@ final class UpdateTimes {
 
   void removeAfter(long timeMs) {
     retainEntries(index -> timesMs[index] <= timeMs);
+    Arrays.setAll(effectiveTimesMs, index -> Math.min(effectiveTimesMs[index], timeMs + 1));
     retainedFromMs = Math.min(retainedFromMs, timeMs + 1);
   }
 
@@ -104,6 +118,7 @@ final class UpdateTimes {
       IntStream.range(0, size()).forEach(index -> entries.put(prefixes[index], timesMs[index]));
       prefixes = entries.keySet().toArray(Prefix[]::new);
       timesMs = entries.values().stream().mapToLong(Long::longValue).toArray();
+      effectiveTimesMs = timesMs.clone();
     }
   }
 
@@ -112,6 +127,7 @@ final class UpdateTimes {
     prefixes = routes.listLatestPrefixes().toArray(Prefix[]::new);
     timesMs = new long[prefixes.length];
     Arrays.fill(timesMs, RESTORED_TIME_MS);
+    effectiveTimesMs = timesMs.clone();
     retainedFromMs = Long.MIN_VALUE;
   }
 
@@ -130,11 +146,18 @@ final class UpdateTimes {
     int[] indexes = IntStream.range(0, size()).filter(isRetained).toArray();
     prefixes = Arrays.stream(indexes).mapToObj(index -> prefixes[index]).toArray(Prefix[]::new);
     timesMs = Arrays.stream(indexes).mapToLong(index -> timesMs[index]).toArray();
+    effectiveTimesMs = Arrays.stream(indexes).mapToLong(index -> effectiveTimesMs[index]).toArray();
   }
 
   void addRowsTo(RouteColumns columns, String deviceName) {
     for (int index = 0; index < prefixes.length; index++) {
-      columns.add(timesMs[index], deviceName, prefixes[index], NextHops.WITHDRAWN);
+      columns.add(
+          new RouteUpdate(
+              Math.max(timesMs[index], effectiveTimesMs[index]),
+              deviceName,
+              prefixes[index],
+              NextHops.WITHDRAWN.ifindexes,
+              timesMs[index]));
     }
   }
 }

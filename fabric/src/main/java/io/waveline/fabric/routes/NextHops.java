@@ -2,13 +2,14 @@ package io.waveline.fabric.routes;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** An ordered list of egress ifindexes, shared between routes, with its hash computed once. */
 public final class NextHops {
   public static final NextHops WITHDRAWN = new NextHops(new int[0]);
 
-  /** A reserved list for a route that is not known, whose flows are untraceable. */
-  public static final NextHops UNKNOWN = new NextHops(new int[] {-1, 0, -2, -1});
+  /** Starts the list of a route that is not known. Its possible members follow. */
+  private static final int[] UNKNOWN_MARKER = {-1, 0, -2, -1};
 
   public final int[] ifindexes;
   public final long contentHash;
@@ -16,6 +17,22 @@ public final class NextHops {
   NextHops(int[] ifindexes) {
     this.ifindexes = ifindexes;
     this.contentHash = Hashing.xxh3_64().hashToLong(ifindexes, (data, sink) -> sink.putInts(data));
+  }
+
+  /** Returns a route whose flows are ambiguous, and that keeps the members of both lists routed. */
+  public static NextHops createUnknown(NextHops before, NextHops after) {
+    IntStream members =
+        IntStream.concat(Arrays.stream(before.ifindexes), Arrays.stream(after.ifindexes));
+    return new NextHops(
+        IntStream.concat(Arrays.stream(UNKNOWN_MARKER), members.distinct())
+            .limit(RouteUpdate.MAX_NEXT_HOPS)
+            .toArray());
+  }
+
+  public boolean isUnknown() {
+    int length = UNKNOWN_MARKER.length;
+    return ifindexes.length >= length
+        && Arrays.equals(ifindexes, 0, length, UNKNOWN_MARKER, 0, length);
   }
 
   @Override

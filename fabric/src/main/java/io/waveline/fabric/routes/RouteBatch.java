@@ -11,7 +11,8 @@ import java.util.function.LongPredicate;
 /**
  * Route updates in any order, and the assertion that none is missing up to the watermark. The
  * encoding is a version byte, the watermark, and the columns as one length-prefixed Zstandard frame
- * (empty when there are no updates).
+ * (empty when there are no updates). An analyzer appends the {@link FeedScope} before it logs the
+ * batch.
  */
 public final class RouteBatch {
   /** Version 1 lacks the stated times. */
@@ -20,12 +21,14 @@ public final class RouteBatch {
   private final RouteColumns columns;
   private final long watermarkMs;
   private final boolean isVersion1;
+  private final FeedScope scope;
 
   RouteBatch(RouteColumns columns, long watermarkMs) {
-    this(columns, watermarkMs, /* isVersion1= */ false);
+    this(columns, watermarkMs, /* isVersion1= */ false, FeedScope.UNKNOWN);
   }
 
-  private RouteBatch(RouteColumns columns, long watermarkMs, boolean isVersion1) {
+  private RouteBatch(RouteColumns columns, long watermarkMs, boolean isVersion1, FeedScope scope) {
+    this.scope = scope;
     this.isVersion1 = isVersion1;
 
     this.columns = columns;
@@ -54,15 +57,19 @@ public final class RouteBatch {
     boolean isVersion1 = reader.readVersion("route batch", 1, VERSION) == 1;
     long watermarkMs = reader.readLong();
     byte[] frame = reader.readBytes();
+    FeedScope scope =
+        reader.getRemaining() > 0
+            ? new FeedScope(reader.readString(), reader.readVarInt())
+            : FeedScope.UNKNOWN;
     if (frame.length == 0) {
-      return new RouteBatch(new RouteColumns(), watermarkMs, isVersion1);
+      return new RouteBatch(new RouteColumns(), watermarkMs, isVersion1, scope);
     }
     BinaryReader body = new BinaryReader(Compression.decompress(frame));
     RouteColumns columns = RouteColumns.readFrom(body, RouteColumns.MAX_ROW_COUNT);
     if (!isVersion1) {
       columns.readStatedTimes(body);
     }
-    return new RouteBatch(columns, watermarkMs, isVersion1);
+    return new RouteBatch(columns, watermarkMs, isVersion1, scope);
   }
 
   /** Returns whether the batch was decoded from version 1, which {@link #encode} never writes. */
@@ -78,11 +85,20 @@ public final class RouteBatch {
       columns.writeStatedTimes(body);
       frame = Compression.compress(body.toByteArray());
     }
-    return new BinaryWriter()
-        .writeByte(VERSION)
-        .writeLong(watermarkMs)
-        .writeBytes(frame)
-        .toByteArray();
+    BinaryWriter writer =
+        new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeBytes(frame);
+    if (!scope.equals(FeedScope.UNKNOWN)) {
+      writer.writeString(scope.name()).writeVarLong(scope.switchCount());
+    }
+    return writer.toByteArray();
+  }
+
+  public RouteBatch withScope(FeedScope newScope) {
+    return new RouteBatch(columns, watermarkMs, isVersion1, newScope);
+  }
+
+  public FeedScope getScope() {
+    return scope;
   }
 
   public long getWatermarkMs() {
@@ -103,11 +119,11 @@ public final class RouteBatch {
   public RouteBatch selectUpdates(LongPredicate isSelected, long newWatermarkMs) {
     List<Long> timesMs = columns.timesMs.getDictionary();
     if (timesMs.stream().allMatch(isSelected::test)) {
-      return new RouteBatch(columns, newWatermarkMs, isVersion1);
+      return new RouteBatch(columns, newWatermarkMs, isVersion1, scope);
     }
     RouteColumns selected = new RouteColumns();
     getUpdates().stream().filter(update -> isSelected.test(update.timeMs())).forEach(selected::add);
-    return new RouteBatch(selected, newWatermarkMs, isVersion1);
+    return new RouteBatch(selected, newWatermarkMs, isVersion1, scope);
   }
 
   public List<String> getDeviceNames() {

@@ -96,13 +96,13 @@ public final class RouteColumns {
   }
 
   /** Writes the stated times, which {@link #writeTo} omits. */
-  void writeStatedTimes(BinaryWriter writer) {
+  public void writeStatedTimes(BinaryWriter writer) {
     writer.writeList(
         statedTimeMsByRow.int2LongEntrySet(),
         (entry, _) -> writer.writeVarLong(entry.getIntKey()).writeLong(entry.getLongValue()));
   }
 
-  void readStatedTimes(BinaryReader reader) {
+  public void readStatedTimes(BinaryReader reader) {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       int row = reader.readVarInt();
       long statedTimeMs = reader.readLong();

@@ -161,7 +161,7 @@ public final class Frontiers {
     Distribution bundle = links.build();
     if (bundle.keys()[0] < 0) {
       return new Step(
-          isChanged ? GroupTimeline.AMBIGUOUS : Topology.NONE, Topology.NONE, isChanged);
+          isChanged ? GroupTimeline.AMBIGUOUS : bundle.keys()[0], Topology.NONE, isChanged);
     }
     for (int index = 0; index < bundle.size(); index++) {
       nextSwitches.add(

@@ -1,0 +1,27 @@
+# After a restore, one route change was taken for a full table
+
+Found by an independent model testing the fix of W34.
+
+## Symptom
+
+A feed kept running through a restore, and reported that an uplink had returned. The other routes of that switch were withdrawn, and a fault
+was missed. A feed that repeated old changes had the same effect.
+
+## Cause
+
+Any line that repeated a restored route made the next batch of every device, in every region, a full table.
+
+## Fix
+
+`FullTableDetector` decides for each feed, from the lines of one minute. A switch is covered if they restate a default route or half of its
+prefixes. Over half of the switches must be covered and repeat a route, or nine tenths covered and one repeat, as after a drained spine.
+The analyzer logs the regions and their switch count with the batch, since the routing history has no topology.
+
+## Cost
+
+A few bytes in each logged batch. It remains an inference, as the feed format does not mark tables: changes that return most switches to
+their restored routes within a minute still pass for tables. Tables of a minority of the switches withdraw nothing.
+
+## Test
+
+`RouteRetentionTest.changeThatRepeatsARestoredRouteIsNoFullTable` and `tablesInSeveralBatchesReplaceOnlyTheRoutesOfTheirFeed`.
