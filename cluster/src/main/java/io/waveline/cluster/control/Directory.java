@@ -3,6 +3,7 @@ package io.waveline.cluster.control;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.runtime.Endpoint;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The replicated list of members, which the Raft group follows, and the addresses at which to reach
@@ -44,6 +46,12 @@ final class Directory {
 
   boolean isRemoved(int memberId) {
     return removedIds.get(memberId);
+  }
+
+  /** Returns whether the log or the configuration has the member at {@code peerAddress}. */
+  boolean hasAddress(int memberId, Endpoint peerAddress) {
+    return Stream.of(configuredMembers.get(memberId), loggedMembers.get(memberId))
+        .anyMatch(member -> member != null && member.peerAddress().equals(peerAddress));
   }
 
   Optional<Member> findMember(int memberId) {

@@ -80,6 +80,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     analysisVersion = config.analysisVersion();
     incarnation = loop.getRandom().nextLong();
     directory = new Directory(config, messenger);
+    messenger.getHistoryFilter().restrictUnassignedIds(directory::hasAddress);
     store = new DurableStore(environment, config, messenger.getHistoryFilter(), this::observeEntry);
     pendingProposals =
         new PendingProposals<>(

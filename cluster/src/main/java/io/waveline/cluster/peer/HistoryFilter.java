@@ -13,6 +13,7 @@ public final class HistoryFilter {
   private long localId = HistoryIds.NONE;
   private long configuredPeersId = HistoryIds.NONE;
   private BiPredicate<Integer, Endpoint> isConfigured = (_, _) -> true;
+  private BiPredicate<Integer, Endpoint> isKnownMember = (_, _) -> true;
   private BooleanSupplier mayJoinAnyHistory = () -> true;
 
   private Supplier<BitSet> followerIds = BitSet::new;
@@ -44,6 +45,13 @@ public final class HistoryFilter {
     this.onOtherLeader = onOtherLeader;
   }
 
+  /**
+   * Limits the peers that may state {@link HistoryIds#UNASSIGNED}, which fits any earlier history.
+   */
+  public void restrictUnassignedIds(BiPredicate<Integer, Endpoint> isKnownMember) {
+    this.isKnownMember = isKnownMember;
+  }
+
   BitSet getFollowerIds() {
     return followerIds.get();
   }
@@ -67,6 +75,11 @@ public final class HistoryFilter {
   void requireCompatible(int peerId, Endpoint peerAddress, long historyId) {
     if (historyId == HistoryIds.NONE) {
       return;
+    }
+    if (historyId == HistoryIds.UNASSIGNED && !isKnownMember.test(peerId, peerAddress)) {
+      throw new InvalidInputException(
+          "refused node %d at %s: it has no history id yet, and neither the log nor 'members' lists it at that address"
+              .formatted(peerId, peerAddress));
     }
     if (localId == HistoryIds.NONE && isConfigured.test(peerId, peerAddress)) {
       configuredPeersId = historyId;

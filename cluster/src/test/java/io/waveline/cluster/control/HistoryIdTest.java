@@ -50,6 +50,35 @@ class HistoryIdTest {
     assertThat(cluster.getNode(0).log().getHistoryId()).isEqualTo(historyId);
   }
 
+  @Test
+  void refusesFormerMemberWithoutHistoryIdAfterAnUpgrade() {
+    ControlCluster cluster = restoreWithoutFormerMembers();
+    cluster.startNode(1);
+    cluster.getNode(1).messenger().getHistoryFilter().setLocalId(HistoryIds.UNASSIGNED);
+    RESTORED_IDS.forEach(
+        id ->
+            cluster
+                .getNode(id)
+                .messenger()
+                .getHistoryFilter()
+                .setLocalId(HistoryIds.createId(1, /* beganWithoutId= */ true)));
+
+    assertThat(cluster.simulation.runUntil(cluster.getNode(0).log()::isRecovering, 20_000))
+        .isFalse();
+    assertThat(cluster.getNode(0).log().isReady()).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "former-majority", message = "readiness of a former member")
+  void majorityOfFormerMembersDoesNotResumeItsHistory() {
+    ControlCluster cluster = restoreWithoutFormerMembers();
+
+    List.of(1, 2).forEach(cluster::startNode);
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.getNode(1).log().isReady()).as("readiness of a former member").isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 4})
   void foundsNoClusterIfOneNodeLacksTheBackup(int omittedId) {
@@ -128,6 +157,17 @@ class HistoryIdTest {
     assertThat(cluster.getRunningNodes())
         .as("ready without the committed values")
         .noneMatch(node -> node.log().isReady() && node.values().size() < 5);
+  }
+
+  private static ControlCluster restoreWithoutFormerMembers() {
+    ControlCluster cluster = ControlCluster.startReady(6, 3);
+    cluster.commitValues(0, 50);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).kill());
+    wipeNode(cluster, 0);
+    RESTORED_IDS.forEach(id -> startRestoredNode(cluster, id, BACKUP_HASH));
+    cluster.waitUntil(
+        () -> cluster.getRunningNodes().stream().allMatch(node -> node.log().isReady()));
+    return cluster;
   }
 
   private static ControlCluster growAndIsolateWipedFounders() {

@@ -2,6 +2,7 @@ package io.waveline.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -65,6 +66,24 @@ class MembershipChangeTest {
     ids.forEach(id -> cluster.startNode(id, ids));
     cluster.waitUntilReady();
     assertThat(cluster.getNode(0).values()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W27", message = "readiness of the empty disk")
+  void recoversOneOfTwoDisksIfTheOtherHasNotStoredThatTheRemovalCommitted() {
+    ControlCluster cluster = ControlCluster.startReady(4, 3);
+    assertThat(cluster.getLeaderId()).isZero();
+    cluster.getNode(0).log().removeMember(2, () -> {}, _ -> {});
+    cluster.simulation.getNetwork().setLatencyMs(100, 100);
+    cluster.waitUntil(() -> !cluster.getNode(0).log().isVoter(2));
+    List.of(0, 1, 2).forEach(id -> cluster.getMachine(id).kill());
+    cluster.getMachine(0).getDisk().wipe();
+
+    List.of(0, 1).forEach(id -> cluster.startNode(id, List.of(0, 1)));
+
+    assertThat(cluster.simulation.runUntil(cluster.getNode(0).log()::isReady, 30_000))
+        .as("readiness of the empty disk")
+        .isTrue();
   }
 
   @ParameterizedTest
