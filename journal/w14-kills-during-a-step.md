@@ -11,7 +11,6 @@ Found by an independent model testing recorded client histories.
 it among the process's descriptors. A higher limit on kills would only have moved the loss, and notifications of the garbage collector
 miss a single large allocation.
 
-**Cost.** It needs Linux's `/proc`, `find` and `truncate`. Without them, or if a step makes the kernel kill every process, publication
-waits for the operator instead of skipping the window.
+**Cost.** It needs Linux's `/proc`, `find` and `truncate`. step-killed-every-time.md covers the other ends of a process.
 
 **Tests.** `StepFailureTest.skipsNothingAfterRepeatedKillsDuringAStep`, `NodeExitTest.recordsOutOfMemoryInTheOpenFile`.

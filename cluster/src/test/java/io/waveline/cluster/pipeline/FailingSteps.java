@@ -33,6 +33,7 @@ public final class FailingSteps {
     WORKER_ENDS_PROCESS,
     /** The process ends as by a signal, in the window's first six attempts. */
     WORKER_IS_KILLED,
+    WORKER_IS_ALWAYS_KILLED,
     CHECKPOINT_IS_INVALID
   }
 
@@ -88,7 +89,9 @@ public final class FailingSteps {
       public WindowWorker createWorker(WindowContext context, CounterPool pool) {
         queriedWindows.add(context.startMs());
         Mode mode = modesByWindow.get(context.startMs());
-        boolean isKilled = mode == Mode.WORKER_IS_KILLED && killCount++ < 6;
+        boolean isKilled =
+            mode == Mode.WORKER_IS_ALWAYS_KILLED
+                || (mode == Mode.WORKER_IS_KILLED && killCount++ < 6);
         if (mode == Mode.WORKER_ENDS_PROCESS) {
           recordOutOfMemory(machine);
         }

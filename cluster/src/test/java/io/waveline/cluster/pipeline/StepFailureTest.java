@@ -54,6 +54,22 @@ class StepFailureTest {
   }
 
   @Test
+  void skipsWindowInWhichEveryProcessIsKilled() {
+    PipelineCluster single = new PipelineCluster(1);
+    single.failingSteps.failWindow(getWindowStartMs(0), FailingSteps.Mode.WORKER_IS_ALWAYS_KILLED);
+    TestSender onlySender = single.startSender();
+    onlySender.sendWindows(0, 2);
+
+    assertThat(single.simulation.runUntil(onlySender::isResolved, 600_000)).isTrue();
+
+    assertThat(onlySender.getOutcomeCounts())
+        .isEqualTo(Map.of(ACKED, RACK_COUNT, LATE, RACK_COUNT));
+    assertThat(single.getWindowLine(0).failure())
+        .contains("processes ended")
+        .doesNotContain("anew");
+  }
+
+  @Test
   void skipsNothingWhenOnlyOneMachineFails() {
     cluster.failingSteps.failAllWindowsOn(cluster.getMachine(cluster.getLocalizerId()));
 

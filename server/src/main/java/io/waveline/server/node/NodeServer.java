@@ -177,6 +177,7 @@ public final class NodeServer implements Closeable {
             settings.getAnalysisSettings());
     Environment environment = runtime.createEnvironment(dataDirectory);
     resources.addLast(PidFile.acquire(dataDirectory.resolve(LOCK_FILE)));
+    KernelOomKills.recordNewKills(KernelOomKills.VMSTAT_FILE, dataDirectory);
     node.attach(
         runtime.getLoop(),
         runtime.call(

@@ -14,7 +14,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -26,19 +25,21 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A step can also end the process, by exhausting its memory. A window that does so is the oldest
  * in each later attempt, so work on an attempt's oldest window is marked by an empty file, which
- * the next process finds. A kill leaves that file too, so it counts only if the JVM has also
- * recorded the lack of memory in {@link #OUT_OF_MEMORY_PATH}.
+ * the next process finds. A kill leaves that file too, so it counts only if a lack of memory or a
+ * crash is recorded in {@link #OUT_OF_MEMORY_PATH}, or after {@link #MAX_INTERRUPTION_COUNT} such
+ * ends in one window.
  */
 public final class StepExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(StepExecutor.class);
   private static final String DIRECTORY = "steps";
 
   /** Stays open, so that the command in {@code jvm.options} finds it and makes it nonempty. */
-  private static final String OUT_OF_MEMORY_PATH = DIRECTORY + "/out-of-memory";
+  public static final String OUT_OF_MEMORY_PATH = DIRECTORY + "/out-of-memory";
 
   private static final String FAILED_SUFFIX = "_failed";
-  private static final Pattern MARKER_NAME =
-      Pattern.compile("(\\d{1,18})_(\\d{1,18})_\\d+" + FAILED_SUFFIX);
+  private static final String INTERRUPTED_SUFFIX = "_interrupted";
+  private static final String MARKER_NAME_REGEX = "(\\d{1,18})_(\\d{1,18})_\\d+";
+  private static final int MAX_INTERRUPTION_COUNT = 32;
   private static final int MAX_REASON_LENGTH = 300;
   private static final int MAX_FAILURE_COUNT = 16;
 
@@ -55,6 +56,8 @@ public final class StepExecutor {
   private long markedWindowMs;
   private long markerCount;
 
+  private record Marker(String name, long windowStartMs) {}
+
   /**
    * Reads the markers of earlier processes, which blocks. The latest stay, as this one may end
    * before it reports them.
@@ -65,31 +68,29 @@ public final class StepExecutor {
     this.state = state;
     this.deadline = new StepDeadline(loop);
     outOfMemoryFile = disk.open(OUT_OF_MEMORY_PATH);
+    classifyMarkers(outOfMemoryFile.getSize() > 0);
     if (outOfMemoryFile.getSize() > 0) {
-      for (String name : listMarkerNames()) {
-        if (!name.endsWith(FAILED_SUFFIX)) {
-          disk.rename(DIRECTORY + "/" + name, DIRECTORY + "/" + name + FAILED_SUFFIX);
-        }
-      }
       outOfMemoryFile.truncate(0);
     }
-    NavigableMap<Long, MatchResult> markersByAttempt = new TreeMap<>();
     List<String> obsoleteNames = new ArrayList<>(listMarkerNames());
-    obsoleteNames.stream()
-        .map(MARKER_NAME::matcher)
-        .filter(Matcher::matches)
-        .forEach(marker -> markersByAttempt.put(Long.parseLong(marker.group(1)), marker));
+    NavigableMap<Long, Marker> interruptions = readMarkersByAttempt(INTERRUPTED_SUFFIX);
+    interruptions.values().stream()
+        .filter(
+            marker ->
+                marker.windowStartMs() == interruptions.lastEntry().getValue().windowStartMs())
+        .forEach(marker -> obsoleteNames.remove(marker.name()));
+    NavigableMap<Long, Marker> markersByAttempt = readMarkersByAttempt(FAILED_SUFFIX);
     while (markersByAttempt.size() > MAX_FAILURE_COUNT) {
       markersByAttempt.pollFirstEntry();
     }
     markersByAttempt.forEach(
         (attempt, marker) -> {
-          obsoleteNames.remove(marker.group());
+          obsoleteNames.remove(marker.name());
           recordFailure(
               new StepFailure(
                   attempt,
-                  Long.parseLong(marker.group(2)),
-                  "analyzer processes ended during the analysis for lack of memory or after a timeout"));
+                  marker.windowStartMs(),
+                  "analyzer processes ended during the analysis for lack of memory, by a crash or after a timeout"));
         });
     for (String name : obsoleteNames) {
       disk.delete(DIRECTORY + "/" + name);
@@ -133,6 +134,32 @@ public final class StepExecutor {
           }
         },
         Runnable::run);
+  }
+
+  /** Gives a suffix to the markers of the work that the previous process did not finish. */
+  private void classifyMarkers(boolean isFailureRecorded) throws IOException {
+    for (Marker marker : readMarkersByAttempt("").values()) {
+      long interruptionCount =
+          readMarkersByAttempt(INTERRUPTED_SUFFIX).values().stream()
+              .filter(earlier -> earlier.windowStartMs() == marker.windowStartMs())
+              .count();
+      boolean isFailed = isFailureRecorded || interruptionCount >= MAX_INTERRUPTION_COUNT;
+      String path = DIRECTORY + "/" + marker.name();
+      changeMarker(() -> disk.rename(path, path + (isFailed ? FAILED_SUFFIX : INTERRUPTED_SUFFIX)));
+    }
+  }
+
+  private NavigableMap<Long, Marker> readMarkersByAttempt(String suffix) throws IOException {
+    NavigableMap<Long, Marker> markers = new TreeMap<>();
+    listMarkerNames().stream()
+        .map(Pattern.compile(MARKER_NAME_REGEX + suffix)::matcher)
+        .filter(Matcher::matches)
+        .forEach(
+            name ->
+                markers.put(
+                    Long.parseLong(name.group(1)),
+                    new Marker(name.group(), Long.parseLong(name.group(2)))));
+    return markers;
   }
 
   private List<String> listMarkerNames() throws IOException {
