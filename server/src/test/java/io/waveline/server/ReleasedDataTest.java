@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.Json;
+import io.waveline.server.config.NodeSettings;
+import io.waveline.server.node.NodeServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,15 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Starts on a data directory that release 236a423 wrote: a control log with a snapshot and later
- * entries, blobs, index segments, and an embedded relay's spool, templates and placement. One alarm
- * is open. The spool has acknowledged messages, and two windows that waited for routes. The archive
- * also holds the release's last responses.
+ * Starts on a data directory that a release wrote: a control log with a snapshot and later entries,
+ * blobs, index segments, and an embedded relay's spool, templates and placement. One alarm is open.
+ * The spool has acknowledged messages, and two windows that waited for routes. The archive also
+ * holds the release's last responses, and its backup if it has that command.
  */
 class ReleasedDataTest {
   private static final long END_MS = 1_695_702_390_000L;
@@ -35,9 +38,11 @@ class ReleasedDataTest {
 
   @TempDir private Path directory;
 
-  @Test
-  void givesTheSameResponsesAndCountsSpooledRecordsOnce() throws Exception {
-    extractArchive();
+  @ParameterizedTest
+  @CsvSource({"236a423, false, 663, 723", "d35e9d7, false, 667, 683", "d35e9d7, true, 667, 683"})
+  void givesTheSameResponsesAndCountsSpooledRecordsOnce(
+      String release, boolean isRestored, long firstCount, long secondCount) throws Exception {
+    extractArchive(release);
     String relayYaml =
         "relay: {listen: [\"127.0.0.1:%d\"]}".formatted(TestCluster.findFreePorts(1).getFirst());
     try (TestCluster cluster = new TestCluster(directory, 1, relayYaml)) {
@@ -45,6 +50,9 @@ class ReleasedDataTest {
       Files.writeString(
           configFile,
           Files.readString(configFile).replace("cluster_id: test", "cluster_id: golden"));
+      if (isRestored) {
+        restoreBesideTheSpool(configFile);
+      }
       cluster.start(0);
       for (Map.Entry<String, String> response : PATH_BY_RESPONSE_FILE.entrySet()) {
         assertContainsFields(
@@ -63,19 +71,26 @@ class ReleasedDataTest {
       assertThat(listNewWindows(cluster))
           .allMatch(line -> line.status() == WindowLine.Status.COMPLETE)
           .map(WindowLine::recordCount)
-          .containsExactly(663L, 723L);
+          .containsExactly(firstCount, secondCount);
       assertThat(cluster.get("/api/v1/alarms/open").body())
           .contains("\"link\":\"L26\",\"sequence\":1,");
       assertThat(verifyWindow(cluster, END_MS - 5_000)).isEqualTo("other_version");
       long historyId = cluster.getNode(0).query(node -> node.getControlLog().getHistoryId());
-      assertThat(historyId).isLessThan(HistoryIds.UNASSIGNED);
+      assertThat(Long.compare(historyId, HistoryIds.UNASSIGNED)).isEqualTo(isRestored ? 1 : -1);
       assertThat(verifyWindow(cluster, END_MS)).isEqualTo("match");
     }
   }
 
-  private void extractArchive() throws IOException {
+  private void restoreBesideTheSpool(Path configFile) throws IOException {
+    Path dataDirectory = directory.resolve("data-0");
+    Path formerDirectory = Files.move(dataDirectory, directory.resolve("former"));
+    NodeServer.restoreBackup(NodeSettings.load(configFile, 0), directory.resolve("backup"));
+    Files.move(formerDirectory.resolve("relay"), dataDirectory.resolve("relay"));
+  }
+
+  private void extractArchive(String release) throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(getClass().getResourceAsStream("release-236a423.zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream("release-" + release + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
