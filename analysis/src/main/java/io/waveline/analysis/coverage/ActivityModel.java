@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class ActivityModel {
   static final int WINDOW_SECONDS = (int) (Windows.LENGTH_MS / 1000);
-  private static final int CYCLE_SECONDS = 10;
+  static final int CYCLE_SECONDS = 10;
   private static final int MAX_SAMPLE_COUNT = 15;
   private static final int PRIOR_SAMPLE_COUNT = 10;
   private static final int FULL_ACTIVITY = 255;
@@ -42,6 +42,9 @@ final class ActivityModel {
 
   /** Per window, so that a lasting tenfold rise becomes the base in about two hours. */
   private static final double BASE_GROWTH_IN_SURGE = 1.001;
+
+  /** The documented template interval, which is assumed until a longer one is observed. */
+  private static final int MIN_REFRESH_SECONDS = 60;
 
   final Source source;
 
@@ -77,6 +80,12 @@ final class ActivityModel {
   /** Whether the traffic of hosts was ever routed through the switch. */
   boolean wasRouted;
 
+  /** The seconds for which it is still taken as idle without further evidence. */
+  private int idleTimeoutSeconds;
+
+  /** The records that its exporter has yet to send in the cycle after this source's last ones. */
+  float exporterBalance;
+
   ActivityModel(Source source) {
     this.source = source;
   }
@@ -87,7 +96,7 @@ final class ActivityModel {
 
   /** Returns whether no records are expected, because it is new or known to have none to send. */
   boolean isIdle() {
-    return messagesPerActiveSecond == 0;
+    return messagesPerActiveSecond == 0 || idleTimeoutSeconds > 0;
   }
 
   boolean isSilent() {
@@ -101,34 +110,43 @@ final class ActivityModel {
     return dipScore > DIP_WINDOW_COUNT;
   }
 
-  /** Corrects the model after consecutive sequence numbers have shown that nothing was lost. */
-  void confirmNoLoss() {
-    if (wasTruncated) {
-      dipScore = Math.min(2 * DIP_WINDOW_COUNT, dipScore + DIP_WINDOW_COUNT);
+  /** Corrects the model by what the window's first sequence numbers show of earlier windows. */
+  void checkEarlierLoss(ExporterObservation observation) {
+    if (wasTruncated && observation.isReporting) {
+      wasTruncated = false;
+      if (observation.leadingGapRecords < unseenRecords / 2) {
+        dipScore = Math.min(2 * DIP_WINDOW_COUNT, dipScore + DIP_WINDOW_COUNT);
+      }
     }
-    if (isSilent()) {
-      markIdle();
+    boolean isGapless =
+        observation.hasGaplessStart && !observation.hasLeadingGap && !observation.hidesLoss();
+    if (isIdle()
+        ? observation.isReporting && !observation.hasLeadingGap
+        : isGapless && isSilent()) {
+      // Its export can be lost while it is idle, but one missing template may be random loss.
+      markIdle(2 * Math.max(MIN_REFRESH_SECONDS, idleSeconds + WINDOW_SECONDS));
     }
   }
 
-  /** A switch that has lost its routes has no flows to export, so its silence is no loss. */
-  void updateRouting(boolean isRouted) {
-    wasRouted |= isRouted;
-    if (wasRouted && !isRouted) {
-      markIdle();
-    }
-  }
-
-  private void markIdle() {
-    Arrays.fill(activity, 0);
-    Arrays.fill(sampleCounts, 0);
-    messagesPerActiveSecond = 0;
+  /** Expects no records for {@code seconds} and one more cycle after the present window. */
+  void markIdle(int seconds) {
+    idleTimeoutSeconds = seconds + CYCLE_SECONDS + WINDOW_SECONDS;
     silenceProbability = 0;
+  }
+
+  double getRecordsPerCycle() {
+    double activeSeconds = 0;
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      activeSeconds += getActivity(phase);
+    }
+    return recordsPerActiveSecond * activeSeconds;
   }
 
   /** Returns the share of seconds like {@code epochSecond} in which the exporter sent a message. */
   double getActivity(long epochSecond) {
-    return (double) activity[Math.floorMod(epochSecond, CYCLE_SECONDS)] / FULL_ACTIVITY;
+    return isIdle()
+        ? 0
+        : (double) activity[Math.floorMod(epochSecond, CYCLE_SECONDS)] / FULL_ACTIVITY;
   }
 
   /**
@@ -188,7 +206,7 @@ final class ActivityModel {
    * signed, so that its noise cancels over exporters.
    */
   double estimateShortfall(ExporterObservation observation, int second) {
-    return messagesPerActiveSecond < 2
+    return isIdle() || messagesPerActiveSecond < 2
         ? 0
         : observation.getExpectedVolume(second) - observation.recordsBySecond[second];
   }
@@ -234,7 +252,7 @@ final class ActivityModel {
 
   void learn(ExporterObservation observation, TailEstimate tail, long windowSecond) {
     if (observation.messageCount > 0) {
-      if (isLearnable(windowSecond)) {
+      if (isLearnable(windowSecond) && !observation.isDrained) {
         learnActivity(observation, windowSecond);
       }
       idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
@@ -245,7 +263,8 @@ final class ActivityModel {
     unseenRecords =
         idleSeconds < CYCLE_SECONDS ? unseenRecords + (float) tail.getUnseenRecords() : 0;
     silenceProbability = (float) tail.getSilenceProbability();
-    wasTruncated = observation.isTruncated;
+    wasTruncated |= observation.isTruncated;
+    idleTimeoutSeconds = Math.max(0, idleTimeoutSeconds - WINDOW_SECONDS);
     dipScore = Math.max(0, dipScore - 1);
   }
 
@@ -255,6 +274,11 @@ final class ActivityModel {
    */
   private void learnActivity(ExporterObservation observation, long windowSecond) {
     boolean isNew = isIdle();
+    if (isNew) {
+      Arrays.fill(activity, 0);
+      Arrays.fill(sampleCounts, 0);
+      idleTimeoutSeconds = 0;
+    }
     int firstSecond =
         isNew
             ? Integer.numberOfTrailingZeros(observation.activeSeconds)
@@ -336,6 +360,8 @@ final class ActivityModel {
         .writeVarLong(idleSeconds)
         .writeFloat(baseVolume)
         .writeFloat(unseenRecords)
+        .writeFloat(exporterBalance)
+        .writeVarLong(idleTimeoutSeconds)
         .writeBoolean(wasRouted)
         .writeBoolean(wasTruncated)
         .writeByte(dipScore);
@@ -364,6 +390,8 @@ final class ActivityModel {
     if (version > 1) {
       model.baseVolume = reader.readFloat();
       model.unseenRecords = reader.readFloat();
+      model.exporterBalance = reader.readFloat();
+      model.idleTimeoutSeconds = reader.readVarInt();
       model.wasRouted = reader.readBoolean();
       model.wasTruncated = reader.readBoolean();
       model.dipScore = reader.readByte();

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
@@ -82,12 +81,7 @@ public final class CoverageEstimator {
     List<ExporterObservation> observations = alignWithModels(observeStreams(tallies));
     List<ActivityModel> exporters = List.copyOf(models.values());
     for (int index = 0; index < exporters.size(); index++) {
-      int device = context.topology().findSwitch(exporters.get(index).source.address());
-      observations.get(index).device = device;
-      boolean hasTail = observations.get(index).getTailSecond() < ActivityModel.WINDOW_SECONDS;
-      if (device != Topology.NONE && (hasTail || !exporters.get(index).wasRouted)) {
-        exporters.get(index).updateRouting(TransitSearch.isOnAnyPath(context.routing(), device));
-      }
+      locateSource(exporters.get(index), observations.get(index), context);
     }
     correctForLoss(observations);
     long windowSecond = context.startMs() / 1000;
@@ -114,6 +108,21 @@ public final class CoverageEstimator {
     }
     removeExpired(context);
     return builder.build();
+  }
+
+  /** A switch that the routes have left has no flows to export, so its silence is no loss. */
+  private static void locateSource(
+      ActivityModel model, ExporterObservation observation, WindowContext context) {
+    observation.device = context.topology().findSwitch(model.source.address());
+    boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
+    if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
+      boolean isRouted = TransitSearch.isOnAnyPath(context.routing(), observation.device);
+      observation.isDrained = model.wasRouted && !isRouted;
+      model.wasRouted |= isRouted;
+      if (observation.isDrained) {
+        model.markIdle(0);
+      }
+    }
   }
 
   private static void correctForLoss(List<ExporterObservation> observations) {
@@ -156,6 +165,7 @@ public final class CoverageEstimator {
     return tails;
   }
 
+  /** Also adds the models of new sources, and removes those of moved ones. */
   private Map<Source, ExporterObservation> observeStreams(List<StreamTally> tallies) {
     List<Delivery> deliveries = matchTallies(tallies);
     Map<IpAddress, List<StreamModel>> streamsByAddress =
@@ -191,6 +201,16 @@ public final class CoverageEstimator {
               ? observations.computeIfAbsent(stream.getSource(), _ -> new ExporterObservation())
               : new ExporterObservation());
     }
+    observations.keySet().stream()
+        .filter(source -> !models.containsKey(source))
+        .sorted()
+        .forEachOrdered(source -> models.put(source, new ActivityModel(source)));
+    models.values().stream()
+        .collect(Collectors.groupingBy(model -> model.source.address()))
+        .values()
+        .forEach(
+            siblings ->
+                MovedTraffic.findMovedSources(siblings, observations).forEach(models::remove));
     return observations;
   }
 
@@ -227,26 +247,19 @@ public final class CoverageEstimator {
         : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
   }
 
-  /** Adds models for new sources, and returns one observation for each model, in their order. */
-  private List<ExporterObservation> alignWithModels(Map<Source, ExporterObservation> unmatched) {
+  /** Returns one observation for each model, in their order. */
+  private List<ExporterObservation> alignWithModels(Map<Source, ExporterObservation> bySource) {
     List<ExporterObservation> observations = new ArrayList<>();
     for (ActivityModel model : models.values()) {
       ExporterObservation observation =
-          Objects.requireNonNullElseGet(unmatched.remove(model.source), ExporterObservation::new);
-      if (observation.hasGaplessStart && !observation.hasLeadingGap && !observation.hidesLoss()) {
-        model.confirmNoLoss();
-      } else if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
+          Objects.requireNonNullElseGet(bySource.get(model.source), ExporterObservation::new);
+      model.checkEarlierLoss(observation);
+      if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
         // A silent exporter that returns with new sequence numbers has rebooted.
         observation.addUnboundedOutage();
       }
       observations.add(observation);
     }
-    new TreeMap<>(unmatched)
-        .forEach(
-            (source, observation) -> {
-              models.put(source, new ActivityModel(source));
-              observations.add(observation);
-            });
     return observations;
   }
 

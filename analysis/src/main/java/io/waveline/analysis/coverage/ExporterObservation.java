@@ -56,8 +56,14 @@ final class ExporterObservation {
   /** Whether a gap is too long for random loss, so that the deliveries understate the volume. */
   boolean hasLongGap;
 
-  /** Whether a stream that carries records continued an earlier window without a gap. */
+  /** Whether an established stream continued an earlier window without a gap. */
   boolean hasGaplessStart;
+
+  /** The size of the gaps that reach back into earlier windows. */
+  double leadingGapRecords;
+
+  /** Whether the routes led through the switch earlier, and no longer do. */
+  boolean isDrained;
 
   /** Records lost in outages that began in earlier windows and ended in this one. */
   double outageRecords;
@@ -108,7 +114,7 @@ final class ExporterObservation {
   }
 
   boolean hasKnownVolume() {
-    return recordCount > 0 && !hasLongGap;
+    return recordCount > 0 && !hasLongGap && !isDrained;
   }
 
   /** Returns the records expected in {@code second}, if the source is active in it. */

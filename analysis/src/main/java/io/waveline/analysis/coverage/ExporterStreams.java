@@ -33,7 +33,7 @@ final class ExporterStreams {
     for (StreamTally tally : isUnchanged ? tallies : joinStreams(tallies)) {
       StreamModel model = findModel(tally);
       if (model == null) {
-        model = new StreamModel(tally.key);
+        model = createModel(tally);
         models.add(model);
       }
       deliveries.add(new Delivery(model, tally));
@@ -45,6 +45,19 @@ final class ExporterStreams {
       }
     }
     return deliveries;
+  }
+
+  /** An idle exporter that restarts on a new port sends no record by which to recognize it. */
+  private StreamModel createModel(StreamTally tally) {
+    return models.stream()
+        .filter(model -> model.key.domain() == tally.key.domain() && model.isEstablished())
+        .max(Comparator.comparingInt(model -> model.lastRecordSecond))
+        .filter(
+            model ->
+                tally.activeMessageCount == 0
+                    && model.lastRecordSecond < -ActivityModel.CYCLE_SECONDS)
+        .map(model -> model.createSuccessor(tally.key))
+        .orElseGet(() -> new StreamModel(tally.key));
   }
 
   private @Nullable StreamModel findModel(StreamTally tally) {
@@ -67,6 +80,10 @@ final class ExporterStreams {
         return List.of(merged);
       }
     }
+    if (tallies.size() == 1
+        && tallies.getFirst().unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS) {
+      continueOtherDomain(tallies.getFirst());
+    }
     List<StreamTally> streams = new ArrayList<>();
     for (int start = 0, end = 0; start < tallies.size(); start = end) {
       while (end < tallies.size()
@@ -76,6 +93,25 @@ final class ExporterStreams {
       streams.addAll(joinPorts(tallies.subList(start, end)));
     }
     return streams;
+  }
+
+  /**
+   * Domains with one counter can send in different windows, each continuing the other's numbers.
+   */
+  private void continueOtherDomain(StreamTally tally) {
+    SequenceRule rule = tally.selectRule();
+    StreamModel own = findModel(tally);
+    if (rule == SequenceRule.CONSTANT || (own != null && own.measureGap(tally, rule) == 0)) {
+      return;
+    }
+    models.stream()
+        .filter(model -> model.hasCarriedRecords() && model.measureGap(tally, rule) == 0)
+        .findFirst()
+        .ifPresent(
+            predecessor -> {
+              models.remove(own);
+              predecessor.key = tally.key;
+            });
   }
 
   private List<StreamTally> joinPorts(List<StreamTally> tallies) {

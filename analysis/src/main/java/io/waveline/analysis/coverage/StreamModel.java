@@ -69,6 +69,15 @@ final class StreamModel {
     this.key = key;
   }
 
+  /** Returns a model of the same source with new sequence numbers. */
+  StreamModel createSuccessor(StreamKey newKey) {
+    StreamModel successor = new StreamModel(newKey);
+    successor.sourceIndex = sourceIndex;
+    successor.lastRecordSecond = lastRecordSecond;
+    successor.recordWindowCount = recordWindowCount;
+    return successor;
+  }
+
   Source getSource() {
     return new Source(key.exporter(), sourceIndex);
   }
@@ -94,6 +103,7 @@ final class StreamModel {
     boolean countsRecords = rule != SequenceRule.MESSAGES;
     double undecodedRecords = tally.estimateUndecodedRecords();
     double recordsPerMessage = tally.estimateRecordsPerMessage();
+    double recordsPerUnit = countsRecords ? 1 : recordsPerMessage;
     double unitsPerMessage = tally.estimateUnitsPerMessage(rule);
     double currentRate =
         (double) receivedUnits / Math.max(1, Integer.bitCount(tally.activeSeconds));
@@ -134,7 +144,8 @@ final class StreamModel {
           && gap >= -4 * unitsPerMessage
           && gap <= maxRate * (elapsedSeconds + 1.0)) {
         observation.isContinuous |= lastSecond < 0;
-        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && hasCarriedRecords();
+        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && isEstablished();
+        observation.leadingGapRecords += lastSecond < 0 ? gap * recordsPerUnit : 0;
         observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
         double earlierMissingUnits = missingUnits;
         double shareInWindow =
@@ -145,7 +156,7 @@ final class StreamModel {
           randomMissingUnits += gap * shareInWindow;
           missingUnits += gap * shareInWindow;
         } else if (lastSecond < 0) {
-          observation.outageRecords += gap * (countsRecords ? 1 : recordsPerMessage);
+          observation.outageRecords += gap * recordsPerUnit;
           observation.resumedRecordCount += tally.recordCount;
           observation.resumeSecond = Math.max(observation.resumeSecond, run.firstSecond());
         } else {
@@ -154,9 +165,7 @@ final class StreamModel {
         if (gap > 0) {
           observation.addGap(lastSecond, run.firstSecond());
           observation.addGapRecords(
-              lastSecond,
-              run.firstSecond(),
-              (missingUnits - earlierMissingUnits) * (countsRecords ? 1 : recordsPerMessage));
+              lastSecond, run.firstSecond(), (missingUnits - earlierMissingUnits) * recordsPerUnit);
         }
       }
       nextSequence = run.endSequence();

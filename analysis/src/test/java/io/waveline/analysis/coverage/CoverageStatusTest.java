@@ -149,6 +149,83 @@ class CoverageStatusTest {
   }
 
   @Test
+  void countsAnExportThatStaysOffAfterADrain() {
+    ExportGenerator generator = createFabric(8, 0, 20);
+    generator.addRoute(-300, true);
+    generator.addRoute(100, false);
+    generator.addRoute(300, true);
+    ExportStream spine = generator.addStream(8, 0, _ -> 100);
+    spine.scaleRate(100, 300, 0);
+    spine.addLoss(130, 1e9, 1);
+    generator.assertStatusIsRight(500, second -> second >= 305);
+  }
+
+  @Test
+  void countsAnExportThatWasLostWhileIdleOnceTwoTemplatesAreOverdue() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    for (ExportStream stream : generator.streams.subList(0, 10)) {
+      stream.scaleRate(100, 300, 0);
+      stream.addLoss(230, 1e9, 1);
+    }
+    generator.assertStatusIsRight(500, second -> second >= 365);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W50", message = "windows with a wrong status")
+  void countsAnExportThatWasLostWhileIdleAsSoonAsTheTrafficReturns() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    for (ExportStream stream : generator.streams.subList(0, 10)) {
+      stream.scaleRate(100, 300, 0);
+      stream.addLoss(230, 1e9, 1);
+    }
+    generator.assertStatusIsRight(500, second -> second >= 300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 12})
+  void doesNotCountTrafficThatMovesToAnotherStream(int movedCount) {
+    ExportGenerator generator = createFabric(12, 0, 60);
+    for (int exporter = 0; exporter < movedCount; exporter++) {
+      generator.streams.get(exporter).scaleRate(200, 500, 2);
+      ExportStream second = generator.addStream(exporter, 1, _ -> 60);
+      second.scaleRate(200, 500, 0);
+      second.refreshSeconds = Integer.MAX_VALUE;
+    }
+    generator.assertStatusIsRight(600, second -> second != 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.01})
+  void learnsAPacedFlushWithEmptyWindowsBetween(double lossProbability) {
+    ExportGenerator generator = createFabric(40, 0, 0);
+    for (ExportStream stream : generator.streams) {
+      stream.recordRate = second -> 100 * Math.clamp(4.3 - second % 10, 0.0, 1.0);
+      stream.addLoss(0, 1e9, lossProbability);
+    }
+    generator.assertStatusIsRight(900, second -> second >= 30 && second % 10 == 0);
+  }
+
+  @Test
+  void takesNoProofOfIdlenessFromATransientStream() {
+    ExportGenerator generator = createFabric(12, 0, 60);
+    for (int exporter = 0; exporter < 4; exporter++) {
+      generator.streams.get(exporter).addLoss(200, 1e9, 1);
+      generator.addStream(exporter, 1, second -> second == 20 ? 10 : 0);
+    }
+    generator.assertStatusIsRight(400);
+  }
+
+  @Test
+  void doesNotCountRepeatedFailovers() {
+    ExportGenerator generator = createFabric(12, 0, 0);
+    for (int exporter = 0; exporter < 12; exporter++) {
+      generator.streams.get(exporter).recordRate = second -> second / 40 % 2 == 0 ? 60 : 0;
+      generator.addStream(exporter, 1, second -> second / 40 % 2 == 0 ? 0 : 60);
+    }
+    generator.assertStatusIsRight(400, second -> second % 40 != 0);
+  }
+
+  @Test
   void countsTheSilenceOfASwitchThatWasNeverRouted() {
     ExportGenerator generator = createFabric(8, 0, 20);
     generator.addStream(8, 0, _ -> 100).addLoss(100, 150, 1);

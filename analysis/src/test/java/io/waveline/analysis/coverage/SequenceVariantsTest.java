@@ -228,6 +228,16 @@ class SequenceVariantsTest {
   }
 
   @Test
+  void followsASharedCounterWhoseDomainsSendInDifferentWindows() {
+    while (windowIndex < 12) {
+      for (int index = 0; index < 10; index++) {
+        getIpfixTally(windowIndex % 2, 0).addMessage(20 * (10 * windowIndex + index), 20, 2, 20, 0);
+      }
+      assertThat(advanceWindow(FABRIC).coverage()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void countsDroppedSamplesInFullOnlyForTheirOwnSwitch() {
     addRegularMessages(0, SequenceUnit.UNTIMED_DATAGRAMS);
     getTally(0, 0, SequenceUnit.UNTIMED_DATAGRAMS).addDroppedSamples(9900);

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class GoldenDigestTest {
   /** The entry of a released version changes only together with the inputs below. */
   private static final Map<Integer, String> DIGEST_BY_VERSION =
-      Map.of(3, "b7e0fb51a77d99d13cef344a52dc494f", 4, "5dd6bc8d74b4c6fa5ae25e51d8298e4a");
+      Map.of(3, "b7e0fb51a77d99d13cef344a52dc494f", 4, "2a31720e57c313f1179ab9e439fce5ab");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
