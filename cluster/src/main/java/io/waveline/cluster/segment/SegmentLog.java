@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -61,7 +62,7 @@ final class SegmentLog {
   private final Retention retention;
   private final long maxBytes;
   private final LongSupplier nextWindowMs;
-  private final Deque<FileState> files = new ArrayDeque<>();
+  private final List<FileState> files = new ArrayList<>();
   private final Map<SegmentId, Entry> entries = new LinkedHashMap<>();
   private final Set<SegmentId> unreadableIds = new HashSet<>();
   private final Deque<Append> queue = new ArrayDeque<>();
@@ -96,6 +97,7 @@ final class SegmentLog {
         LOG.error("{} is ignored and left untouched: {}", file.getPath(), failure.getMessage());
       }
     }
+    sortFiles();
   }
 
   /** Passes true to {@code onDone} once the segment is synced, or false if it cannot be stored. */
@@ -161,7 +163,7 @@ final class SegmentLog {
     boolean nearLimit =
         storedBytes > maxBytes - maxBytes / 4
             || freeBytes < retention.minFreeBytes() + 2 * getFileSizeLimit();
-    FileState oldest = files.peekFirst();
+    FileState oldest = files.isEmpty() ? null : files.getFirst();
     return (!entries.containsKey(id) || unreadableIds.contains(id))
         && !isTooOld(id.windowStartMs())
         && (!nearLimit || (oldest != null && id.windowStartMs() > oldest.lastWindowMs));
@@ -233,6 +235,9 @@ final class SegmentLog {
     }
     writing = true;
     boolean startsFile = openFile == null || isFull(openFile);
+    if (startsFile) {
+      sortFiles();
+    }
     FileState recycled = startsFile ? takeExpiredFile(getFileSizeLimit()) : null;
     FileState target =
         startsFile || openFile == null
@@ -284,6 +289,11 @@ final class SegmentLog {
     appends.forEach(append -> queuedBytes -= append.content().getLength());
     writeQueue();
     appends.forEach(append -> append.onDone().accept(succeeded));
+  }
+
+  /** Repair writes old windows after new ones, so the order of creation is not that of age. */
+  private void sortFiles() {
+    files.sort(Comparator.comparingLong(file -> file.lastWindowMs));
   }
 
   private FileState addFile(SegmentFile file) {

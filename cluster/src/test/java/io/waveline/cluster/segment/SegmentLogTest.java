@@ -60,6 +60,21 @@ class SegmentLogTest {
   }
 
   @Test
+  void keepsTheNewestSegmentsWhenOlderOnesAreWrittenAfterThem() throws IOException {
+    SegmentLog log = openLog(RETENTION);
+    appendAndCommit(log, 100);
+
+    for (int window = 0; window < 100; window++) {
+      SegmentId id =
+          new SegmentId(SegmentKind.DATA, window * Windows.LENGTH_MS, 0, new ContentHash(0, 0));
+      assertThat(log.needsCopy(id)).as("window %d", window).isTrue();
+      appendSegment(log, window);
+    }
+
+    assertThat(log.listSegments()).contains(syncedIds.getFirst(), syncedIds.getLast());
+  }
+
+  @Test
   void leavesMinimumFreeSpace() throws IOException {
     machine.getDisk().setCapacityBytes(50_000);
     SegmentLog log = openLog(new Retention(86_400_000, 64_000, 20_000));
