@@ -30,6 +30,9 @@ public final class RouteAdmission {
   /** How far the routing watermark may be ahead of most members' clocks. */
   private static final long MAX_COMMITTED_LEAD_MS = 2 * MAX_LEAD_MS;
 
+  /** An older batch may be a repeat, and does not show the clock of its feed. */
+  private static final long MAX_FEED_DELAY_MS = 30_000;
+
   private static final long MAX_CLOCK_SAMPLE_AGE_MS = 30_000;
   private static final int MAX_LISTED_NAME_COUNT = 10;
   private static final Logger LOG = LoggerFactory.getLogger(RouteAdmission.class);
@@ -130,8 +133,9 @@ public final class RouteAdmission {
     long watermarkMs = state.getRoutingWatermarkMs();
     long maxLeadMs =
         isWatermarkUnchecked()
-                || clocks.isMajorityBefore(
-                    watermarkMs - MAX_COMMITTED_LEAD_MS, MAX_CLOCK_SAMPLE_AGE_MS)
+                || (request.batch().findLatestTimeMs() >= nowMs - MAX_FEED_DELAY_MS
+                    && clocks.isMajorityBefore(
+                        watermarkMs - MAX_COMMITTED_LEAD_MS, MAX_CLOCK_SAMPLE_AGE_MS))
             ? MAX_LEAD_MS
             : MAX_UNVERIFIED_STEP_MS;
     if (watermarkMs <= nowMs + maxLeadMs

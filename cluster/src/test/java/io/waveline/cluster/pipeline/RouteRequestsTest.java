@@ -11,6 +11,7 @@ import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -118,6 +119,37 @@ class RouteRequestsTest {
         .isEqualTo(CommandResult.UNKNOWN);
 
     assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(nowMs);
+  }
+
+  @Test
+  void repeatOfAnOldBatchDoesNotConfirmClocksThatAreBehind() {
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    appendRoutes(List.of(), nowMs);
+    cluster.listRunningIds().forEach(id -> cluster.getMachine(id).jumpWallClock(-90_000));
+
+    for (int count = 0; count < 3; count++) {
+      cluster.simulation.runFor(1_000);
+      appendRoutes(TestFabric.createRoutes(getWindowStartMs(-100)), getWindowStartMs(-1));
+    }
+
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(nowMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "future-region-watermark", message = "watermark of the region")
+  void futureWatermarkOfOneRegionIsRewound() {
+    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    cluster.getMachine(2).jumpWallClock(3_600_000);
+    submitRoutes(2, RouteBatch.of(List.of(), nowMs + 3_600_000), "west");
+    cluster.getMachine(2).jumpWallClock(-3_600_000);
+
+    appendRoutes(List.of(), nowMs, "east");
+    appendRoutes(List.of(), nowMs + 1, "west");
+
+    assertThat(node.getState().getRegionWatermarksMs().values())
+        .as("watermark of the region")
+        .allMatch(timeMs -> timeMs < nowMs + 60_000);
   }
 
   @Test
