@@ -1,7 +1,6 @@
 package io.waveline.analysis.offline;
 
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.DatagramSource;
@@ -12,8 +11,6 @@ import io.waveline.flow.admission.ProblemSummary;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -25,9 +22,6 @@ final class WindowReader implements Closeable {
   record ClosedWindow(long startMs, List<List<BinaryWriter>> batchesByWorker) {}
 
   private static final long NOT_STARTED = Long.MIN_VALUE;
-
-  /** Every window of a gap is analyzed and written, which takes about 4 MB for each day. */
-  private static final Duration MAX_GAP = Duration.ofDays(31);
 
   private final Topology topology;
   private final int threadCount;
@@ -89,13 +83,7 @@ final class WindowReader implements Closeable {
 
   private void requireBoundedGap(long startMs) {
     long endMs = openWindows.keySet().longStream().min().orElse(startMs);
-    if (endMs - startMs > MAX_GAP.toMillis()) {
-      throw new InvalidInputException(
-          ("the captures have no messages from %s to %s, which is over %d days; remove packets"
-                  + " with a wrong capture time, or analyze the periods separately")
-              .formatted(
-                  Instant.ofEpochMilli(startMs), Instant.ofEpochMilli(endMs), MAX_GAP.toDays()));
-    }
+    CaptureFeed.requireBoundedGap(startMs, endMs);
   }
 
   private boolean isNextWindowClosed() {

@@ -48,6 +48,7 @@ public final class FeedDriver {
       while (nextUs > dueUs && nextUs != Long.MAX_VALUE) {
         dueUs = pace.getCaptureTimeUs();
         if (nextUs > dueUs) {
+          CaptureFeed.requireBoundedGap(dueUs / 1000, nextUs / 1000);
           feed.advanceTo(dueUs);
           advanceWatermarks(dueUs / 1000);
           LockSupport.parkNanos(SLEEP_NS);

@@ -1,9 +1,12 @@
 package io.waveline.flow.admission;
 
+import io.waveline.common.InvalidInputException;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The sink runs on the caller's thread. Closing the feed closes the source.
  */
 public final class CaptureFeed implements Closeable {
+  /** Every window of a gap is analyzed and written, which takes about 4 MB for each day. */
+  private static final Duration MAX_GAP = Duration.ofDays(31);
+
   private final DatagramSource source;
   private final WindowRangeFilter range;
   private final DatagramAdmitter admitter;
@@ -89,6 +95,17 @@ public final class CaptureFeed implements Closeable {
   /** Returns the start of the first record's window, once no earlier record can follow. */
   public OptionalLong getFirstWindowStartMs() {
     return isStartFinal ? OptionalLong.of(range.getStartMs()) : OptionalLong.empty();
+  }
+
+  /** Refuses a time without messages that is too long to analyze or to wait for. */
+  public static void requireBoundedGap(long startMs, long endMs) {
+    if (endMs - startMs > MAX_GAP.toMillis()) {
+      throw new InvalidInputException(
+          ("the captures have no messages from %s to %s, which is over %d days; remove packets"
+                  + " with a wrong capture time, or analyze the periods separately")
+              .formatted(
+                  Instant.ofEpochMilli(startMs), Instant.ofEpochMilli(endMs), MAX_GAP.toDays()));
+    }
   }
 
   /** Returns true once {@link #advance} has returned false. */
