@@ -2,11 +2,17 @@ package io.waveline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,23 +87,39 @@ class NodeExitTest {
   }
 
   @Test
-  void closesTheEmbeddedRelayOnSigterm() throws Exception {
-    Commands.runCommand(
-        0, "simulate", "tiny", "--duration", 5, "--output", directory.resolve("dataset"));
+  @ExpectedFailure(bug = "route-upload-memory", message = "record of an exhausted heap")
+  void refusesARouteUploadThatExceedsTheHeap() throws Exception {
     List<Integer> ports = findFreePorts();
-    Path config =
-        Files.writeString(
-            directory.resolve("node.yaml"),
-            """
-        cluster_id: test
-        data_directory: data
-        topology: {devices: dataset/devices.csv, links: dataset/links.csv}
-        members: [{id: 0, http_port: %d, ingest_port: %d, peer_port: %d}]
-        relay: {listen: ["127.0.0.1:%d"]}
-        """
-                .formatted(ports.get(0), ports.get(1), ports.get(2), ports.get(3)));
-    Process node =
-        startJvm(Waveline.class, "node", "--config", config.toString(), "--node-id", "0");
+    Process node = startNode(ports);
+    try {
+      while (node.isAlive() && !Files.exists(directory.resolve("data/relay/placement"))) {
+        Thread.sleep(20);
+      }
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), ports.get(0))) {
+        Writer writer = new OutputStreamWriter(socket.getOutputStream(), StandardCharsets.UTF_8);
+        writer.write(
+            "POST /api/v1/routes HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1000000000\r\n\r\n");
+        for (int index = 1; index < 1_000_000; index++) {
+          writer.write(
+              "{\"time_ms\":0,\"device\":\"%0200d\",\"prefix\":\"::/0\",\"next_hops\":[%d]}\n"
+                  .formatted(index, index));
+        }
+      } catch (SocketException _) {
+        // Both a refusal and an exit close the connection.
+      }
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+
+    assertThat(directory.resolve("data/steps/out-of-memory"))
+        .as("record of an exhausted heap")
+        .isEmptyFile();
+  }
+
+  @Test
+  void closesTheEmbeddedRelayOnSigterm() throws Exception {
+    List<Integer> ports = findFreePorts();
+    Process node = startNode(ports);
     try (DatagramSocket socket = new DatagramSocket()) {
       while (node.isAlive() && !Files.exists(directory.resolve("data/relay/placement"))) {
         Thread.sleep(20);
@@ -113,6 +135,23 @@ class NodeExitTest {
     assertThat(directory.resolve("data/relay/status.json"))
         .content()
         .contains("\"received_datagram_count\":1,");
+  }
+
+  private Process startNode(List<Integer> ports) throws IOException {
+    Commands.runCommand(
+        0, "simulate", "tiny", "--duration", 5, "--output", directory.resolve("dataset"));
+    Path config =
+        Files.writeString(
+            directory.resolve("node.yaml"),
+            """
+        cluster_id: test
+        data_directory: data
+        topology: {devices: dataset/devices.csv, links: dataset/links.csv}
+        members: [{id: 0, http_port: %d, ingest_port: %d, peer_port: %d}]
+        relay: {listen: ["127.0.0.1:%d"]}
+        """
+                .formatted(ports.get(0), ports.get(1), ports.get(2), ports.get(3)));
+    return startJvm(Waveline.class, "node", "--config", config.toString(), "--node-id", "0");
   }
 
   private static Process startJvm(Class<?> mainClass, String... arguments) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.Forwarding;
@@ -124,6 +125,22 @@ final class RouteDerivationTest {
             "{\"time_ms\":8000,\"watermark\":true}", "{\"time_ms\":8001,\"device\":\"t1\"")
         .endsWith("{\"time_ms\":8001,\"watermark\":true}\n");
     assertThat(warnings).singleElement().asString().contains("'t1-s2' at time_ms 5000");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "link-event-burst", message = "derivations")
+  void derivesOnceForLateEventsThatTakeEffectTogether() throws IOException {
+    feed.convertEvents(openEvents("{\"time_ms\":6000,\"watermark\":true}"));
+    feed.convertEvents(
+        openEvents(DOWN_EVENT + DOWN_EVENT.replace("5000", "5001").replace("s2", "s1")));
+
+    assertThat(
+            openFeed(output.toString(UTF_8)).readThrough(7_000).getUpdates().stream()
+                .filter(update -> update.timeMs() > 6_000)
+                .map(update -> update.statedTimeMs())
+                .distinct())
+        .as("derivations")
+        .hasSize(1);
   }
 
   @Test

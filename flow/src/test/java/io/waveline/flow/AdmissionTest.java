@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.CaptureFeed;
@@ -173,6 +174,19 @@ class AdmissionTest {
 
     admission.accept(createMessage(0, 0, buildIpfixTemplate(256, 10, 4, 1, 4, 2, 4)));
     assertThat(sink.records).extracting("octets").containsExactly(1000L, 2000L, 3000L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W6", message = "octets of the record")
+  void restoredTemplateDoesNotDecodeAChangedOneOfEqualLength() {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, buildSet(256, encode(4, 7, 1000))));
+    admission.accept(createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4)));
+
+    assertThat(sink.records).as("octets of the record").extracting("octets").containsExactly(1000L);
   }
 
   @Test

@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.util.List;
@@ -27,6 +28,12 @@ class SflowDecodingTest {
 
   private final RecordingSink sink = new RecordingSink();
   private final Admission admission = new Admission(AdmissionSettings.DEFAULTS, sink);
+
+  private static void acceptDrops(Admission receiver, long... poolAndDrops) {
+    byte[] sample =
+        buildSflowStructure(1, encode(4, 1, 7, 1), encode(4, poolAndDrops), encode(4, 7, 8, 0));
+    receiver.accept(createDatagram(NOW_US, buildSflow(sample)));
+  }
 
   private static byte[] buildSampledHeader(byte[] frame) {
     return buildSflowStructure(1, encode(4, 1, 1518, 4, frame.length), frame);
@@ -121,11 +128,26 @@ class SflowDecodingTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "sflow-drops-in-a-pair", message = "dropped samples")
+  void countsDropsOnceIfOneRelayOfAPairMissedADatagram() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    List.of(admission, partner).forEach(receiver -> acceptDrops(receiver, 900, 0));
+    acceptDrops(admission, 1000, 40);
+    List.of(admission, partner).forEach(receiver -> acceptDrops(receiver, 1001, 40));
+
+    var copy = sink.messages.getLast();
+    var partnerCopy = partnerSink.messages.getLast();
+    var countedCopy = copy.compareCopies(partnerCopy) <= 0 ? copy : partnerCopy;
+    assertThat(sink.messages.get(1).getDroppedSampleCount() + countedCopy.getDroppedSampleCount())
+        .as("dropped samples")
+        .isEqualTo(40);
+  }
+
+  @Test
   void countsARiseOfDropsFromZeroOnceDespiteReordering() {
     for (long[] poolAndDrops : new long[][] {{900, 0}, {1000, 40}, {950, 0}, {1001, 40}}) {
-      byte[] sample =
-          buildSflowStructure(1, encode(4, 1, 7, 1), encode(4, poolAndDrops), encode(4, 7, 8, 0));
-      admission.accept(createDatagram(NOW_US, buildSflow(sample)));
+      acceptDrops(admission, poolAndDrops);
     }
     assertThat(sink.messages).extracting("droppedSampleCount").containsExactly(0, 40, 0, 0);
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.ClusterClient;
+import io.waveline.common.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -82,6 +83,24 @@ class StalledConnectionsTest {
           .startsWith("HTTP/1.1 400")
           .contains("\"error\"");
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W23", message = "confirmed settings")
+  void delayedRequestWithoutRevisionDoesNotRevertAConfirmedChange() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
+      socket
+          .getOutputStream()
+          .write(
+              "PUT /api/v1/settings HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n"
+                  .getBytes(UTF_8));
+      assertThat(cluster.send("PUT", "/api/v1/settings", "{\"routing_lookback_ms\":123000}").body())
+          .contains("123000");
+      socket.getOutputStream().write("Content-Length: 2\r\n\r\n{}".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+    }
+
+    assertThat(cluster.get("/api/v1/settings").body()).as("confirmed settings").contains("123000");
   }
 
   @Test

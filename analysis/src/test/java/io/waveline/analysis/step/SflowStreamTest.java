@@ -113,6 +113,18 @@ class SflowStreamTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "W5", message = "counted copies")
+  void countsNoCopyThatIsDelayedByOverADay() {
+    for (int window = 0; window < 20_000; window++) {
+      countWindow(createDatagrams(0, 1 + window, 1), List.of());
+    }
+
+    assertThat(countWindow(createDatagrams(0, 1_030, 10), List.of()))
+        .as("counted copies")
+        .isEmpty();
+  }
+
+  @Test
   void countsTwoNumberingsOfOneSubAgent() {
     countWindow(createDatagrams(0, 1, 120), List.of());
 

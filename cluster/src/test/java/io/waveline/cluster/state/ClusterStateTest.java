@@ -15,6 +15,7 @@ import io.waveline.analysis.verdict.AlarmReason;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -127,6 +128,24 @@ class ClusterStateTest {
     assertThat(apply(createCommit(1, 1))).isFalse();
     assertThat(state.getAnalysisVersion(getWindowMs(0))).isEqualTo(2);
     assertThat(state.getAnalysisVersion(getWindowMs(1))).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "cluster 11", message = "links with an event after the restore")
+  void supersedesAlarmsThatWereRaisedAfterTheBackup() {
+    apply(createCommit(1, 0));
+    Command restore = new Command.Restore(state.encodeSnapshot(), 1_000);
+    apply(createCommit(1, 1, raise("a")));
+    ClusterState restored = new ClusterState();
+
+    restored.apply(restore);
+    restored.apply(new Command.StartAttempt(1_001, new byte[] {7}));
+    assertThat(restored.apply(createCommit(1_001, 1, raise("b")))).isTrue();
+
+    assertThat(restored.getAlarms().getEntries().copyTail(0, 1))
+        .as("links with an event after the restore")
+        .map(entry -> entry.event().link())
+        .contains("a");
   }
 
   @Test
