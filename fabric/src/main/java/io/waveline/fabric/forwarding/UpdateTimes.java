@@ -58,7 +58,7 @@ final class UpdateTimes {
       long statedTimeMs = updates.getStatedTimeMs(row);
       long effectiveTimeMs = updates.timesMs.get(row);
       boolean isLatest =
-          hasEntry && statedTimeMs == mergedTimesMs[size - 1]
+          (hasEntry && statedTimeMs == mergedTimesMs[size - 1])
               ? effectiveTimeMs >= mergedEffectiveTimesMs[size - 1]
               : statedTimeMs >= (hasEntry ? mergedTimesMs[size - 1] : retainedFromMs);
       if (isLatest) {
