@@ -7,6 +7,7 @@ import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -58,8 +59,13 @@ public final class SlowPort implements Cause {
     if (fit.computeLogPosterior() < fault.fit().computeLogPosterior()) {
       return Optional.empty();
     }
-    Fit onAllPorts = fault.flows().applyHarm(fit.withScope(Scope.BOTH_DIRECTIONS));
-    return others.sumLogRatios(onAllPorts) > -UniformSlowdown.MIN_SPARED_EVIDENCE
+    ToDoubleFunction<Scope> otherEvidence =
+        scope -> others.sumLogRatios(fault.flows().applyHarm(fit.withScope(scope)));
+    // The fast flows of one direction must not outweigh a few slow flows of the other.
+    return otherEvidence.applyAsDouble(Scope.BOTH_DIRECTIONS) > -UniformSlowdown.MIN_SPARED_EVIDENCE
+            || Stream.of(Scope.UP, Scope.DOWN)
+                .mapToDouble(otherEvidence)
+                .anyMatch(evidence -> evidence >= MAX_OTHER_EVIDENCE)
         ? Optional.empty()
         : Optional.of(
             new Comparison(
