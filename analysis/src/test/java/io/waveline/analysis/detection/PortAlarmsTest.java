@@ -105,6 +105,14 @@ class PortAlarmsTest {
   }
 
   @Test
+  void namesAReducedSpeedAlthoughTheWindowsOfItsSamplesLackFlows() {
+    pollPort(3, 0);
+    speedBps /= 2;
+    fabric.isGenerated = flow -> fabric.extraMessages.isEmpty() || !flow.crosses(UPLINK);
+    assertThat(pollPort(4, 0)).containsExactly(RAISED);
+  }
+
+  @Test
   void namesErrorsThatTheSwitchRefreshesInEverySecondSample() {
     pollPort(3, 0);
     for (int sample = 0; sample < 6; sample++) {

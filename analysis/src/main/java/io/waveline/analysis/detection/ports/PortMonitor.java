@@ -28,6 +28,9 @@ public final class PortMonitor {
 
   private static final int MAX_TRACKED_PORT_COUNT = 8192;
 
+  /** The time within which a fault must be named. */
+  private static final long IDLE_PORT_TIMEOUT_MS = 120_000;
+
   /**
    * Allows for an inventory that rounds speeds. The closest Ethernet speeds are 40 and 50 Gbit/s.
    */
@@ -79,7 +82,8 @@ public final class PortMonitor {
       TrackedPort tracked = trackedPorts.get(port);
       boolean isAbnormal =
           errorCount - previousErrorCount > 0
-              || (hasReducedSpeed(reading, topology) && isActiveLink.test(port >> 1));
+              || (hasReducedSpeed(reading, topology)
+                  && (isActiveLink.test(port >> 1) || isAwaitingFlows(reading)));
       if (tracked != null && tracked.isRepeatedBy(reading)) {
         continue;
       }
@@ -112,6 +116,17 @@ public final class PortMonitor {
     trackedPorts
         .values()
         .removeIf(tracked -> endMs - tracked.latest().timeMs() > MAX_SAMPLE_AGE_MS);
+  }
+
+  /**
+   * One window of a quiet link can lack its usual flows by chance, so its port is tracked for a
+   * limited time anyway. Idle ports can take only half of the table.
+   */
+  private boolean isAwaitingFlows(PortReading reading) {
+    TrackedPort tracked = trackedPorts.get(reading.port());
+    return tracked == null || !reading.hasSameSpeed(tracked.latest())
+        ? trackedPorts.size() < MAX_TRACKED_PORT_COUNT / 2
+        : reading.timeMs() - tracked.speedSinceMs() <= IDLE_PORT_TIMEOUT_MS;
   }
 
   private void allocatePorts(int portCount) {
