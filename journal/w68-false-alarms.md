@@ -15,6 +15,8 @@ was throwaway code. A link's index in the topology is not the number in its id.
 | `slow-services:296578` | A service was slow in one pod, and one link between regions stood out by chance: 3% of its flows, on one port. `WideService` was considered only if parallel links were slow too | It is considered on any core link on which most flows stay fast | `CoreLinkCausesTest.attributesOnePortOnOneOrSeveralParallelLinksToItsService` |
 | `wrong-routes:294138` | No wrong route: an incast had 44 times the link's usual flows, and lost packets in its queue elsewhere. `SurgeFlows` allowed only a delay or a ceiling | It allows loss too, if parallel links are slow | `CoreLinkCausesTest.findsLossDuringASurgeOnParallelLinksOnlyIfOtherPortsHaveIt` |
 | [Packet sampling](packet-sampling.md) | The timeouts at the start of a bulk transfer fitted blocking, which ruled out unexported load | Under packet sampling, blocking on a core link waits for one active timeout, which delays such blackholes by as much | `PacketSamplingTest.waitsForLongFlowsOnACoreLinkAlthoughItsFlowsSeemBlocked` |
+| A changed idle timeout | The grid of waits has steps of 1.6, and that of timeouts 1.41. A constant wait between two steps fitted loss better, by an amount that grew with the sample | `ConnectionOverhead` fits its wait in steps of 1.17 | `BlockingCausesTest.attributesAnyIdleTimeoutInAnOverlayToTheHost` |
+| The same, without TCP flags | The share of new connections was taken from the outliers. Once peer groups had learned the wait, it was too low | The share is estimated again from the flows that support the fit | `BlockingCausesTest.attributesAnIdleTimeoutToTheHostAlthoughFewOfItsFlowsAreOutliers` |
 
 The wider `WideService` lost none of 77 recorded alarms for faults of core links.
 
@@ -44,7 +46,7 @@ before its end. d35e9d7 had 2 false alarms in its 1,296 events, both from bulk c
 | --- | --- | --- |
 | `second-timestamps:2390`, the expected failure | Two weak faults below slow only flows between regions, which have the border link in common. The fit is a ceiling on 30% of its flows | Test whether the slow flows of a core link come from fewer pods than its other flows |
 | Repeated pauses of a host | They fit flapping by 95 to 293 nats. The simulator silences the host, much as for a dead link | Show the ambiguity, or use the retries of the host's own connections |
-| A changed idle timeout in an overlay | `ConnectionOverhead` won for 90 s by 1 to 21 nats of 700. It lost in the windows with twice the flows, and three of those cleared its objections | The evidence grows with the sample, so it is model error. Compare an exactly constant wait |
+| An idle timeout near 1 s or above 4 s, in an overlay | It fits flapping: a retransmitted SYN takes exactly 1 s, and longer records are censored | An exact wait would also fit lost SYNs; not tried |
 | Bulk copies on core links | The queue's delay was not yet known, or below 0.15 ms, or the fit took both directions with a share of 75% | Nothing tried |
 | A bulk copy on a host link, by waiting | Waiting gave 5 of the 11 nats, and the prior against a large window 6. That prior ignores the buffer's size, although a window is about the buffer over the number of flows | Without both, most latency on host links is an advisory; see [W66](w66-latency-near-queue-delay.md) |
 | An incast with 8% loss and timeouts of 26 ms | Its sampled load was 26%, and the queue's fit jumped by 18 nats between two windows | The rival's search is unstable beside `TIMEOUT_CEILING` |

@@ -6,7 +6,10 @@ import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.detection.attribution.causes.RepairEvidence;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.LocalCoverage;
@@ -75,6 +78,23 @@ record Assessment(
 
   boolean hasObjection(Category category) {
     return findObjection().filter(other -> other.comparison().category() == category).isPresent();
+  }
+
+  /**
+   * Returns whether a slow service wins, and the other ports refute {@code harm}. A slow host or a
+   * queue leaves no flows that could.
+   */
+  boolean refutesHarm(Harm harm) {
+    if (!isCovered || !hasObjection(Category.SERVICE)) {
+      return false;
+    }
+    Alternative service = findObjection().orElseThrow();
+    FlowSelection flows = attribution.orElseThrow().fault().flows();
+    return service.computeLogOdds() < 0
+        && RepairEvidence.isRepaired(
+            FlowSelection.selectAll(flows.model())
+                .filterFlows(flow -> flow.servicePort() != service.comparison().subject()),
+            harm);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.baseline.FabricRates;
@@ -8,6 +9,7 @@ import io.waveline.analysis.detection.baseline.LearnedWindow;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.Screen;
 import io.waveline.analysis.detection.lifecycle.Lifecycle;
+import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.Explainer;
 import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
@@ -156,15 +158,13 @@ public final class Inference {
     }
   }
 
-  /**
-   * A slow service leaves flows that show the link to be healthy; a slow host or a queue does not.
-   */
   private static void applyReview(Assessment review) {
-    Objects.requireNonNull(review.getCandidate().alarm)
-        .addReview(
-            review.isCovered()
-                && review.hasObjection(Cause.Category.SERVICE)
-                && review.findObjection().orElseThrow().computeLogOdds() < 0);
+    OpenAlarm alarm = Objects.requireNonNull(review.getCandidate().alarm);
+    review
+        .attribution()
+        .filter(Attribution::isLinkFault)
+        .ifPresent(result -> alarm.setHarmIfAbsent(result.fault().fit().harm()));
+    alarm.addReview(review::refutesHarm);
   }
 
   /**
@@ -219,6 +219,7 @@ public final class Inference {
     boolean hadAlarm = candidate.alarm != null;
     lifecycle.applyConclusion(assessment.evidence(), assessment.createConclusion());
     if (!hadAlarm && candidate.alarm != null) {
+      applyReview(assessment);
       candidate.alarmReason = assessment.describeConclusion();
       candidate.alarmAlternatives = assessment.describeAlternatives();
       if (new BaselineChange(candidate, observation).isStartUpFault()) {

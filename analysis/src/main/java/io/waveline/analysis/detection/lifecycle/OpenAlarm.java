@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.lifecycle;
 
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.Observation;
@@ -11,6 +12,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ public final class OpenAlarm {
 
   private final Recovery recovery;
   private int lostReviewCount;
+
+  /** What the fault did to flows when it first won an attribution. */
+  private @Nullable Harm harm;
 
   /** Consecutive windows in which the link was withdrawn and no traffic met the fault. */
   private int drainedWindowCount;
@@ -51,9 +56,14 @@ public final class OpenAlarm {
     return recovery.isRecovering();
   }
 
-  /** Takes in a new attribution of the link's slow flows. */
-  public void addReview(boolean hasOtherCause) {
-    lostReviewCount = hasOtherCause ? lostReviewCount + 1 : 0;
+  /** Keeps only the first harm, since a later fit can include the flows of another cause. */
+  public void setHarmIfAbsent(Harm fittedHarm) {
+    harm = harm == null ? fittedHarm : harm;
+  }
+
+  /** Takes in a new attribution of the link's slow flows, which may refute the fault's harm. */
+  public void addReview(Predicate<Harm> isRefuted) {
+    lostReviewCount = harm != null && isRefuted.test(harm) ? lostReviewCount + 1 : 0;
   }
 
   /** Takes in one complete window and returns the reason to supersede the alarm, if any. */
@@ -126,6 +136,10 @@ public final class OpenAlarm {
   public void writeTo(BinaryWriter writer) {
     recovery.writeTo(writer);
     writer.writeVarLong(drainedWindowCount).writeVarLong(portFaults).writeVarLong(lostReviewCount);
+    writer.writeBoolean(harm != null);
+    if (harm != null) {
+      harm.writeTo(writer);
+    }
   }
 
   public static OpenAlarm readFrom(BinaryReader reader, int version) {
@@ -134,6 +148,7 @@ public final class OpenAlarm {
     if (version > 1) {
       alarm.portFaults = reader.readVarInt();
       alarm.lostReviewCount = reader.readVarInt();
+      alarm.harm = reader.readBoolean() ? Harm.readFrom(reader) : null;
     }
     return alarm;
   }

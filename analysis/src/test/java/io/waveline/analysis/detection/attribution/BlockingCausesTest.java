@@ -59,6 +59,30 @@ class BlockingCausesTest {
     assertCause(ConnectionOverhead.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {105, 170, 280, 430, 700, 1120})
+  void attributesAnyIdleTimeoutInAnOverlayToTheHost(double timeoutMs) {
+    link.impairFlows(flow -> flow.hasTcpFlags = false);
+    link.impairFlows(flow -> flow.isExported = flow.packets >= 3);
+    link.impairFlows(flow -> flow.isNew, flow -> flow.durationMs += timeoutMs);
+
+    assertCause(ConnectionOverhead.class);
+  }
+
+  @Test
+  void attributesAnIdleTimeoutToTheHostAlthoughFewOfItsFlowsAreOutliers() {
+    link.impairFlows(flow -> flow.canBeOutlier = flow.sizeClass < 15);
+
+    attributesAnyIdleTimeoutInAnOverlayToTheHost(560);
+  }
+
+  @Test
+  void findsLossInAnOverlay() {
+    link.impairFlows(flow -> flow.hasTcpFlags = false).impairFlows(flow -> flow.losePackets(0.05));
+
+    assertFault(Symptom.LOSS);
+  }
+
   @Test
   void findsFlappingByTheFlowsThatTheHostDidNotSend() {
     link.impairFlows(

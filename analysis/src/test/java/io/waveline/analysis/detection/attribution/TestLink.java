@@ -68,6 +68,10 @@ final class TestLink {
     double durationMs = getMedianMs(sizeClass) * Math.exp(HEALTHY_SIGMA * random.nextGaussian());
     boolean isUnanswered;
     boolean isExported = true;
+    boolean hasTcpFlags = true;
+
+    /** False stands for a peer group that has learned the flow's duration. */
+    boolean canBeOutlier = true;
 
     Flow(int index) {
       startMs = ONSET_MS + index * (NOW_MS - ONSET_MS) / FLOW_COUNT;
@@ -98,14 +102,17 @@ final class TestLink {
 
     private LinkFlow describeFlow() {
       boolean isOutlier =
-          isUnanswered || durationMs > getMedianMs(sizeClass) * Math.exp(2.4 * HEALTHY_SIGMA);
+          isUnanswered
+              || (canBeOutlier
+                  && durationMs > getMedianMs(sizeClass) * Math.exp(2.4 * HEALTHY_SIGMA));
       int hostTraits =
           (isUpward ? LinkFlow.SENT_BY_HOST | LinkFlow.ACKS_DOWN : LinkFlow.ACKS_UP)
               | (isServed ? LinkFlow.SERVED_BY_HOST : 0);
+      int connectionTrait = isNew ? LinkFlow.NEW_CONNECTION : LinkFlow.REUSED_CONNECTION;
       int traits =
           (isUpward ? LinkFlow.DATA_UP : LinkFlow.DATA_DOWN)
               | (isHostLink ? hostTraits : 0)
-              | (isNew ? LinkFlow.NEW_CONNECTION : LinkFlow.REUSED_CONNECTION)
+              | (hasTcpFlags ? connectionTrait : 0)
               | (isUnanswered ? LinkFlow.UNANSWERED : 0)
               | (isOutlier ? LinkFlow.OUTLIER : 0);
       return new LinkFlow(

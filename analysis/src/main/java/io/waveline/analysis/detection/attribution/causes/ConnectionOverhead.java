@@ -1,16 +1,20 @@
 package io.waveline.analysis.detection.attribution.causes;
 
 import static io.waveline.analysis.detection.attribution.model.Parameter.CONSTANT_WAIT;
+import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_CORRECTION;
 import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
 
 import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Each connection of a host lasts longer by one wait, whatever its size: a proxy closes it only
@@ -32,15 +36,18 @@ public final class ConnectionOverhead implements Cause {
   /** The cost of estimating one service's share of new connections. */
   private static final double SERVICE_SHARE_EVIDENCE = 1;
 
+  /** A flow counts as having waited from this evidence on, in nats. */
+  private static final double MIN_FLOW_EVIDENCE = 1;
+
   private static final Mechanism WAIT =
       LinkFault.addModelError(
           Mechanism.create(Scope.BOTH_DIRECTIONS, Scope.HOST_AS_SERVER, Scope.HOST_AS_CLIENT)
               .withRequired(WAIT_MS)
               .withOptional(CONSTANT_WAIT)
+              .withOptional(WAIT_CORRECTION)
               .withPrior(
                   harm ->
-                      harm.getValue(CONSTANT_WAIT) > 0
-                              && harm.getValue(WAIT_MS) < MIN_IDLE_TIMEOUT_MS
+                      harm.getValue(CONSTANT_WAIT) > 0 && harm.getWaitMs() < MIN_IDLE_TIMEOUT_MS
                           ? -SHORT_CONSTANT_EVIDENCE
                           : 0));
 
@@ -60,24 +67,7 @@ public final class ConnectionOverhead implements Cause {
     if (!suspect.isHostLink() || flows.stream().noneMatch(LinkFlow::mayContainHandshake)) {
       return Optional.empty();
     }
-    Map<Integer, Double> newShares =
-        flows.stream()
-            .filter(ConnectionOverhead::mayBeUnflaggedConnection)
-            .collect(
-                Collectors.groupingBy(
-                    LinkFlow::getService,
-                    Collectors.collectingAndThen(
-                        Collectors.toList(), ConnectionOverhead::estimateNewShare)));
-    Fit fit =
-        fault
-            .flows()
-            .scaleExposures(
-                flow ->
-                    mayBeUnflaggedConnection(flow)
-                        ? newShares.getOrDefault(flow.getService(), 0.0)
-                        : flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 1 : 0)
-            .fitMechanism(WAIT)
-            .addLogPrior(-SERVICE_SHARE_EVIDENCE * newShares.size());
+    Fit fit = fitWait(fault.flows());
     double evidence = fault.compareWith(fit);
     return Optional.of(
         new Comparison(
@@ -86,7 +76,7 @@ public final class ConnectionOverhead implements Cause {
             isRuledOut(evidence)
                 ? "it would spare open connections, and not depend on a flow's size"
                 : "new connections last about %s ms longer, whatever their size"
-                    .formatted(Figures.formatNumber(fit.harm().getValue(WAIT_MS)))));
+                    .formatted(Figures.formatNumber(fit.harm().getWaitMs()))));
   }
 
   private static boolean mayBeUnflaggedConnection(LinkFlow flow) {
@@ -95,9 +85,42 @@ public final class ConnectionOverhead implements Cause {
         && flow.dataPackets() >= MIN_CONNECTION_PACKETS;
   }
 
-  /** Of a service's flows without TCP flags, as many are taken to be new as are outliers. */
-  private static double estimateNewShare(List<LinkFlow> flows) {
-    return (0.5 + (double) flows.stream().filter(flow -> flow.hasTrait(LinkFlow.OUTLIER)).count())
-        / flows.stream().mapToDouble(LinkFlow::getSampleWeight).reduce(1, Double::sum);
+  /**
+   * A peer group can learn the wait, and its flows then cease to be outliers. The new connections
+   * are therefore counted again as the flows that support the first fit.
+   */
+  private static Fit fitWait(FlowSelection flows) {
+    Fit first =
+        fitWait(flows, index -> flows.model().getFlows().get(index).hasTrait(LinkFlow.OUTLIER));
+    return flows.listFlows().stream().noneMatch(ConnectionOverhead::mayBeUnflaggedConnection)
+        ? first
+        : Fit.selectBest(
+            Stream.of(
+                first, fitWait(flows, index -> first.logRatios()[index] > MIN_FLOW_EVIDENCE)));
+  }
+
+  /**
+   * Of a service's flows without TCP flags, as many are taken to be new as satisfy {@code isSlow}.
+   */
+  private static Fit fitWait(FlowSelection flows, IntPredicate isSlow) {
+    Map<Integer, Double> slowWeights = new HashMap<>();
+    Map<Integer, Double> totalWeights = new HashMap<>();
+    for (int index : flows.indexes()) {
+      LinkFlow flow = flows.model().getFlows().get(index);
+      if (mayBeUnflaggedConnection(flow)) {
+        double weight = flow.getSampleWeight();
+        slowWeights.merge(flow.getService(), isSlow.test(index) ? weight : 0, Double::sum);
+        totalWeights.merge(flow.getService(), weight, Double::sum);
+      }
+    }
+    return flows
+        .scaleExposures(
+            flow ->
+                mayBeUnflaggedConnection(flow)
+                    ? (0.5 + slowWeights.getOrDefault(flow.getService(), 0.0))
+                        / (1 + totalWeights.getOrDefault(flow.getService(), 0.0))
+                    : flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 1 : 0)
+        .fitMechanism(WAIT)
+        .addLogPrior(-SERVICE_SHARE_EVIDENCE * totalWeights.size());
   }
 }

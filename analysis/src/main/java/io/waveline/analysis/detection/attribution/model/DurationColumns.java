@@ -3,7 +3,6 @@ package io.waveline.analysis.detection.attribution.model;
 import static io.waveline.analysis.detection.attribution.model.Parameter.CONSTANT_WAIT;
 import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
 import static io.waveline.analysis.detection.attribution.model.Parameter.SPARES_PACED;
-import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS;
 
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
@@ -73,7 +72,7 @@ final class DurationColumns {
 
   /** Returns the durations under the factor and the wait of {@code harm}. */
   float[] createSlowed(Harm harm) {
-    float waitMs = (float) harm.getValue(WAIT_MS);
+    float waitMs = (float) harm.getWaitMs();
     float factor = (float) harm.getValue(FACTOR);
     if (waitMs > 0) {
       Spread spread = harm.getValue(CONSTANT_WAIT) > 0 ? Spread.NARROW : Spread.WIDE;

@@ -8,6 +8,7 @@ import static io.waveline.analysis.detection.attribution.model.DurationColumns.T
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -160,6 +161,14 @@ public final class FlowModel {
     return logScale;
   }
 
+  /** Returns the log-likelihood ratio of {@code harm} if it is active throughout. */
+  double computeSteadyLogRatio(Harm harm, FlowSelection selection) {
+    ActiveHarm active = new ActiveHarm(harm);
+    return Arrays.stream(selection.indexes())
+        .mapToDouble(flow -> FastLog.log(active.computeRatio(flow, selection.exposures()[flow])))
+        .reduce(0, Double::sum);
+  }
+
   /**
    * Returns the durations under the blocking, the delay, or the factor and wait of {@code harm}.
    */
@@ -178,6 +187,7 @@ public final class FlowModel {
             Parameter.SPARES_PACED,
             Parameter.NARROW_FACTOR,
             Parameter.WAIT_MS,
+            Parameter.WAIT_CORRECTION,
             Parameter.CONSTANT_WAIT),
         this::createSlowed);
   }

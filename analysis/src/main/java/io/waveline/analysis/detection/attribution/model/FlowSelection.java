@@ -86,6 +86,11 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
     return createFit(fit.harm(), fit.logPrior());
   }
 
+  /** Returns the evidence for {@code harm} without an onset or an end, which fast flows oppose. */
+  public double computeSteadyEvidence(Harm harm) {
+    return model.computeSteadyLogRatio(harm, this);
+  }
+
   /** Returns whether the flows have far more outliers than healthy flows have. */
   public boolean hasExcessOutliers() {
     List<LinkFlow> flows = listFlows();

@@ -1,5 +1,7 @@
 package io.waveline.analysis.detection.attribution.model;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -9,7 +11,7 @@ import java.util.stream.Collectors;
  *
  * @param indexes the index of each parameter's value
  */
-@SuppressWarnings("EnumOrdinal") // The indexes are never stored.
+@SuppressWarnings("EnumOrdinal") // Ordinals are never stored.
 public record Harm(Scope scope, IntList indexes) {
   public static final Harm NONE =
       new Harm(Scope.BOTH_DIRECTIONS, IntList.of(new int[Parameter.values().length]));
@@ -21,6 +23,10 @@ public record Harm(Scope scope, IntList indexes) {
   /** Returns the factor by which the ceiling is lower on the longest paths than on the shortest. */
   public double getDistanceFactor() {
     return getValue(Parameter.REMOTE_ROUND_TRIP) / getValue(Parameter.RACK_ROUND_TRIP);
+  }
+
+  public double getWaitMs() {
+    return getValue(Parameter.WAIT_MS) * getValue(Parameter.WAIT_CORRECTION);
   }
 
   public boolean hasTimeoutCeiling() {
@@ -62,6 +68,29 @@ public record Harm(Scope scope, IntList indexes) {
       selected[parameter.ordinal()] = indexes.getInt(parameter.ordinal());
     }
     return new Harm(NONE.scope, IntList.of(selected));
+  }
+
+  /** Writes names and values, so that parameters and their grids can change. */
+  public void writeTo(BinaryWriter writer) {
+    writer
+        .writeString(scope.name())
+        .writeList(
+            Arrays.stream(Parameter.values()).filter(parameter -> getIndex(parameter) > 0).toList(),
+            (parameter, _) ->
+                writer.writeString(parameter.name()).writeFloat((float) getValue(parameter)));
+  }
+
+  public static Harm readFrom(BinaryReader reader) {
+    Harm harm = NONE.withScope(Scope.valueOf(reader.readString()));
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      Parameter parameter = Parameter.valueOf(reader.readString());
+      harm =
+          harm.withIndex(
+              parameter,
+              parameter.findNearestIndex(
+                  parameter.findIndexes(0, Double.MAX_VALUE), reader.readFloat()));
+    }
+    return harm;
   }
 
   @Override

@@ -21,6 +21,7 @@ final class HarmSearch {
           List.of(Parameter.HANDSHAKE_ROUNDS, Parameter.DELAY_MS),
           List.of(Parameter.REQUEST_ROUNDS, Parameter.DELAY_MS),
           List.of(Parameter.FIRST_ROUND_PACKETS, Parameter.DELAY_MS),
+          List.of(Parameter.WAIT_MS, Parameter.WAIT_CORRECTION),
           List.of(Parameter.TIMEOUT_GROWTH, Parameter.TIMEOUT_RATE));
 
   private final Mechanism mechanism;
@@ -129,13 +130,7 @@ final class HarmSearch {
         Harm.NONE.withScope(mechanism.scopes.contains(scope) ? scope : mechanism.scopes.getFirst());
     for (Range range : mechanism.ranges) {
       double target = targets.applyAsDouble(range.parameter());
-      int nearest = range.indexes()[0];
-      for (int index : range.indexes()) {
-        if (Math.abs(range.parameter().getValue(index) - target)
-            < Math.abs(range.parameter().getValue(nearest) - target)) {
-          nearest = index;
-        }
-      }
+      int nearest = range.parameter().findNearestIndex(range.indexes(), target);
       harm = harm.withIndex(range.parameter(), nearest);
     }
     return harm;

@@ -53,6 +53,12 @@ public enum Parameter {
   /** The time that is added once to each flow. */
   WAIT_MS(createGrid(0, 0.3, 10_000, 1.6)),
 
+  /**
+   * A factor on {@link #WAIT_MS} that fills the steps of its grid. A constant wait between two
+   * steps would otherwise fit {@link #TIMEOUT_MS} better, by an amount that grows with the flows.
+   */
+  WAIT_CORRECTION(1, 1.17, 1.37),
+
   /** 1 if {@link #WAIT_MS} is nearly constant, and 0 if it varies over a factor of ten. */
   CONSTANT_WAIT(0, 1),
 
@@ -121,6 +127,17 @@ public enum Parameter {
     return IntStream.range(0, grid.length)
         .filter(index -> grid[index] >= minimum && grid[index] <= maximum)
         .toArray();
+  }
+
+  /** Returns the first of {@code indexes} whose value is nearest to {@code target}. */
+  int findNearestIndex(int[] indexes, double target) {
+    int nearest = indexes[0];
+    for (int index : indexes) {
+      if (Math.abs(grid[index] - target) < Math.abs(grid[nearest] - target)) {
+        nearest = index;
+      }
+    }
+    return nearest;
   }
 
   private static double[] createGrid(double neutral, double first, double limit, double ratio) {

@@ -1,0 +1,54 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.slowFlows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.TestFabric.Flow;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The main service of a host becomes slow while its link has an alarm for a weaker fault. */
+class AlarmReviewTest {
+  private static final int HOST = 20;
+  private static final Consumer<Flow> PARTIAL_BLACKHOLE =
+      flow -> flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 14 == 0;
+  private static final Consumer<Flow> SLOW_SERVICE =
+      slowFlows(flow -> flow.hasHost(HOST) && flow.key.destinationPort() == 80);
+
+  private final TestFabric fabric = new TestFabric();
+
+  @BeforeEach
+  void raiseAlarm() {
+    fabric.destinationPorts = new int[] {80, 80, 80, 2049};
+    fabric.runWindows(30, HEALTHY).runWindows(20, PARTIAL_BLACKHOLE);
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  @Test
+  void keepsTheAlarmWhileTheFaultHurtsOtherPorts() {
+    fabric.runWindows(50, SLOW_SERVICE.andThen(PARTIAL_BLACKHOLE));
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  @Test
+  void keepsTheAlarmIfOtherPortsHaveTooFewFlowsToShowTheFault() {
+    fabric.isGenerated =
+        flow ->
+            !flow.hasHost(HOST)
+                || flow.key.destinationPort() == 80
+                || flow.key.sourcePort() % 14 == 1;
+    fabric.runWindows(50, SLOW_SERVICE.andThen(PARTIAL_BLACKHOLE));
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  @Test
+  void endsTheAlarmOnceOtherPortsShowTheRepair() {
+    fabric.runWindows(50, SLOW_SERVICE);
+
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised", "host20 RELOCALIZED");
+  }
+}
