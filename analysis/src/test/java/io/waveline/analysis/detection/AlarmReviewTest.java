@@ -12,23 +12,25 @@ import org.junit.jupiter.api.Test;
 /** The main service of a host becomes slow while its link has an alarm for a weaker fault. */
 class AlarmReviewTest {
   private static final int HOST = 20;
-  private static final Consumer<Flow> PARTIAL_BLACKHOLE =
-      flow -> flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 14 == 0;
   private static final Consumer<Flow> SLOW_SERVICE =
       slowFlows(flow -> flow.hasHost(HOST) && flow.key.destinationPort() == 80);
 
   private final TestFabric fabric = new TestFabric();
 
+  private static void blockSomeFlows(Flow flow) {
+    flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 14 == 0;
+  }
+
   @BeforeEach
   void raiseAlarm() {
     fabric.destinationPorts = new int[] {80, 80, 80, 2049};
-    fabric.runWindows(30, HEALTHY).runWindows(20, PARTIAL_BLACKHOLE);
+    fabric.runWindows(30, HEALTHY).runWindows(20, AlarmReviewTest::blockSomeFlows);
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
   }
 
   @Test
   void keepsTheAlarmWhileTheFaultHurtsOtherPorts() {
-    fabric.runWindows(50, SLOW_SERVICE.andThen(PARTIAL_BLACKHOLE));
+    fabric.runWindows(50, SLOW_SERVICE.andThen(AlarmReviewTest::blockSomeFlows));
 
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
   }
@@ -40,7 +42,7 @@ class AlarmReviewTest {
             !flow.hasHost(HOST)
                 || flow.key.destinationPort() == 80
                 || flow.key.sourcePort() % 14 == 1;
-    fabric.runWindows(50, SLOW_SERVICE.andThen(PARTIAL_BLACKHOLE));
+    fabric.runWindows(50, SLOW_SERVICE.andThen(AlarmReviewTest::blockSomeFlows));
 
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
   }

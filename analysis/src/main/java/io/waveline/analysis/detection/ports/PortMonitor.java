@@ -124,7 +124,7 @@ public final class PortMonitor {
    */
   private boolean isAwaitingFlows(PortReading reading) {
     TrackedPort tracked = trackedPorts.get(reading.port());
-    return tracked == null || !reading.hasSameSpeed(tracked.latest())
+    return (tracked == null || !reading.hasSameSpeed(tracked.latest()))
         ? trackedPorts.size() < MAX_TRACKED_PORT_COUNT / 2
         : reading.timeMs() - tracked.speedSinceMs() <= IDLE_PORT_TIMEOUT_MS;
   }
