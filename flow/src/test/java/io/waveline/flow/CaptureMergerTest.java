@@ -167,4 +167,11 @@ class CaptureMergerTest {
     assertThatThrownBy(() -> readFile(pcapng))
         .hasMessageContaining("byte 76: corrupt block length");
   }
+
+  @Test
+  void readsAPacketWhoseOriginalLengthOmitsAVlanTag() throws IOException {
+    byte[] pcap = buildPcap(1, FRAME, FRAME);
+    pcap[24 + 15] -= 4;
+    assertThat(readFile(pcap)).hasSize(2);
+  }
 }

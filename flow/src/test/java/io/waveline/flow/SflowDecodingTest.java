@@ -151,4 +151,32 @@ class SflowDecodingTest {
     }
     assertThat(sink.messages).extracting("droppedSampleCount").containsExactly(0, 40, 0, 0);
   }
+
+  @Test
+  void countsASharedDropCounterOnceBesideASourceWithoutDrops() {
+    for (long[] sourceAndDrops :
+        new long[][] {{1, 500}, {2, 500}, {3, 0}, {1, 540}, {3, 0}, {2, 540}}) {
+      byte[] sample =
+          buildSflowStructure(
+              1, encode(4, 1, sourceAndDrops[0], 1, 900, sourceAndDrops[1], 7, 8, 0));
+      admission.accept(createDatagram(NOW_US, buildSflow(sample)));
+    }
+    assertThat(sink.messages).extracting("droppedSampleCount").containsExactly(0, 0, 0, 40, 0, 0);
+  }
+
+  @Test
+  void readsSamplesWithoutXdrPadding() {
+    byte[] frame = buildEthernet(0x0800, buildIpv4(6, 0, TCP_HEADER));
+    assertThat(frame.length % 4).isNotZero();
+    byte[] body =
+        concat(
+            encode(4, 1, 0, 4096, 0, 0, 7, 8, 2),
+            encode(4, 1, 16 + frame.length, 1, 1518, 4, frame.length),
+            frame,
+            buildSflowStructure(1001, new byte[16]));
+    byte[] unpadded = concat(encode(4, 1, body.length), body);
+    byte[] padded = buildSample(8, buildSampledHeader(frame));
+    admission.accept(createDatagram(NOW_US, buildSflow(unpadded, padded, unpadded)));
+    assertThat(sink.records).extracting("sourcePort").containsExactly(5000, 5000, 5000);
+  }
 }

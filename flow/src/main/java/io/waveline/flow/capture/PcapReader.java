@@ -11,6 +11,9 @@ final class PcapReader extends FrameReader {
   private static final int MICROSECOND_MAGIC = 0xa1b2c3d4;
   private static final int NANOSECOND_MAGIC = 0xa1b23c4d;
 
+  /** The original length may omit a cooked header or VLAN tags that the capture tool inserted. */
+  private static final int MAX_INSERTED_BYTES = 28;
+
   private final boolean hasNanoseconds;
 
   PcapReader(FileBuffer input, Consumer<String> warnings) {
@@ -42,7 +45,7 @@ final class PcapReader extends FrameReader {
     int originalLength = getInt(12);
     if (frameLength < 0
         || frameLength > MAX_BLOCK_BYTES
-        || (originalLength > 0 && frameLength > originalLength)) {
+        || (originalLength > 0 && frameLength - originalLength > MAX_INSERTED_BYTES)) {
       throw createError("corrupt packet length " + Integer.toUnsignedString(frameLength));
     }
     if (!requestBlock(RECORD_HEADER_LENGTH + frameLength)) {

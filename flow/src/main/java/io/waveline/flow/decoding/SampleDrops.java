@@ -31,6 +31,10 @@ final class SampleDrops {
     }
     long present = (long) drops << Integer.SIZE | Integer.toUnsignedLong(samplePool);
     counters.put(sourceKey, present);
+    if (drops == 0) {
+      // This source may not share the counter of the agent's other sources.
+      return 0;
+    }
     int agentDropCount = drops - (int) (counters.put(agentKey, present) >> Integer.SIZE);
     if (previous == ABSENT || dropCount <= 0) {
       return 0;

@@ -44,6 +44,8 @@ final class Sflow5Decoder {
   private byte[] data = {};
   private int position;
   private int limit;
+  private int sampleOffset;
+  private boolean isSamplePadded;
 
   Sflow5Decoder(FlowMessageWriter writer) {
     this.writer = writer;
@@ -82,6 +84,10 @@ final class Sflow5Decoder {
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
       int outerLimit = limit;
       int type = enterStructure();
+      sampleOffset = position;
+      // A standard sample consists of words and records, so its length includes their padding.
+      isSamplePadded =
+          type < FLOW_SAMPLE || type > EXPANDED_COUNTER_SAMPLE || (limit - position) % 4 == 0;
       if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
         readFlowSample(type == EXPANDED_FLOW_SAMPLE);
         writer.addRecord(record);
@@ -240,7 +246,7 @@ final class Sflow5Decoder {
 
   /** XDR pads a structure to a multiple of 4 bytes, which its length need not include. */
   private void leaveStructure(int outerLimit) {
-    position = Math.min(outerLimit, limit + ((datagram.offset - limit) & 3));
+    position = isSamplePadded ? Math.min(outerLimit, limit + ((sampleOffset - limit) & 3)) : limit;
     limit = outerLimit;
   }
 
