@@ -215,6 +215,37 @@ class FeedDeliveryTest {
   }
 
   @Test
+  void repeatsAResolutionAfterAnAlertmanagerRestart() throws Exception {
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    Process alertmanager = startAlertmanager(address);
+    try (TestCluster cluster = createCluster(address).start(0)) {
+      cluster.publishWindow(0, raise("core1"), raise(ODD_LINK));
+      waitUntil(
+          () ->
+              cluster
+                  .getNode(0)
+                  .query(analyzer -> analyzer.getState().getDeliveryCursor("pager/start") > 0));
+      cluster.publishWindow(1, recover("core1"));
+      waitUntil(
+          () -> cluster.get("/metrics").body().contains("pending_events{receiver=\"pager\"} 0.0"));
+      cluster.stopNode(0);
+      alertmanager.destroyForcibly().waitFor();
+      alertmanager = startAlertmanager(address);
+      cluster.start(0);
+
+      waitUntil(() -> listFiringEvents(cluster, address).size() == 1);
+      waitUntil(
+          () ->
+              cluster
+                  .send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics")))
+                  .body()
+                  .contains("alerts_received_total{status=\"resolved\",version=\"v2\"} 1\n"));
+    } finally {
+      alertmanager.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void alertmanagerFiresExactlyTheOpenAlarms() throws Exception {
     String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
     Process alertmanager = startAlertmanager(address);

@@ -1,5 +1,6 @@
 package io.waveline.server.delivery;
 
+import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
@@ -14,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Sends one feed to one receiver while this node is the leader.
@@ -31,6 +33,7 @@ public final class FeedDelivery implements Closeable {
   private final String clusterId;
   private final DeliveryLoop loop;
   private final StaleAlertResolver resolver;
+  private final RestartDetector restartDetector;
   private boolean hasUnverifiedEvents;
   private long nextRefreshNs = System.nanoTime();
 
@@ -43,6 +46,7 @@ public final class FeedDelivery implements Closeable {
     this.feed = feed;
     this.clusterId = clusterId;
     loop = new DeliveryLoop(receiver, this::deliverNext);
+    restartDetector = new RestartDetector(node, receiver, getCursorKey());
     resolver =
         new StaleAlertResolver(
             node,
@@ -128,12 +132,35 @@ public final class FeedDelivery implements Closeable {
       nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
     }
     if (isRefreshDue || hasUnverifiedEvents) {
+      restartDetector.checkRestart(client, () -> repeatRecentEvents(client, openEvents));
       resolver.resolveStaleAlerts(client);
       hasUnverifiedEvents = false;
     }
   }
 
+  /** Without {@code openEvents}, Alertmanager would report their group as resolved. */
+  private void repeatRecentEvents(HttpClient client, List<FeedEvent> openEvents)
+      throws IOException, InterruptedException {
+    long afterOffset =
+        node.query(
+            analyzer -> {
+              FeedOffsets offsets = feed.getOffsets(analyzer.getState());
+              return offsets.getOffset(offsets.getEventCount() - MAX_EVENTS_PER_REQUEST - 1);
+            });
+    List<FeedEvent> supersessions =
+        feed.loadEvents(node, afterOffset, MAX_EVENTS_PER_REQUEST).stream()
+            .filter(event -> event.type() == AlarmEvent.Type.SUPERSEDED)
+            .toList();
+    if (!supersessions.isEmpty()) {
+      sendEvents(client, Stream.concat(openEvents.stream(), supersessions.stream()).toList());
+    }
+  }
+
   private List<Map<String, String>> listOpenLabels(ClusterState state) {
+    if (countPendingEvents(state) > 0) {
+      // An empty label set matches every alert, so a pending supersession is not sent twice.
+      return List.of(Map.of());
+    }
     return feed.getOpenEvents(state).stream()
         .map(event -> Alert.createLabels(event, clusterId))
         .toList();

@@ -32,6 +32,7 @@ public final class MonitoringDelivery implements Closeable {
   private final String cursorKey;
   private final String targetCursorKey;
   private final StaleAlertResolver resolver;
+  private final RestartDetector restartDetector;
   private final StatusFilter filter = new StatusFilter();
   private final DeliveryLoop loop;
   private long nextRefreshNs = System.nanoTime();
@@ -45,6 +46,7 @@ public final class MonitoringDelivery implements Closeable {
     this.clusterId = clusterId;
     cursorKey = receiver.getName() + "/monitoring";
     targetCursorKey = cursorKey + "/target";
+    restartDetector = new RestartDetector(node, receiver, cursorKey);
     resolver =
         new StaleAlertResolver(
             node, receiver, clusterId, Alert.MONITORING_NAME, this::listOpenLabels);
@@ -98,6 +100,17 @@ public final class MonitoringDelivery implements Closeable {
       receiver.post(client, new WebhookBody(clusterId, List.of(), List.of(), monitoring));
       return;
     }
+    postAlerts(client, monitoring, alertStatuses);
+    if (node.query(analyzer -> getTargetCursor(analyzer.getState()) > 0)) {
+      restartDetector.checkRestart(client, () -> postAlerts(client, monitoring, STATUSES));
+    }
+    resolver.resolveStaleAlerts(client);
+    nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
+  }
+
+  private void postAlerts(
+      HttpClient client, Monitoring monitoring, List<Monitoring.Status> alertStatuses)
+      throws IOException, InterruptedException {
     Instant now = Instant.now();
     List<Alert> alerts =
         selectGapStatuses(alertStatuses)
@@ -109,8 +122,6 @@ public final class MonitoringDelivery implements Closeable {
     if (!alerts.isEmpty()) {
       receiver.post(client, alerts);
     }
-    resolver.resolveStaleAlerts(client);
-    nextRefreshNs = System.nanoTime() + DeliveryLoop.REFRESH_PERIOD.toNanos();
   }
 
   private List<Map<String, String>> listOpenLabels(ClusterState state) {

@@ -106,7 +106,16 @@ public final class Receiver {
   /** Returns Alertmanager's unresolved alerts, including the silenced and inhibited ones. */
   JsonNode fetchFiringAlerts(HttpClient client, String alertName)
       throws IOException, InterruptedException {
-    URI url = URI.create(getTargetUrl(config) + "?filter=alertname%3D" + alertName);
+    return fetchJson(client, URI.create(getTargetUrl(config) + "?filter=alertname%3D" + alertName));
+  }
+
+  /** Returns the start time of Alertmanager's process, which its API calls {@code uptime}. */
+  long fetchStartTimeMs(HttpClient client) throws IOException, InterruptedException {
+    JsonNode status = fetchJson(client, getTargetUrl(config).resolve("status"));
+    return Instant.parse(status.path("uptime").asString("")).toEpochMilli();
+  }
+
+  private JsonNode fetchJson(HttpClient client, URI url) throws IOException, InterruptedException {
     HttpRequest request = requestTemplate.copy().uri(url).GET().build();
     return Json.MAPPER.readTree(
         sendRequest(client, request, HttpResponse.BodyHandlers.ofByteArray()).orElse(new byte[0]));

@@ -19,6 +19,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -84,6 +85,49 @@ class MonitoringDeliveryTest {
       assertThat(statuses).containsExactly("degraded[local_coverage]", "ok[unrouted_links]");
     } finally {
       webhook.stop(0);
+    }
+  }
+
+  @Test
+  void repeatsResolutionsOnceForEachAlertmanagerRestart() throws Exception {
+    List<Boolean> firingStates = new CopyOnWriteArrayList<>();
+    AtomicInteger startMinute = new AtomicInteger(10);
+    HttpServer alertmanager =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              Json.MAPPER
+                  .readTree(exchange.getRequestBody())
+                  .valueStream()
+                  .filter(alert -> alert.at("/labels/severity").asString().equals("critical"))
+                  .forEach(alert -> firingStates.add(alert.has("startsAt")));
+              exchange.sendResponseHeaders(200, 0);
+              Json.MAPPER.writeValue(
+                  exchange.getResponseBody(),
+                  exchange.getRequestURI().getPath().equals("/prefix/api/v2/status")
+                      ? Map.of("uptime", "2027-01-08T04:" + startMinute + ":00.000+01:00")
+                      : List.of());
+              exchange.close();
+            });
+    alertmanager.start();
+    String receivers =
+        "receivers: [{name: pager, type: alertmanager, monitoring: false, url: 'http://127.0.0.1:%d/prefix'}]"
+            .formatted(alertmanager.getAddress().getPort());
+    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+      takeSamples(cluster, 7);
+      cluster.publishWindow(0, createDetails("unrouted_links"));
+      takeSamples(cluster, 7);
+      takeSamples(cluster, 1);
+      assertThat(firingStates).containsExactly(true, false);
+
+      startMinute.incrementAndGet();
+      takeSamples(cluster, 1);
+      takeSamples(cluster, 1);
+      assertThat(firingStates).containsExactly(true, false, false);
+    } finally {
+      alertmanager.stop(0);
     }
   }
 
