@@ -35,7 +35,7 @@ public final class PublicationTracker {
 
   /** Returns the median of the wall clocks of this node and a few peers. */
   public long getClusterTimeMs() {
-    return analyzer.getStateLog().getClocks().estimateMedianMs();
+    return analyzer.getStateLog().getClocks().estimateMedianMs(nextWindowStartMs);
   }
 
   /** Returns the time since the latest publication. Requires a published window. */

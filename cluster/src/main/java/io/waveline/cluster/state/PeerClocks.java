@@ -63,8 +63,11 @@ public final class PeerClocks {
     }
   }
 
-  /** Returns the median time of this node's clock and those that were sampled recently. */
-  public long estimateMedianMs() {
+  /**
+   * Returns the median time of this node's clock and those that were sampled recently. Of the two
+   * middle times of an even count, it is the one nearer to {@code referenceMs}.
+   */
+  public long estimateMedianMs(long referenceMs) {
     long nowMs = loop.getMonotonicMs();
     long[] timesMs =
         LongStream.concat(
@@ -74,7 +77,9 @@ public final class PeerClocks {
                     .mapToLong(sample -> sample.wallClockMs() + nowMs - sample.requestedMs()))
             .sorted()
             .toArray();
-    return timesMs[timesMs.length / 2];
+    long lowerMs = timesMs[(timesMs.length - 1) / 2];
+    long upperMs = timesMs[timesMs.length / 2];
+    return referenceMs > (lowerMs + upperMs) / 2 ? upperMs : lowerMs;
   }
 
   /**

@@ -80,6 +80,21 @@ class StateRecoveryTest {
     commit(new Command.StartAttempt(1, new byte[0]));
   }
 
+  @ParameterizedTest
+  @CsvSource({"7200000", "-7200000"})
+  void referenceTimeSelectsTheMedianOfTwoClocks(long offsetMs) {
+    getMachine(2).kill();
+    long referenceMs = nodes[0].stateLog().getClocks().estimateMedianMs(0);
+    getMachine(1).jumpWallClock(offsetMs);
+    for (int id = 0; id < 2; id++) {
+      PeerClocks clocks = nodes[id].stateLog().getClocks();
+      simulation.runFor(2_000);
+      clocks.requestSamples();
+      simulation.runFor(2_000);
+      assertThat(clocks.estimateMedianMs(referenceMs) - referenceMs).isBetween(0L, 10_000L);
+    }
+  }
+
   @Test
   void nodeWithAnEmptyDiskRestoresAllHistoryAfterAPowerLoss() throws IOException {
     getMachine(2).kill();
