@@ -68,10 +68,8 @@ final class ExplainCommand implements Callable<Integer> {
   /** Returns a {@link LinkStatus} or a {@link DeviceView}. A link's id takes precedence. */
   private Object loadStatus(ClusterClient client) throws IOException {
     String query = "?query=" + ApiPaths.encodeText(subject);
-    List<String> linkIds =
-        client.getJsonLines("/api/v1/links" + query, LinkView.class).stream()
-            .map(LinkView::id)
-            .toList();
+    List<LinkView> links = client.getJsonLines("/api/v1/links" + query, LinkView.class);
+    List<String> linkIds = links.stream().map(LinkView::id).toList();
     if (linkIds.contains(subject)) {
       return client.getJson(ApiPaths.getLinkPath(subject), LinkStatus.class);
     }
@@ -86,6 +84,7 @@ final class ExplainCommand implements Callable<Integer> {
     }
     // Only a port or an IPv6 address has several spellings; any other match is of another name.
     if (!subject.equalsIgnoreCase(linkIds.getFirst())
+        && links.stream().noneMatch(this::hasSubjectInterface)
         && !subject.contains(" ")
         && !subject.contains(":")) {
       throw new InvalidInputException(
@@ -97,6 +96,11 @@ final class ExplainCommand implements Callable<Integer> {
           "'%s' matches several links, such as %s".formatted(subject, String.join(", ", linkIds)));
     }
     return client.getJson(ApiPaths.getLinkPath(linkIds.getFirst()), LinkStatus.class);
+  }
+
+  private boolean hasSubjectInterface(LinkView link) {
+    return subject.equalsIgnoreCase(link.a().interfaceName())
+        || subject.equalsIgnoreCase(link.b().interfaceName());
   }
 
   private void printDevice(FieldList fields, DeviceView device) {

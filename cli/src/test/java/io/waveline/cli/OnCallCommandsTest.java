@@ -42,6 +42,9 @@ class OnCallCommandsTest {
           dataset.resolve("links.csv"),
           "(?m)^" + link + ",",
           '"' + ODD_LINK.replace("\"", "\"\"") + "\",");
+      replaceText(dataset.resolve("links.csv"), "speed_gbps", "$0,b_interface");
+      replaceText(dataset.resolve("links.csv"), "(?m)^L2,.*", "$0,Ethernet9/99");
+      replaceText(dataset.resolve("links.csv"), "(?m)^L[34]0,.*", "$0,Ethernet1/1");
       String target = "--cluster=" + cluster.start(1, dataset);
       assertThat(runCommand(1, "doctor", target))
           .contains("route_feed:", "the cluster has received no routes", "senders:");
@@ -55,6 +58,9 @@ class OnCallCommandsTest {
           .contains("tor1 (tor, ", "State", "host8");
       assertThat(runCommand(0, "explain", "tor0 host1", target))
           .contains("L1, ", "only link of host host1");
+      assertThat(runCommand(0, "explain", "ethernet9/99", target)).contains("L2, ");
+      assertThat(runCommand(2, "explain", "Ethernet9/9", target)).contains("similar name");
+      assertThat(runCommand(2, "explain", "Ethernet1/1", target)).contains("several links");
       assertThat(runCommand(2, "explain", "absent", target)).contains("absent");
       assertThat(runCommand(2, "explain", "ost95", target))
           .contains("no link, device or port", "L95");
