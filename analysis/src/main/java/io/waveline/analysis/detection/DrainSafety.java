@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides whether the fabric can carry a link's traffic without it: the link's ECMP groups must
@@ -208,7 +209,13 @@ public final class DrainSafety {
   }
 
   private long countRemainingLinks(int directedLink) {
-    return listGroups(directedLink).stream()
+    return countRemainingMembers(
+        Stream.concat(
+            listGroups(directedLink).stream(), routing.listNetworkGroups(directedLink).stream()));
+  }
+
+  private long countRemainingMembers(Stream<int[]> groups) {
+    return groups
         .mapToLong(group -> Arrays.stream(group).filter(this::isRemaining).distinct().count())
         .min()
         .orElse(0);
@@ -217,7 +224,7 @@ public final class DrainSafety {
   /** Traffic without another next hop returns over the links that replace the other direction. */
   private List<int[]> listReplacementGroups(int directedLink) {
     List<int[]> groups = routing.listGroups(directedLink);
-    return groups.isEmpty() || countRemainingLinks(directedLink) > 0
+    return groups.isEmpty() || countRemainingMembers(groups.stream()) > 0
         ? groups
         : listGroups(directedLink ^ 1).stream()
             .map(group -> Arrays.stream(group).map(member -> member ^ 1).toArray())

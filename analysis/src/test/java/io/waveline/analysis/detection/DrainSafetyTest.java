@@ -179,6 +179,25 @@ class DrainSafetyTest {
         .contains(expectedSafe);
   }
 
+  @ParameterizedTest
+  @CsvSource({"r0-s0, 1, false", "r0-s0, 2, false", "r0-s0, 3, true", "r0-s3, 1, true"})
+  void countsTheGroupOfARouteToOutsideNetworks(
+      String linkId, int nextHopCount, boolean expectedSafe) {
+    Topology topology = buildLeafSpine(4).build();
+    RoutingView routing =
+        createRouting(
+            topology,
+            new RouteUpdate(1, "r0", Prefix.parse("10.0.0.0/8"), new int[] {0, 1, 2, 3}),
+            new RouteUpdate(
+                1, "r0", Prefix.parse("0.0.0.0/0"), IntStream.range(0, nextHopCount).toArray()));
+
+    assertThat(
+            new DrainSafety(routing, topology.findLink(linkId), _ -> false)
+                .assessLoad(new DrainSafety.Loads(_ -> 0.1, _ -> 0, _ -> false, _ -> true))
+                .isSafe())
+        .isEqualTo(expectedSafe);
+  }
+
   /** With two racks, all of the moved traffic goes to r1's other links, which are slower. */
   @Test
   @ExpectedFailure(

@@ -1,8 +1,10 @@
 package io.waveline.fabric.forwarding;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One switch's forwarding over the span of a view, with longest prefix match already resolved: runs
@@ -11,7 +13,7 @@ import java.util.Arrays;
  */
 public final class DeviceTable {
   static final DeviceTable EMPTY =
-      new DeviceTable(new int[] {0}, new GroupTimeline[] {GroupTimeline.NO_ROUTE}, new int[0]);
+      new DeviceTable(new int[] {0}, new GroupTimeline[] {GroupTimeline.NO_ROUTE}, new int[0][]);
 
   /** The first class of each run, starting with 0. */
   public final int[] runStarts;
@@ -27,11 +29,11 @@ public final class DeviceTable {
   /** The members of all groups in force at the end of the view, ascending. */
   private final int[] routedLinks;
 
-  /** Like {@link #routedLinks}, for all routes to networks, even if they select no host. */
-  private final int[] networkLinks;
+  /** The groups at the end of the view of all routes to networks, even if they select no host. */
+  private final int[][] networkGroups;
 
-  DeviceTable(int[] runStarts, GroupTimeline[] timelines, int[] networkLinks) {
-    this.networkLinks = networkLinks;
+  DeviceTable(int[] runStarts, GroupTimeline[] timelines, int[][] networkGroups) {
+    this.networkGroups = networkGroups;
     this.runStarts = runStarts;
     this.timelines = timelines;
     long lastMs = Long.MIN_VALUE;
@@ -54,8 +56,10 @@ public final class DeviceTable {
     return timelines[SortedArrays.findFloorIndex(runStarts, destinationClass)];
   }
 
-  boolean hasNetworkRoute(int directedLink) {
-    return Arrays.binarySearch(networkLinks, directedLink) >= 0;
+  List<int[]> listNetworkGroups(int directedLink) {
+    return Arrays.stream(networkGroups)
+        .filter(group -> IntArrayList.wrap(group).contains(directedLink))
+        .toList();
   }
 
   boolean isRouted(int directedLink) {

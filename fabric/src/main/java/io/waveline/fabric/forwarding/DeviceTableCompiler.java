@@ -84,10 +84,8 @@ final class DeviceTableCompiler {
             runTimelines.toArray(GroupTimeline[]::new),
             networkHops.stream()
                 .map(this::resolveGroup)
-                .flatMapToInt(Arrays::stream)
-                .distinct()
-                .sorted()
-                .toArray());
+                .map(group -> Arrays.stream(group).filter(member -> member >= 0).toArray())
+                .toArray(int[][]::new));
   }
 
   private void coverClassesBefore(int endClass) {

@@ -113,11 +113,16 @@ public final class RoutingView {
   /** Returns whether a route uses {@code link}, be it only for addresses outside the inventory. */
   public boolean hasAnyRoute(int link) {
     return isRoutedEitherWay(link)
-        || IntStream.of(2 * link, 2 * link + 1)
-            .anyMatch(
-                directedLink ->
-                    forwarding.tables()[topology.getSourceDevice(directedLink)].hasNetworkRoute(
-                        directedLink));
+        || !listNetworkGroups(2 * link).isEmpty()
+        || !listNetworkGroups(2 * link + 1).isEmpty();
+  }
+
+  /** Like {@link #listGroups}, for all routes to networks, even those outside the inventory. */
+  public List<int[]> listNetworkGroups(int directedLink) {
+    return topology.isHostLink(directedLink >> 1)
+        ? List.of()
+        : forwarding.tables()[topology.getSourceDevice(directedLink)].listNetworkGroups(
+            directedLink);
   }
 
   public Forwarding getForwarding() {
