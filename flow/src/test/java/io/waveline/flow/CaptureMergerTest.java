@@ -171,7 +171,7 @@ class CaptureMergerTest {
   @Test
   void readsAPacketWhoseOriginalLengthOmitsAVlanTag() throws IOException {
     byte[] pcap = buildPcap(1, FRAME, FRAME);
-    pcap[24 + 15] -= 4;
+    pcap[24 + 15] = (byte) (FRAME.length - 4);
     assertThat(readFile(pcap)).hasSize(2);
   }
 }
