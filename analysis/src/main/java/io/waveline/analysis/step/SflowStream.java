@@ -45,7 +45,7 @@ final class SflowStream {
     for (SequenceEpoch epoch : epochs) {
       NavigableSet<Long> copiedSequences = new TreeSet<>(List.of(epoch.headSequence));
       NavigableSet<Long> reusedSequences = new TreeSet<>();
-      if (epoch.lastReusedSequence >= 0) {
+      if (epoch.lastReusedSequence >= 0 && hasActiveSuccessor(epoch)) {
         reusedSequences.add(epoch.lastReusedSequence);
       }
       for (Fingerprint datagram : datagrams) {
@@ -68,6 +68,12 @@ final class SflowStream {
       }
     }
     return novelties;
+  }
+
+  /** A successor that passed the epoch's head during an outage has become part of the epoch. */
+  private boolean hasActiveSuccessor(SequenceEpoch epoch) {
+    return epochs.subList(epochs.indexOf(epoch) + 1, epochs.size()).stream()
+        .anyMatch(successor -> successor.idleWindowCount <= epoch.idleWindowCount);
   }
 
   /** Adds the new {@code datagrams} of one window, in the order of their numbers. */
@@ -125,8 +131,14 @@ final class SflowStream {
    * Returns the epoch that {@code sequence} continues, fills a gap of, or follows after an outage.
    */
   private Optional<SequenceEpoch> findEpoch(long sequence) {
-    return findNearestEpoch(
-            sequence, epoch -> epoch.measureDistance(sequence) <= MAX_REORDER_DISTANCE)
+    return epochs.reversed().stream()
+        .filter(
+            epoch ->
+                !epoch.sequences.contains(sequence)
+                    && epoch.measureDistance(sequence) <= MAX_REORDER_DISTANCE)
+        .min(
+            Comparator.<SequenceEpoch, Boolean>comparing(epoch -> epoch.idleWindowCount > 1)
+                .thenComparingLong(epoch -> epoch.measureDistance(sequence)))
         .or(
             () ->
                 findNearestEpoch(

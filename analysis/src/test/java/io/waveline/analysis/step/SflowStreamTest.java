@@ -124,6 +124,26 @@ class SflowStreamTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 4", "30, 2", "100, 1", "100, 4", "300, 12"})
+  void countsNoCopyWhenARestartedAgentPassesItsFormerHeadInAnOutage(
+      int lostCount, int delayWindows) {
+    countWindow(createDatagrams(0, 1, 4_410), List.of());
+    List<List<Fingerprint>> windows = new ArrayList<>();
+
+    for (int window = 0; window < 70; window++) {
+      windows.add(
+          createDatagrams(1, 1 + 100L * window, 100).stream()
+              .filter(
+                  datagram ->
+                      datagram.sequence() <= 4_410 - lostCount || datagram.sequence() > 4_410)
+              .toList());
+      List<Fingerprint> copies =
+          window < delayWindows ? List.of() : windows.get(window - delayWindows);
+      assertThat(countWindow(copies, windows.getLast())).isEqualTo(windows.getLast());
+    }
+  }
+
   @Test
   void countsTwoNumberingsOfOneSubAgent() {
     countWindow(createDatagrams(0, 1, 120), List.of());
