@@ -21,7 +21,7 @@ final class MessageType {
   static final int HANDOVER = 5;
 
   /**
-   * A group's log index and the sender's last term, answered with whether a later group is known.
+   * A group's log index and the sender's last term, answered with whether a later group may exist.
    */
   static final int GROUP_QUERY = 6;
 

@@ -65,8 +65,11 @@ final class PairAdmission {
         state.isVotingMember(state.localEndpoint())
             ? state.effectiveGroupMembers()
             : state.committedGroupMembers();
+    // A disk that is not intact may have lost its promotion.
     boolean hasLaterGroup =
-        group.getLogIndex() > senderGroupIndex && raft.getLastEntry().getTerm() >= senderLastTerm;
+        store.getDiskState() != DiskState.INTACT
+            || (group.getLogIndex() > senderGroupIndex
+                && raft.getLastEntry().getTerm() >= senderLastTerm);
     request.respond(new BinaryWriter().writeBoolean(hasLaterGroup).toByteArray());
   }
 

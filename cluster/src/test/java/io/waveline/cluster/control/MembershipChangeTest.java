@@ -87,8 +87,8 @@ class MembershipChangeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void admitsEmptyDiskOnlyAfterTheLearnerHasAnswered(boolean isPromoted) {
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void admitsEmptyDiskOnlyAfterTheLearnerHasAnswered(boolean isPromoted, boolean keepsDisk) {
     ControlCluster cluster = ControlCluster.startReady(8, 2);
     assertThat(cluster.getLeaderId()).isZero();
     List<Integer> ids = List.of(0, 1, 2);
@@ -110,9 +110,13 @@ class MembershipChangeTest {
     cluster.simulation.runFor(20_000);
     assertThat(cluster.getRunningNodes()).noneMatch(node -> node.log().isReady());
 
+    if (!keepsDisk) {
+      cluster.getMachine(2).getDisk().wipe();
+    }
     cluster.startNode(2, ids);
-    cluster.waitUntilReady();
-    assertThat(cluster.getNode(0).values()).hasSize(isPromoted ? 3 : 0);
+    assertThat(cluster.simulation.runUntil(cluster.getNode(0).log()::isReady, 60_000))
+        .isEqualTo(keepsDisk);
+    assertThat(cluster.getNode(0).values()).hasSize((isPromoted && keepsDisk) ? 3 : 0);
   }
 
   @ParameterizedTest
