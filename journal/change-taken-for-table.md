@@ -13,14 +13,14 @@ Any line that repeated a restored route made the next batch of every device, in 
 
 ## Fix
 
-`FullTableDetector` decides for each feed, from the lines of one minute. A switch is covered if they restate a default route or half of its
-prefixes. Over half of the switches must be covered and repeat a route, or nine tenths covered and one repeat, as after a drained spine.
+`FullTableDetector` decides for each feed, from the lines of 10 minutes. A switch is covered if they restate half of its prefixes or aggregates
+that contain them; accepting only a default route as an aggregate brought W34 back. Over half of the switches must be covered and repeat a route, or nine tenths covered and one repeat, as after a drained spine.
 The analyzer logs the regions and their switch count with the batch, since the routing history has no topology.
 
 ## Cost
 
 A few bytes in each logged batch. It remains an inference, as the feed format does not mark tables: changes that return most switches to
-their restored routes within a minute still pass for tables. Tables of a minority of the switches withdraw nothing.
+their restored routes within that time still pass for tables. Tables of a minority of the switches withdraw nothing.
 
 ## Test
 

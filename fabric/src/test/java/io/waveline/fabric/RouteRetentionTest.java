@@ -61,6 +61,18 @@ final class RouteRetentionTest {
   }
 
   @Test
+  void tableOfOneAggregateWithdrawsAMajorityOfRestoredRoutes() {
+    RouteUpdate aggregate = createUpdate(0, "10.0.0.0/8", 11, 12);
+    commitBatch(
+        1_000, aggregate, createUpdate(0, RACK_PREFIX, 11), createUpdate(0, "10.0.3.0/24", 11));
+    history.markRestored();
+
+    commitBatch(2_000, aggregate);
+
+    assertLatestRoutes(aggregate);
+  }
+
+  @Test
   void tableInTwoBatchesReplacesRestoredRoutesWhateverItsDate() {
     restoreBackup();
 
@@ -113,8 +125,8 @@ final class RouteRetentionTest {
     };
 
     commitBatch(2_000, createUpdate(timeMs, DEFAULT_PREFIX, 11, 12));
-    commitBatch(100_000);
-    commitBatch(101_000, createDefaultRoute("x"));
+    commitBatch(700_000);
+    commitBatch(701_000, createDefaultRoute("x"));
 
     assertLatestRoutes(routes);
   }

@@ -15,7 +15,7 @@ import java.util.TreeSet;
  */
 final class FullTableDetector {
   /** How far the watermark may advance between the batches of one set of tables. */
-  private static final long MAX_SPAN_MS = 60_000;
+  private static final long MAX_SPAN_MS = 600_000;
 
   /** The share of covered switches from which a repeated route on one of them suffices. */
   private static final double MIN_COVERED_SHARE = 0.9;

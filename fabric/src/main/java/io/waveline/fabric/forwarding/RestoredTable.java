@@ -9,6 +9,7 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +20,7 @@ import java.util.Map;
  * backup.
  *
  * @param timeMs when the earliest line takes effect
- * @param coversRestoredRoutes whether the lines have a default route or half of the restored
- *     prefixes
+ * @param coversRestoredRoutes whether the prefixes of the lines contain half of the restored ones
  * @param hasRepeatedRoute whether the first line of a prefix repeats its restored route
  * @param impliedUpdates withdrawals of the omitted routes. Until {@code timeMs}, the routes that
  *     differ are unknown, because the time of their change is.
@@ -41,9 +41,19 @@ record RestoredTable(
       timeMs = Math.min(timeMs, Math.max(watermarkMs + 1, columns.timesMs.get(row)));
     }
     List<Prefix> omitted = restored.stream().filter(prefix -> !table.containsKey(prefix)).toList();
-    boolean coversRestoredRoutes =
-        2 * omitted.size() <= restored.size()
-            || table.keySet().stream().anyMatch(prefix -> prefix.length() == 0);
+    int[] lengths = table.keySet().stream().mapToInt(Prefix::length).distinct().toArray();
+    long uncoveredCount =
+        omitted.stream()
+            .filter(
+                prefix ->
+                    Arrays.stream(lengths)
+                        .noneMatch(
+                            length ->
+                                length < prefix.length()
+                                    && table.containsKey(
+                                        Prefix.containing(prefix.address(), length))))
+            .count();
+    boolean coversRestoredRoutes = 2 * uncoveredCount <= restored.size();
     List<RouteUpdate> updates = new ArrayList<>();
     for (Prefix prefix : omitted) {
       table.put(prefix, NextHops.WITHDRAWN);
