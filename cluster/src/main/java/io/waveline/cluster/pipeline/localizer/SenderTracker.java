@@ -108,6 +108,12 @@ public final class SenderTracker {
       if (sender.expired) {
         sender.usedGraceMs = delay.usedGraceMs();
         sender.silenceMs = delay.usedGraceMs();
+      } else {
+        // The routes may have stopped with this sender, before the attempt began.
+        routingChangeAgeMs =
+            Math.min(
+                routingChangeAgeMs,
+                -Math.min(sender.usedGraceMs, ROUTE_SILENCE_MS - LIVE_TIMEOUT_MS));
       }
     }
   }
@@ -236,8 +242,10 @@ public final class SenderTracker {
   void advanceStalls(long elapsedMs, long endMs, long routingWatermarkMs) {
     frontierMs = Math.min(findHighestLiveWatermarkMs(), routingWatermarkMs);
     if (routingWatermarkMs != lastRoutingWatermarkMs) {
+      if (lastRoutingWatermarkMs != NO_TIME) {
+        routingChangeAgeMs = ageMs;
+      }
       lastRoutingWatermarkMs = routingWatermarkMs;
-      routingChangeAgeMs = ageMs;
     }
     if (ageMs - routingChangeAgeMs >= ROUTE_SILENCE_MS
         && routingWatermarkMs < Math.min(findHighestLiveWatermarkMs(), endMs + GRACE_PERIOD_MS)) {

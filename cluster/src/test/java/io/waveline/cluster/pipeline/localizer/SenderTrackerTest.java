@@ -166,6 +166,20 @@ class SenderTrackerTest {
   }
 
   @Test
+  void waitsForSenderThatWasCutOffWithItsRouteFeedInAnEarlierAttempt() {
+    for (long usedGraceMs : List.of(5_000L, 9_000L)) {
+      tracker =
+          new SenderTracker(
+              ATTEMPT, List.of("1", "2"), List.of(new SenderDelay("2", usedGraceMs, 0, 0)));
+      for (long nowMs = 14_000; nowMs < 40_000; nowMs += 1_000) {
+        passSecondWithRoutes(nowMs, 8_000);
+      }
+
+      assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
+    }
+  }
+
+  @Test
   void expiresDeadSenderOnTimeWhileDelayedRoutesAdvance() {
     for (long nowMs = 9_000; nowMs < 9_000 + SenderTracker.GRACE_PERIOD_MS; nowMs += 1_000) {
       passSecondWithRoutes(nowMs, nowMs - 5_000);
