@@ -60,6 +60,28 @@ class EvidenceRetentionTest {
   }
 
   @Test
+  void namesNoLinkOfADataPathWhoseAckPathIsUntraceable() {
+    fabric.setRackRoutesStated(2, /* isStated= */ false);
+    IntStream.range(0, TestFabric.SPINE_COUNT)
+        .forEach(spine -> fabric.setSpineRouteStated(spine, 2, /* isStated= */ true));
+
+    fabric.runWindows(2, HEALTHY);
+
+    fabric.runWindows(
+        22,
+        flow ->
+            flow.durationMs +=
+                (flow.destination / TestFabric.HOSTS_PER_RACK == 2
+                        && flow.crosses(UPLINK)
+                        && !flow.sendsDataOver(UPLINK))
+                    ? 1_000
+                    : 0);
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric)).isEmpty();
+  }
+
+  @Test
   void keepsTheAdvisoryOfAnUnreachableHostWhosePeersGiveUp() {
     for (int callerStride : List.of(1, 25)) {
       fabric.runWindows(

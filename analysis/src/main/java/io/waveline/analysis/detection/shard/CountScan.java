@@ -288,8 +288,11 @@ public final class CountScan {
       if (status != TraceStatus.EXACT) {
         tally.addStatus(status, traced.weights[flow]);
       }
+      TraceStatus ackStatus = batch.getAckPaths().getStatus(flow);
+      // A fault on the unknown part of an ACK path would count against the traced data path.
       if (status == TraceStatus.AMBIGUOUS
-          || batch.getAckPaths().getStatus(flow) == TraceStatus.AMBIGUOUS) {
+          || ackStatus == TraceStatus.AMBIGUOUS
+          || (ackStatus == TraceStatus.UNTRACEABLE && status != TraceStatus.UNTRACEABLE)) {
         // No link could clear the host links of this flow, so it counts only as load.
         int untracedCount = (traced.weights[flow] - 1) * scorer.scoredCounts[row];
         counters.addUntracedAmbiguous(traits.senderLinks[row], untracedCount);
