@@ -175,6 +175,24 @@ class SwitchAttributionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0.4, 0", "0.01, 1"})
+  void intermittentCeilingIsCongestionIfTheMeanLoadHasRisen(
+      double newUtilization, int expectedAdvisoryCount) {
+    runPolledWindows(12, HEALTHY);
+    utilization = newUtilization;
+    runPolledWindows(
+        12,
+        flow -> {
+          if (flow.endMs % 5000 < 2000) {
+            limitThroughput(flow);
+          }
+        });
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(listAdvisoryChanges(fabric)).hasSize(expectedAdvisoryCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0.05, 1", "5, 0"})
   void delayWaitsForTheNextCountersOfAPolledPort(double fullWindowCount, int expectedAlarmCount) {
     Consumer<Flow> delay = TestFabric.delayFlows(flow -> flow.hasHost(HOST));

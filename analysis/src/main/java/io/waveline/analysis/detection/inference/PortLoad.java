@@ -35,6 +35,11 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
   }
 
   boolean isFull(PortTraffic traffic) {
+    return hasRisenLoad(traffic, SwitchEvidence.BUSY_UTILIZATION);
+  }
+
+  /** Returns whether the load is far above the usual one, and at least {@code minUtilization}. */
+  boolean hasRisenLoad(PortTraffic traffic, double minUtilization) {
     double usual =
         Math.max(
             capacities.getUsualUtilization(traffic.directedLink()),
@@ -46,7 +51,6 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
             usual,
             capacities.getSpeedGbps(traffic.directedLink() >> 1));
     return traffic.toMs() > onsetMs
-        && utilization
-            >= Math.max(SwitchEvidence.BUSY_UTILIZATION, usual + SwitchEvidence.BUSY_RISE);
+        && utilization >= Math.max(minUtilization, usual + SwitchEvidence.BUSY_RISE);
   }
 }

@@ -239,10 +239,23 @@ final class SwitchAttribution {
                                 && !hasSymptom(Symptom.FLAPPING)
                                 && observation.getUtilization(traffic.directedLink())
                                     >= SwitchEvidence.BUSY_UTILIZATION));
-    return isCongested
+    // Load that fills a link for a part of the time has a lower mean.
+    boolean isFullInBursts =
+        !isSilent
+            && !isFault
+            && hasIntermittentQueue()
+            && intervals.stream().anyMatch(traffic -> load.hasRisenLoad(traffic, 0));
+    return (isCongested || isFullInBursts)
         ? Optional.of(
             replaceCause(Kind.OTHER_CAUSE, "the port's counters show that the link is full"))
         : Optional.empty();
+  }
+
+  private boolean hasIntermittentQueue() {
+    return assessment
+        .attribution()
+        .filter(result -> result.mayBeHostQueue() && result.fault().fit().harm().isIntermittent())
+        .isPresent();
   }
 
   private Conclusion replaceCause(Kind kind, String description) {
