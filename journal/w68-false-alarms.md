@@ -17,8 +17,16 @@ was throwaway code. A link's index in the topology is not the number in its id.
 | [Packet sampling](packet-sampling.md) | The timeouts at the start of a bulk transfer fitted blocking, which ruled out unexported load | Under packet sampling, blocking on a core link waits for one active timeout, which delays such blackholes by as much | `PacketSamplingTest.waitsForLongFlowsOnACoreLinkAlthoughItsFlowsSeemBlocked` |
 | A changed idle timeout | The grid of waits has steps of 1.6, and that of timeouts 1.41. A constant wait between two steps fitted loss better, by an amount that grew with the sample | `ConnectionOverhead` fits its wait in steps of 1.17 | `BlockingCausesTest.attributesAnyIdleTimeoutInAnOverlayToTheHost` |
 | The same, without TCP flags | The share of new connections was taken from the outliers. Once peer groups had learned the wait, it was too low | The share is estimated again from the flows that support the fit | `BlockingCausesTest.attributesAnIdleTimeoutToTheHostAlthoughFewOfItsFlowsAreOutliers` |
+| One bulk flow in a deep buffer | It leaves the other flows a window of over 1 MB, which counted as latency although only one direction had that ceiling | Latency does not win if one direction's ceiling fits better than a common one | `HostLinkDelayTest.raisesNoAlarmForOneBulkFlowThatLeavesALargeWindowInItsDirection` |
 
 The wider `WideService` lost none of 77 recorded alarms for faults of core links.
+
+The last three rows were measured before and after, on `cloud` fabrics of 240 or 480 hosts, with fresh seeds:
+
+| Runs | False alarms | Faults of host links inside the promise with an alarm | Their median time |
+| --- | --- | --- | --- |
+| 10, half in an overlay: 140 idle timeouts, beside loss and latency | From 11 to 2 | 37 of 46 in both | From 30.4 to 33.7 s |
+| 20: 80 bulk copies of one to three flows before any queue is known, beside latency | From 18 to 16 | 143 of 152 in both | 26.4 s in both |
 
 ## Paired with the release
 
@@ -45,9 +53,9 @@ before its end. d35e9d7 had 2 false alarms in its 1,296 events, both from bulk c
 | Cause | What the recorded episodes show | Next step |
 | --- | --- | --- |
 | `second-timestamps:2390`, the expected failure | Two weak faults below slow only flows between regions, which have the border link in common. The fit is a ceiling on 30% of its flows | Test whether the slow flows of a core link come from fewer pods than its other flows |
-| Repeated pauses of a host | They fit flapping by 95 to 293 nats. The simulator silences the host, much as for a dead link | Show the ambiguity, or use the retries of the host's own connections |
+| Repeated pauses of a host | They fit flapping by 95 to 293 nats. The simulator silences the host, much as for a dead link | The expected failure `BlockingCausesTest.raisesNoAlarmForRepeatedPausesOfTheHost` has the records of the test of flapping. An advisory for both would end all alarms for flapping host links. The retries of the host's own connections are unused |
 | An idle timeout near 1 s or above 4 s, in an overlay | It fits flapping: a retransmitted SYN takes exactly 1 s, and longer records are censored | An exact wait would also fit lost SYNs; not tried |
 | Bulk copies on core links | The queue's delay was not yet known, or below 0.15 ms, or the fit took both directions with a share of 75% | Nothing tried |
-| A bulk copy on a host link, by waiting | Waiting gave 5 of the 11 nats, and the prior against a large window 6. That prior ignores the buffer's size, although a window is about the buffer over the number of flows | Without both, most latency on host links is an advisory; see [W66](w66-latency-near-queue-delay.md) |
+| A bulk copy on a host link, by waiting | Waiting gave 5 of the 11 nats, and the prior against a large window 6. That prior ignores the buffer's size, although a window is about the buffer over the number of flows | In six further cases, waiting won after 21 to 40 s, and the queue became known or showed a ceiling within 45 to 90 s. Their own evidence, 2.8 to 6.2 nats, is within that of 25 latency faults, 1.0 to 10.4. Without both, most latency on host links is an advisory; see [W66](w66-latency-near-queue-delay.md) |
 | An incast with 8% loss and timeouts of 26 ms | Its sampled load was 26%, and the queue's fit jumped by 18 nats between two windows | The rival's search is unstable beside `TIMEOUT_CEILING` |
 | Elephants, 174 s after their start | Congestion had won for 160 s. Then the fit changed to an intermittent delay in both directions; the reason was not found | Nothing tried |

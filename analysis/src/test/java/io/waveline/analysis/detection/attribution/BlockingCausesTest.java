@@ -14,6 +14,7 @@ import io.waveline.analysis.detection.attribution.causes.NetworkStack;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.verdict.Symptom;
+import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,16 +86,31 @@ class BlockingCausesTest {
 
   @Test
   void findsFlappingByTheFlowsThatTheHostDidNotSend() {
+    silenceHostRepeatedly();
+
+    assertFault(Symptom.FLAPPING);
+    assertThat(link.attributeCause().fault().outage().recurrence().silenceEvidence())
+        .isGreaterThan(Math.log(Cause.MIN_ODDS));
+  }
+
+  /** A frozen host sends nothing, and its clients retry, exactly as behind a flapping link. */
+  @Test
+  @ExpectedFailure(bug = "W68", message = "link fault for repeated pauses of a host")
+  void raisesNoAlarmForRepeatedPausesOfTheHost() {
+    silenceHostRepeatedly();
+
+    assertThat(link.attributeCause().isLinkFault())
+        .as("link fault for repeated pauses of a host")
+        .isFalse();
+  }
+
+  private void silenceHostRepeatedly() {
     link.impairFlows(
         flow -> getRemainingPauseMs(flow) > 0,
         flow -> {
           flow.isExported = flow.isServed && !flow.isUpward;
           flow.durationMs += getRemainingPauseMs(flow) > 1000 ? 3000 : 1000;
         });
-
-    assertFault(Symptom.FLAPPING);
-    assertThat(link.attributeCause().fault().outage().recurrence().silenceEvidence())
-        .isGreaterThan(Math.log(Cause.MIN_ODDS));
   }
 
   @Test

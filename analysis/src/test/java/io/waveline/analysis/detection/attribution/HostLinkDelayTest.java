@@ -22,6 +22,23 @@ class HostLinkDelayTest {
     assertThat(link.attributeCause().isLinkFault()).isFalse();
   }
 
+  @Test
+  void raisesNoAlarmForOneBulkFlowThatLeavesALargeWindowInItsDirection() {
+    TestLink link =
+        new TestLink(0.4)
+            .impairFlows(flow -> flow.addLatency(2))
+            .impairFlows(flow -> flow.isUpward, flow -> flow.durationMs += 1e-6 * flow.octets)
+            .impairFlows(
+                flow -> flow.isExported = flow.sizeClass >= 23 || flow.drawFraction() < 0.3);
+    link.speedGbps = 25;
+    link.onsetMs = NOW_MS - 50_000;
+
+    Attribution attribution = link.attributeCause();
+    assertThat(attribution.isLinkFault()).isFalse();
+    assertThat(attribution.findLeadingAlternative().comparison().category())
+        .isEqualTo(Category.HOST_CEILING);
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 10, false", "3, 12, false", "3, 3, true", "3, 30, true", "2, 10, true"})
   void learnsTheDelayOfAQueueFromTheCeilingsOfOtherLinks(

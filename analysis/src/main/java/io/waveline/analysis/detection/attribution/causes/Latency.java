@@ -14,6 +14,7 @@ import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.verdict.Symptom;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -105,11 +106,31 @@ final class Latency {
             fit,
             ROUNDS_PER_MEGABYTE,
             Parameter.FIRST_ROUND_PACKETS);
-    Fit simplified = delay.addLogPrior(fit.logPrior() - delay.logPrior());
-    return flows.compareFits(fit, simplified)
-            <= MIN_QUEUE_EVIDENCE + MIN_QUEUE_EVIDENCE_PER_FLOW * flows.indexes().length
-        ? simplified
-        : fit;
+    return fitsBetter(flows, fit, delay)
+        ? fit
+        : delay.addLogPrior(fit.logPrior() - delay.logPrior());
+  }
+
+  /**
+   * Returns whether one direction has a lower ceiling than the other. A few bulk flows in a deep
+   * buffer leave a window as large as a socket's, but only in their direction.
+   */
+  static boolean hasAsymmetricCeiling(LinkFault fault) {
+    List<Fit> fits =
+        Stream.of(Scope.BOTH_DIRECTIONS, Scope.UP, Scope.DOWN)
+            .map(
+                scope ->
+                    PathHarms.refineDirection(fault.flows(), PathHarms.UNIFORM, fault.fit(), scope))
+            .toList();
+    return fitsBetter(fault.flows(), Fit.selectBest(fits.stream()), fits.getFirst());
+  }
+
+  /**
+   * Returns whether {@code fit} beats {@code rival} beyond the model's error, without their priors.
+   */
+  private static boolean fitsBetter(FlowSelection flows, Fit fit, Fit rival) {
+    return flows.compareFits(fit, rival.addLogPrior(fit.logPrior() - rival.logPrior()))
+        > MIN_QUEUE_EVIDENCE + MIN_QUEUE_EVIDENCE_PER_FLOW * flows.indexes().length;
   }
 
   /**

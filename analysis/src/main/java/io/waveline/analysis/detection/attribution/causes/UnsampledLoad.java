@@ -114,7 +114,7 @@ public final class UnsampledLoad implements Cause {
    * A queue that is known to exist can leave other flows any window, and last for any time. A delay
    * that spares some of a host's flows is that of a tenant's queue, or of one that fills in bursts.
    */
-  private static double compareDelays(
+  private double compareDelays(
       Suspect suspect, LinkFault fault, boolean isKnownDelay, boolean mayMissFlows) {
     if (isKnownDelay) {
       return 0;
@@ -132,8 +132,13 @@ public final class UnsampledLoad implements Cause {
             : 0;
     double evidence =
         Latency.compareWithQueue(suspect, fault) + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
-    return Math.max(
-        evidence, Math.min(MAX_WAITING_EVIDENCE, evidence + EVIDENCE_PER_SECOND * steadySeconds));
+    double totalEvidence =
+        Math.max(
+            evidence,
+            Math.min(MAX_WAITING_EVIDENCE, evidence + EVIDENCE_PER_SECOND * steadySeconds));
+    return (mayMissFlows && isRuledOut(totalEvidence) && Latency.hasAsymmetricCeiling(fault))
+        ? 0
+        : totalEvidence;
   }
 
   private static double compareTimeouts(Suspect suspect, LinkFault fault, boolean mayMissFlows) {
