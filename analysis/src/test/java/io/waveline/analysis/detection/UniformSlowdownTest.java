@@ -7,6 +7,7 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
@@ -51,6 +52,23 @@ class UniformSlowdownTest {
 
     assertThat(listAdvisoryChanges(fabric.runWindows(24, HEALTHY)))
         .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
+  }
+
+  @Test
+  void raisesAnAlarmForLossLongAfterTheHostBecameSlow() {
+    Consumer<Flow> slowHost = slowFlows(flow -> flow.hasHost(HOST));
+    assertThat(fabric.runWindows(110, slowHost).listAlarmChanges()).isEmpty();
+    assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
+
+    Random random = new Random(1);
+    Consumer<Flow> loss =
+        flow -> {
+          for (int packet = 0; flow.hasHost(HOST) && packet < flow.octets / 1450; packet++) {
+            flow.durationMs += random.nextDouble() < 0.002 ? 200 : 0;
+          }
+        };
+    assertThat(fabric.runWindows(22, slowHost.andThen(loss)).listAlarmChanges())
+        .containsExactly("host20 raised");
   }
 
   @ParameterizedTest

@@ -8,8 +8,11 @@ import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.RepairEvidence;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
+import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.HostFactor;
+import io.waveline.analysis.detection.baseline.FabricRates;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.LocalCoverage;
@@ -134,6 +137,22 @@ record Assessment(
                   0,
                   limit);
         });
+  }
+
+  /** Keeps the factor of a lasting uniform slowdown, if that fits better than any fault. */
+  void learnHostFactor() {
+    Episode episode = getCandidate().episode;
+    if (episode.hostFactor != null
+        || episode.windowCount < FabricRates.MEMORY_WINDOWS
+        || isThinned
+        || !hasObjection(Category.UNIFORM_SLOWDOWN)) {
+      return;
+    }
+    LinkFault fault = attribution.orElseThrow().fault();
+    Fit fit = fault.flows().fitMechanism(HostFactor.MECHANISM);
+    if (fit.computeLogPosterior() > fault.fit().computeLogPosterior()) {
+      episode.hostFactor = new HostFactor(fit.harm());
+    }
   }
 
   private boolean isDisputed() {

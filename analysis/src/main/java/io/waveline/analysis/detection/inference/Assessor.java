@@ -143,14 +143,38 @@ final class Assessor {
             .mapToObj(
                 index -> sampled.flows.get((int) ((long) index * sampled.flows.size() / flowCount)))
             .toList();
+    Attribution attribution =
+        Attribution.attributeCause(sampled.suspect, selectFlows(flows, sampled, observation));
+    return Assessment.create(
+        sampled.evidence,
+        Optional.of(
+            attribution.isLinkFault()
+                ? attribution
+                : findFaultBesideSlowHost(flows, sampled, observation).orElse(attribution)),
+        flowCount < sampled.flows.size());
+  }
+
+  private static Optional<Attribution> findFaultBesideSlowHost(
+      List<LinkFlow> flows, SampledSuspect sampled, Observation observation) {
+    return Optional.ofNullable(sampled.evidence.candidate.episode.hostFactor)
+        .map(
+            factor ->
+                flows.stream()
+                    .map(flow -> factor.correctFlow(flow, observation.peers()::findDistribution))
+                    .toList())
+        .map(corrected -> selectFlows(corrected, sampled, observation))
+        .filter(FlowSelection::hasExcessOutliers)
+        .map(selection -> Attribution.attributeCause(sampled.suspect, selection))
+        .filter(Attribution::isLinkFault);
+  }
+
+  private static FlowSelection selectFlows(
+      List<LinkFlow> flows, SampledSuspect sampled, Observation observation) {
     FlowModel model =
         new FlowModel(
             flows,
             observation.peers()::findDistribution,
             observation.model().getBandRate(sampled.evidence.candidate.link, Severity.STALLED));
-    return Assessment.create(
-        sampled.evidence,
-        Optional.of(Attribution.attributeCause(sampled.suspect, FlowSelection.selectAll(model))),
-        flowCount < sampled.flows.size());
+    return FlowSelection.selectAll(model);
   }
 }

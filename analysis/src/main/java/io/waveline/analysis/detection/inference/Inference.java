@@ -216,6 +216,7 @@ public final class Inference {
                         && observation.getHigherUtilization(candidate.link)
                             >= Incasts.FLOOD_UTILIZATION));
     assessment.trackObjections();
+    assessment.learnHostFactor();
     boolean hadAlarm = candidate.alarm != null;
     lifecycle.applyConclusion(assessment.evidence(), assessment.createConclusion());
     if (!hadAlarm && candidate.alarm != null) {

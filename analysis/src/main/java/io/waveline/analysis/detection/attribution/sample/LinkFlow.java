@@ -113,6 +113,27 @@ public record LinkFlow(
     return servicePort << 1 | (hasTrait(SERVED_BY_HOST) ? 1 : 0);
   }
 
+  /** The slow tail moves with the correction, so the result counts as sampled uniformly. */
+  public LinkFlow withScore(int newCorrection, int newTraits) {
+    return new LinkFlow(
+        startMs,
+        durationMs,
+        resolutionMs,
+        rankedOctets,
+        dataPackets,
+        dataOctets,
+        groupKey,
+        newCorrection,
+        newTraits,
+        servicePort,
+        peer,
+        endpointGroup,
+        sampledPacketCount,
+        crossingProbability,
+        otherCauseProbability,
+        1);
+  }
+
   void writeTo(BinaryWriter writer, long previousStartMs) {
     writer
         .writeSignedVarLong(startMs - previousStartMs)
