@@ -9,4 +9,6 @@ Learning the offset instead would end the advisory of a link that is still slow.
 
 **Cost.** The checkpoint has the factor. Such a host takes a second attribution in windows whose corrected flows have many outliers. The factor is not updated within an episode, and a fault in the first 500 s keeps only the advisory.
 
+**Open.** If slow services explain the flows better than a uniform slowdown, the advisory comes and goes, and later loss is often missed. With four such hosts in a fabric, 3 of 9 faults got an alarm in three runs. d35e9d7 named the same ones in the two runs that were compared.
+
 **Test.** `UniformSlowdownTest.raisesAnAlarmForLossLongAfterTheHostBecameSlow`.
