@@ -21,3 +21,6 @@ An owner that installs a snapshot counts its open windows again in the next atte
 ## Test
 
 `RouteRequestsTest.workersDiscardRoutesThatWereRewound`.
+
+A node that has sampled its peers' clocks now answers 503 to a watermark that only its own clock admits. The original reproduction therefore stops at its
+first step, and only `RouteRequestsTest` exercises the rewind.

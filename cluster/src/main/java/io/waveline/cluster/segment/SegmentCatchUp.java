@@ -5,15 +5,18 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * One pass that asks the live neighbours for their segments, and fetches those that belong here.
  *
- * <p>If a neighbour answers, one that this node has long been unable to reach counts as down.
+ * <p>If a neighbour answers, one that this node has long been unable to reach counts as down. Two
+ * could hold both other copies of a segment.
  */
 final class SegmentCatchUp {
   private static final int MAX_CONCURRENT_FETCHES = 8;
@@ -32,6 +35,8 @@ final class SegmentCatchUp {
   private final Map<Integer, List<Integer>> holderIdsByOrigin = new HashMap<>();
   private final Map<SegmentId, Deque<Integer>> sourceIds = new LinkedHashMap<>();
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
+  private final Set<Integer> queriedIds = new HashSet<>();
+  private int unreachableCount;
   private int openRequestCount;
   private boolean complete = true;
   private boolean needsListing;
@@ -55,6 +60,8 @@ final class SegmentCatchUp {
 
   void start() {
     List<Integer> peerIds = selector.listAliveNeighbours();
+    queriedIds.addAll(peerIds);
+    queriedIds.add(localId);
     long startMs = loop.getMonotonicMs();
     needsListing = !peerIds.isEmpty();
     openRequestCount = peerIds.size() + 1;
@@ -65,12 +72,14 @@ final class SegmentCatchUp {
             needsListing = false;
             failureStartTimesMs.remove(peerId);
             ids.stream()
-                .filter(id -> repair.needsCopy(id) && belongsHere(id))
+                .filter(repair::needsCopy)
                 .forEach(id -> sourceIds.computeIfAbsent(id, _ -> new ArrayDeque<>()).add(peerId));
             finishListing();
           },
           () -> {
             long failureStartMs = failureStartTimesMs.computeIfAbsent(peerId, _ -> startMs);
+            unreachableCount++;
+            complete &= unreachableCount < SegmentStore.COPY_COUNT - 1;
             complete &= loop.getMonotonicMs() - failureStartMs >= UNREACHABLE_TIMEOUT_MS;
             finishListing();
           });
@@ -78,18 +87,21 @@ final class SegmentCatchUp {
     finishListing();
   }
 
-  private boolean belongsHere(SegmentId id) {
-    int rank =
-        holderIdsByOrigin
-            .computeIfAbsent(id.originId(), selector::selectAliveHolders)
-            .indexOf(localId);
-    return rank >= 0 && rank < selector.selectRepairedId(id).kind().getHolderCount();
+  /** An origin prefers fast disks, so any segment with too few copies may have been on this one. */
+  private boolean belongsHere(SegmentId id, int copyCount) {
+    List<Integer> holderIds =
+        holderIdsByOrigin.computeIfAbsent(id.originId(), selector::selectAliveHolders);
+    int rank = holderIds.indexOf(localId);
+    int holderCount = selector.selectRepairedId(id).kind().getHolderCount();
+    return (rank >= 0 && rank < holderCount)
+        || (copyCount < holderCount && queriedIds.containsAll(holderIds));
   }
 
   /** Fetches the oldest first, which is the order in which retention deletes files. */
   private void finishListing() {
     if (--openRequestCount == 0) {
       sourceIds.entrySet().stream()
+          .filter(entry -> belongsHere(entry.getKey(), entry.getValue().size()))
           .sorted(Map.Entry.comparingByKey(Comparator.comparingLong(SegmentId::windowStartMs)))
           .forEach(queue::add);
       startFetches();

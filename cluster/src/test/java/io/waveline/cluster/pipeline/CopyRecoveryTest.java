@@ -41,6 +41,38 @@ class CopyRecoveryTest {
   }
 
   @Test
+  void recoversCopiesThatWereHeldInPlaceOfOtherMembers() {
+    PipelineCluster cluster = new PipelineCluster(5, 1, 64 << 20, PipelineCluster.RETENTION);
+    cluster.commitRoutes(PipelineCluster.getWindowStartMs(WINDOW_COUNT + 1));
+    List.of(0, 4).forEach(id -> cluster.getMachine(id).getDisk().setFailingPrefix("segments"));
+    publishWindows(cluster);
+    for (int id : List.of(1, 2, 3)) {
+      replaceDisk(cluster, id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void staysUnreadyWhileBothOtherHoldersMayBeUnreachable() {
+    PipelineCluster cluster = new PipelineCluster(5);
+    publishWindows(cluster);
+    assertThat(cluster.getLeaderId()).isZero();
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(
+            List.of(ControlCluster.getHost(1)),
+            List.of(ControlCluster.getHost(2), ControlCluster.getHost(3)));
+
+    replaceDisk(cluster, 1);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(1)::isReady, 40_000)).isFalse();
+    cluster.simulation.getNetwork().heal();
+    cluster.waitUntil(cluster.getAnalyzer(1)::isReady);
+  }
+
+  @Test
   void recoversDiskWhileTheLinkToAnotherFollowerIsCut() {
     PipelineCluster cluster = new PipelineCluster(3);
     publishWindows(cluster);
@@ -89,6 +121,12 @@ class CopyRecoveryTest {
               cluster.simulation.runFor(5_000);
             });
     assertWindowsVerify(cluster, 0);
+  }
+
+  private static void replaceDisk(PipelineCluster cluster, int id) {
+    cluster.getMachine(id).kill();
+    cluster.getMachine(id).getDisk().wipe();
+    cluster.startNode(id);
   }
 
   private static void publishWindows(PipelineCluster cluster) {
