@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.client.protocol.Frame.Outcome;
+import io.waveline.fabric.routes.RouteBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -42,6 +43,30 @@ class RestoreTest {
         .isEqualTo(Map.of(Outcome.ACKED, 6 * TestFabric.RACK_COUNT));
     cluster.assertOfflineDigests(1, 6);
     assertThat(cluster.getMachine(1).getDisk().exists("restore")).isFalse();
+  }
+
+  @Test
+  void keepsRoutesThatArriveBeforeTheBackupIsApplied() throws IOException {
+    PipelineCluster single = new PipelineCluster(1, 1, 64 << 20, PipelineCluster.RETENTION);
+    single.simulation.runFor(30_000);
+    single.commitRoutes(PipelineCluster.getWindowStartMs(2));
+    TestSender feed = single.startSender();
+    feed.sendWindows(0, 1);
+    single.waitUntil(feed::isResolved);
+    ByteArrayOutputStream backup = new ByteArrayOutputStream();
+    TestBackups.writeArchive(single, backup);
+    long watermarkMs = PipelineCluster.getWindowStartMs(4);
+    // The delay moves the feed's retries relative to the node's start.
+    for (int delayMs = 0; delayMs < 500; delayMs += 25) {
+      TestBackups.restoreDisk(single, 0, backup.toByteArray());
+      feed.sender.addRoutes(RouteBatch.of(List.of(), watermarkMs));
+      single.simulation.runFor(delayMs);
+
+      single.startNode(0);
+      single.simulation.runFor(10_000);
+
+      assertThat(single.getAnalyzer(0).getState().getRoutingWatermarkMs()).isEqualTo(watermarkMs);
+    }
   }
 
   @Test

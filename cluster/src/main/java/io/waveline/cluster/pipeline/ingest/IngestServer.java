@@ -218,7 +218,10 @@ public final class IngestServer implements Connection.Handler {
 
   private void handleRoutes(Connection connection, Frame.Routes routes) {
     long requestId = routes.requestId();
-    if (openRouteRequestCount >= MAX_OPEN_ROUTE_REQUESTS || !services.membership().isReady()) {
+    // A state without a topology may yet be replaced by a backup.
+    if (openRouteRequestCount >= MAX_OPEN_ROUTE_REQUESTS
+        || !services.membership().isReady()
+        || !state.hasTopology()) {
       FrameCodec.send(connection, new Frame.Retry(requestId));
       return;
     }
