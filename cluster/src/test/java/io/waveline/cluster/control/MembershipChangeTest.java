@@ -69,6 +69,27 @@ class MembershipChangeTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "new-learner-blocks-pair", message = "readiness of the empty disk")
+  void recoversOneOfTwoDisksBeforeAnAddedMemberHasALog() {
+    ControlCluster cluster = ControlCluster.startReady(8, 2);
+    AtomicBoolean isAdded = new AtomicBoolean();
+    cluster
+        .getNode(0)
+        .log()
+        .addMember(ControlCluster.createMember(2), () -> isAdded.set(true), _ -> {});
+    cluster.waitUntil(isAdded::get);
+    cluster.simulation.runFor(5_000);
+    cluster.getMachine(0).kill();
+    cluster.getMachine(0).getDisk().wipe();
+
+    List.of(0, 2).forEach(id -> cluster.startNode(id, List.of(0, 1, 2)));
+
+    assertThat(cluster.simulation.runUntil(cluster.getNode(0).log()::isReady, 60_000))
+        .as("readiness of the empty disk")
+        .isTrue();
+  }
+
+  @Test
   @ExpectedFailure(bug = "W27", message = "readiness of the empty disk")
   void recoversOneOfTwoDisksIfTheOtherHasNotStoredThatTheRemovalCommitted() {
     ControlCluster cluster = ControlCluster.startReady(4, 3);
