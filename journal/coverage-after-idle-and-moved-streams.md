@@ -16,3 +16,6 @@ That test also showed that an idle exporter which restarts on a new port needs i
 
 Tests, in `CoverageStatusTest`: `learnsAPacedFlushWithEmptyWindowsBetween`, `countsAnExportThatStaysOffAfterADrain`,
 `countsAnExportThatWasLostWhileIdleOnceItsTemplateIsOverdue`, `doesNotCountTrafficThatMovesToAnotherStream` and `takesNoProofOfIdlenessFromATransientStream`.
+
+Still open: a stream that is lost during a brief rise of the traffic is taken as moved (`countsAStreamThatIsLostWhileTheTrafficDoubles`). Untried: keep its
+model, and count it again when the siblings fall back.

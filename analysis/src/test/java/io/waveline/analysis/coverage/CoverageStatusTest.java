@@ -216,6 +216,17 @@ class CoverageStatusTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "W46", message = "windows with a wrong status")
+  void countsAStreamThatIsLostWhileTheTrafficDoubles() {
+    ExportGenerator generator = createFabric(12, 0, 60);
+    for (int exporter = 0; exporter < 4; exporter++) {
+      generator.addStream(exporter, 1, _ -> 60).addLoss(200, 1e9, 1);
+    }
+    generator.streams.forEach(stream -> stream.scaleRate(200, 220, 1.8));
+    generator.assertStatusIsRight(300);
+  }
+
+  @Test
   void doesNotCountRepeatedFailovers() {
     ExportGenerator generator = createFabric(12, 0, 0);
     for (int exporter = 0; exporter < 12; exporter++) {
