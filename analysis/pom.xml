@@ -9,6 +9,11 @@
   <artifactId>waveline-analysis</artifactId>
   <description>The deterministic analysis step of one window.</description>
 
+  <properties>
+    <!-- These tests only compute, so their classes run in one JVM for every four cores. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.waveline</groupId>

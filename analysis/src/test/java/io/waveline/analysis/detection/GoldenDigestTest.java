@@ -17,7 +17,13 @@ import org.junit.jupiter.api.Test;
 class GoldenDigestTest {
   /** The entry of a released version changes only together with the inputs below. */
   private static final Map<Integer, String> DIGEST_BY_VERSION =
-      Map.of(3, "b7e0fb51a77d99d13cef344a52dc494f", 4, "de0bcc32d126cbdb257a67a0f2c2d0ad");
+      Map.of(
+          3,
+          "b7e0fb51a77d99d13cef344a52dc494f",
+          4,
+          "de0bcc32d126cbdb257a67a0f2c2d0ad",
+          5,
+          "de0bcc32d126cbdb257a67a0f2c2d0ad");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
