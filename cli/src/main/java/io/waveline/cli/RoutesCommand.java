@@ -79,6 +79,7 @@ final class RoutesCommand {
       throw new InvalidInputException(
           "--from-ms is " + fromMs + "; expected the Unix milliseconds of the topology change");
     }
+    long startMs = System.currentTimeMillis();
     Topology topology = Topology.load(directory);
     // System.out would hide a closed pipe, and the command would run on.
     RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
@@ -91,6 +92,7 @@ final class RoutesCommand {
     }
     try (LinkEventReader events = openEvents(eventsFile, topology)) {
       if (isLive) {
+        feed.setPreviousRunEndMs(startMs - maxDelayMs);
         feed.followEvents(events, InstantSource.system(), maxDelayMs);
       } else {
         feed.convertEvents(events);

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.Forwarding;
@@ -128,7 +127,6 @@ final class RouteDerivationTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "link-event-burst", message = "derivations")
   void derivesOnceForLateEventsThatTakeEffectTogether() throws IOException {
     feed.convertEvents(openEvents("{\"time_ms\":6000,\"watermark\":true}"));
     feed.convertEvents(

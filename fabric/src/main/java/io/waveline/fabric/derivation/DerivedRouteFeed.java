@@ -10,10 +10,9 @@ import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -24,12 +23,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns link events into a route feed. The stated time of each line depends on the events alone,
- * not on when they arrive, so a restart that reads the events again repeats only lines that a
- * cluster ignores.
+ * Turns link events into a route feed. Each line states a route as it is after the events up to its
+ * stated time, so the lines of restarted and redundant feeds agree.
  */
 public final class DerivedRouteFeed {
   private static final long WATERMARK_INTERVAL_MS = 1000;
+  private static final long POLL_INTERVAL_MS = 50;
   private static final long MAX_CLOCK_STEP_MS = 10_000;
 
   private final Topology topology;
@@ -37,17 +36,21 @@ public final class DerivedRouteFeed {
   private final RouteFeedWriter writer;
   private final Consumer<String> warnings;
 
-  /** The events that no watermark has followed yet, in time order. */
-  private final Deque<LinkEvent> pendingEvents = new ArrayDeque<>();
+  private final LinkEventQueue pendingEvents;
+  private final IntermediateRoutes intermediateRoutes;
 
   private long startMs;
+  private long previousRunEndMs = -1;
   private long latestClockMs;
 
   private long watermarkMs = -1;
+  private boolean hasLinesAfterWatermark;
 
   public DerivedRouteFeed(Topology topology, RouteFeedWriter writer, Consumer<String> warnings) {
     this.topology = topology;
     this.routes = new ShortestPathRoutes(topology);
+    this.pendingEvents = new LinkEventQueue(topology.getSwitchCount());
+    this.intermediateRoutes = new IntermediateRoutes(topology);
     this.writer = writer;
     this.warnings = warnings;
   }
@@ -58,6 +61,11 @@ public final class DerivedRouteFeed {
    */
   public void setStartMs(long timeMs) {
     startMs = timeMs;
+  }
+
+  /** States that an earlier run of the feed may have ended after any event up to {@code timeMs}. */
+  public void setPreviousRunEndMs(long timeMs) {
+    previousRunEndMs = timeMs;
   }
 
   /**
@@ -102,13 +110,15 @@ public final class DerivedRouteFeed {
         return;
       }
       acceptEvent(event);
-      // An event completes the time before it. A late one must not delay the watermark.
+      // An event completes the time before it. A late one delays the watermark by one interval at
+      // most, in which the rest of its group can arrive.
+      boolean isLate = event.timeMs() < watermarkMs;
       long completeTimeMs =
-          Math.min(
-              event.timeMs() < watermarkMs ? Long.MAX_VALUE : event.timeMs() - 1,
-              readClockMs(clock) - maxDelayMs);
-      if (completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
-        writeWatermark(completeTimeMs);
+          Math.min(isLate ? Long.MAX_VALUE : event.timeMs() - 1, readClockMs(clock) - maxDelayMs);
+      if (isLate
+          ? completeTimeMs > watermarkMs + 2 * WATERMARK_INTERVAL_MS
+          : completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
+        writeWatermark(completeTimeMs, /* keepsLastGroup= */ true);
       }
     }
   }
@@ -116,11 +126,18 @@ public final class DerivedRouteFeed {
   private @Nullable LinkEvent waitForEvent(
       FutureTask<@Nullable LinkEvent> nextEvent, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
+    long idleSinceNanos = System.nanoTime();
     while (true) {
       try {
-        return nextEvent.get(WATERMARK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        return nextEvent.get(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        writeWatermark(readClockMs(clock) - maxDelayMs);
+        if (System.nanoTime() - idleSinceNanos
+            >= TimeUnit.MILLISECONDS.toNanos(WATERMARK_INTERVAL_MS)) {
+          writeWatermark(readClockMs(clock) - maxDelayMs);
+          idleSinceNanos = System.nanoTime();
+        } else if (intermediateRoutes.hasNextStep()) {
+          writeUpdates(intermediateRoutes.runNextStep());
+        }
       } catch (ExecutionException failure) {
         if (failure.getCause() instanceof RuntimeException invalidInput) {
           throw invalidInput;
@@ -152,44 +169,59 @@ public final class DerivedRouteFeed {
           "the event of link '%s' at time_ms %d arrived after watermark %d and takes effect then"
               .formatted(topology.getLinkId(event.link()), event.timeMs(), watermarkMs));
     }
-    pendingEvents.add(event);
+    if (event.timeMs() <= startMs && watermarkMs < startMs) {
+      routes.setLinkState(event.link(), event.isUp());
+      intermediateRoutes.addGroup(List.of(event));
+    } else {
+      pendingEvents.addEvent(
+          new LinkEvent(Math.max(startMs, event.timeMs()), event.link(), event.isUp()),
+          watermarkMs);
+    }
   }
 
   private void finishFeed() throws IOException {
     writeWatermark(
         pendingEvents.isEmpty()
             ? startMs
-            : Math.max(Math.max(startMs, watermarkMs + 1), pendingEvents.getLast().timeMs()));
+            : Math.max(Math.max(startMs, watermarkMs + 1), pendingEvents.getLatestTimeMs()));
+    while (intermediateRoutes.hasNextStep()) {
+      writeUpdates(intermediateRoutes.runNextStep());
+    }
+    if (hasLinesAfterWatermark) {
+      writer.writeWatermark(watermarkMs);
+      writer.flush();
+    }
+  }
+
+  private void writeWatermark(long timeMs) throws IOException {
+    writeWatermark(timeMs, /* keepsLastGroup= */ false);
   }
 
   /** Writes the routes up to {@code timeMs}, and then the watermark. */
-  private void writeWatermark(long timeMs) throws IOException {
+  private void writeWatermark(long timeMs, boolean keepsLastGroup) throws IOException {
     if (timeMs <= watermarkMs || timeMs < startMs) {
       return;
     }
     if (watermarkMs < startMs) {
-      writeUpdates(startMs);
+      writeUpdates(routes.deriveUpdates(startMs));
     }
-    while (hasEventThrough(timeMs)) {
-      writeUpdates(Math.max(startMs, pendingEvents.getFirst().timeMs()));
+    for (List<LinkEvent> group : pendingEvents.removeGroupsThrough(timeMs, keepsLastGroup)) {
+      group.forEach(event -> routes.setLinkState(event.link(), event.isUp()));
+      writeUpdates(routes.deriveUpdates(group.getLast().timeMs()));
+      if (group.getFirst().timeMs() <= previousRunEndMs) {
+        intermediateRoutes.addGroup(group);
+      }
     }
     watermarkMs = timeMs;
+    hasLinesAfterWatermark = false;
     writer.writeWatermark(timeMs);
     writer.flush();
   }
 
-  /** Applies the events up to {@code statedTimeMs}, and writes the routes that they change. */
-  private void writeUpdates(long statedTimeMs) throws IOException {
-    while (hasEventThrough(statedTimeMs)) {
-      LinkEvent event = pendingEvents.remove();
-      routes.setLinkState(event.link(), event.isUp());
+  private void writeUpdates(List<RouteUpdate> updates) throws IOException {
+    for (RouteUpdate update : updates) {
+      writer.writeUpdate(update.withTimeMs(Math.max(update.timeMs(), watermarkMs + 1)));
+      hasLinesAfterWatermark = true;
     }
-    for (RouteUpdate update : routes.deriveUpdates(statedTimeMs)) {
-      writer.writeUpdate(update.withTimeMs(Math.max(statedTimeMs, watermarkMs + 1)));
-    }
-  }
-
-  private boolean hasEventThrough(long timeMs) {
-    return !pendingEvents.isEmpty() && pendingEvents.getFirst().timeMs() <= timeMs;
   }
 }

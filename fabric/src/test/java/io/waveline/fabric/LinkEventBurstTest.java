@@ -1,0 +1,101 @@
+package io.waveline.fabric;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.derivation.DerivedRouteFeed;
+import io.waveline.fabric.derivation.ShortestPathRoutes;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.LinkEventReader;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The ports of a spine go down 1 ms apart. */
+final class LinkEventBurstTest {
+  private static final int RACK_COUNT = 64;
+  private static final int EVENT_COUNT = 16;
+  private static final long START_MS = 5_000;
+
+  @Test
+  void largeFabricSharesDerivationsAndSmallOneKeepsEveryTime() throws Exception {
+    assertThat(countStatedTimes(deriveFeed(createTopology(25_000), EVENT_COUNT, 0))).isEqualTo(2);
+    assertThat(countStatedTimes(deriveFeed(createTopology(100), EVENT_COUNT, 0)))
+        .isEqualTo(EVENT_COUNT);
+  }
+
+  @Test
+  void restartWithdrawsThePrefixesOfARunThatEndedWithinTheBurst() throws Exception {
+    Topology topology = createTopology(25_000);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(deriveFeed(topology, 7, 0));
+
+    history.apply(deriveFeed(topology, EVENT_COUNT, 8_000));
+
+    history.advanceWatermark(9_000);
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    for (int rack = 0; rack < EVENT_COUNT; rack++) {
+      routes.setLinkState(topology.findLink(rack + "-0"), false);
+    }
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(RouteBatch.of(routes.deriveUpdates(0), 0));
+    assertThat(history.getView(topology, 9_000, 9_000).getDigest())
+        .isEqualTo(expected.getView(topology, 0, 0).getDigest());
+  }
+
+  private static long countStatedTimes(RouteBatch batch) {
+    return batch.getUpdates().stream()
+        .mapToLong(RouteUpdate::statedTimeMs)
+        .filter(timeMs -> timeMs >= START_MS)
+        .distinct()
+        .count();
+  }
+
+  private static RouteBatch deriveFeed(Topology topology, int eventCount, long previousRunEndMs)
+      throws Exception {
+    String events =
+        IntStream.range(0, eventCount)
+            .mapToObj(
+                rack ->
+                    "{\"time_ms\":%d,\"link\":\"%d-0\",\"state\":\"down\"}"
+                        .formatted(START_MS + rack, rack))
+            .collect(joining());
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    DerivedRouteFeed feed = new DerivedRouteFeed(topology, new RouteFeedWriter(output), _ -> {});
+    feed.setPreviousRunEndMs(previousRunEndMs);
+    feed.followEvents(
+        new LinkEventReader("events", new ByteArrayInputStream(events.getBytes(UTF_8)), topology),
+        InstantSource.fixed(Instant.ofEpochMilli(9_000)),
+        1_000);
+    return new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), null)
+        .readRequest();
+  }
+
+  /** The switches after the racks and two spines have no links. */
+  private static Topology createTopology(int switchCount) {
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int index = 0; index < switchCount; index++) {
+      builder.addDevice(
+          new Device("s" + index, "switch", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+    }
+    for (int rack = 0; rack < RACK_COUNT; rack++) {
+      builder
+          .addDevice(Device.ofHost("h" + rack, "", IpAddress.ofIpv4(0x0a00_0001 + (rack << 8))))
+          .addLink(new Link("edge" + rack, "h" + rack, 1, "s" + rack, 9, 25));
+      for (int spine = 0; spine < 2; spine++) {
+        builder.addLink(
+            new Link(rack + "-" + spine, "s" + rack, spine, "s" + (RACK_COUNT + spine), rack, 100));
+      }
+    }
+    return builder.build();
+  }
+}
