@@ -13,8 +13,14 @@ One node's clock admitted the watermark, and only a watermark over 10 minutes ah
 ## Fix
 
 A node that receives route batches samples the clocks of up to four others each second, without waiting for them. If most clocks agree, a watermark
-that is 10 s ahead is taken back. A node whose own clock admits a watermark that most do not answers with a retry, so the others decide; without that, two feeds
-would advance and rewind the watermark in turn, and each rewind starts a new attempt. `routes derive --live` exits when its clock steps back.
+that is 10 s ahead is taken back. A node whose own clock admits a watermark that most do not subtracts its offset from their median, if the
+watermark shows that the feed shares its clock. Otherwise, or if an update is in the future too, it answers with a retry, so the others decide.
+`routes derive --live` exits when its clock steps back.
+
+Rejected:
+
+- Committing the watermark and taking it back. Two feeds would do so in turn, each rewind starts a new attempt, and in between no window waits for routes.
+- A retry in every case. A program that posts to its own machine's analyzer then stops all windows.
 
 ## Cost
 

@@ -22,5 +22,5 @@ An owner that installs a snapshot counts its open windows again in the next atte
 
 `RouteRequestsTest.workersDiscardRoutesThatWereRewound`.
 
-A node that has sampled its peers' clocks now answers 503 to a watermark that only its own clock admits. The original reproduction therefore stops at its
-first step, and only `RouteRequestsTest` exercises the rewind.
+A node that has sampled its peers' clocks corrects a watermark that only its own clock admits (clock-step-postpones-routes.md). The original
+reproduction therefore causes no rewind any more, and only `RouteRequestsTest` exercises one.

@@ -111,6 +111,31 @@ final class RouteFeedModelTest {
   }
 
   @Test
+  void repeatedRequestsChangeNothingWhenTimesAreWholeSeconds() throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Random random = new Random(seed);
+      List<List<Line>> requests = new ArrayList<>();
+      for (long timeMs = STEP_MS; timeMs <= END_MS; timeMs += STEP_MS) {
+        List<Line> request = new ArrayList<>();
+        for (int count = random.nextInt(3); count > 0; count--) {
+          request.add(
+              new Line(
+                  timeMs / 2_000 * 2_000, PREFIXES.getFirst(), random.nextInt(NEXT_HOPS.length)));
+        }
+        request.add(Line.ofWatermark(timeMs));
+        requests.add(request);
+      }
+      RoutingHistory history = new RoutingHistory();
+      for (int index = 0; index < requests.size(); index++) {
+        for (int sentIndex : List.of(index, Math.max(0, index - random.nextInt(4)))) {
+          history = commitBatch(history, openFeed(requests.get(sentIndex)).readRequest());
+        }
+      }
+      assertMatchesModel(history, requests.stream().flatMap(List::stream).toList(), seed);
+    }
+  }
+
+  @Test
   void derivedFeedHasTheLatestLinkStatesAfterDelaysAndRestarts() throws Exception {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);

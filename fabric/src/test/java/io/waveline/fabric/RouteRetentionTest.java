@@ -162,9 +162,55 @@ final class RouteRetentionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "equal-route-times", message = "latest routes")
   void repeatDoesNotReplaceALineOfAnotherRequestWithEqualTime() {
     assertRepeatHasNoEffect(createUpdate(1_000, DEFAULT_PREFIX, 12));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 2_500})
+  void thirdChangeWithEqualTimeMayReturnToTheFirst(long watermarkMs) {
+    commitBatch(1_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
+    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 12).withTimeMs(1_001));
+
+    commitBatch(watermarkMs, createUpdate(1_000, DEFAULT_PREFIX, 11));
+
+    commitBatch(3_000);
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
+  }
+
+  @Test
+  void newRouteWithEqualTimeTakesEffectWhateverItsWatermark() {
+    commitBatch(2_000, createUpdate(0, DEFAULT_PREFIX, 11).withTimeMs(1));
+
+    commitBatch(0, createUpdate(0, DEFAULT_PREFIX, 12));
+
+    commitBatch(3_000);
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "changes-taken-for-tables", message = "latest routes")
+  void changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables() {
+    restoreDevices();
+
+    commitBatch(
+        2_000,
+        createUpdate(1_500, DEFAULT_PREFIX, 11, 12),
+        new RouteUpdate(1_500, "x", Prefix.parse(DEFAULT_PREFIX), new int[] {1}));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11));
+  }
+
+  @Test
+  void updateThatWasMovedFromTheFutureDoesNotReplaceALaterOne() {
+    commitBatch(1_000, createUpdate(3_600_000, DEFAULT_PREFIX, 11));
+
+    history.moveFutureUpdates(7_000, 2_000);
+
+    commitBatch(2_000);
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
+    commitBatch(3_600_000, createUpdate(2_500, DEFAULT_PREFIX, 12));
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
   }
 
   @Test

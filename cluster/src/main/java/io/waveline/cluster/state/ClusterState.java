@@ -316,6 +316,7 @@ public final class ClusterState {
         yield true;
       }
       case Command.RewindRoutes rewind -> rewindRoutes(rewind.timeMs());
+      case Command.RewindRegions rewind -> routes.rewindRegions(rewind.limitMs(), rewind.timeMs());
       case Command.CompactRoutes compact -> routes.compact(compact.snapshot());
       case Command.ActivateAnalysis activate ->
           activate.version() > getActiveAnalysisVersion()

@@ -72,6 +72,12 @@ public sealed interface Command {
    */
   record RewindRoutes(long timeMs) implements Command {}
 
+  /**
+   * Forgets the watermarks of regions after {@code limitMs}, and dates the updates after it at
+   * {@code timeMs}. Refused unless there is such a region and the routing watermark is earlier.
+   */
+  record RewindRegions(long limitMs, long timeMs) implements Command {}
+
   /** Replaces route entries with a snapshot. Refused unless it follows the latest snapshot. */
   record CompactRoutes(RouteLog.Snapshot snapshot) implements Command {}
 

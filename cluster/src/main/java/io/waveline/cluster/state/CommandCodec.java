@@ -38,6 +38,7 @@ final class CommandCodec {
 
   private static final int APPEND_ROUTES = 40;
   private static final int REWIND_ROUTES = 41;
+  private static final int REWIND_REGIONS = 42;
 
   private CommandCodec() {}
 
@@ -72,6 +73,8 @@ final class CommandCodec {
       }
       case Command.RewindRoutes rewind ->
           writer.writeByte(REWIND_ROUTES).writeLong(rewind.timeMs());
+      case Command.RewindRegions rewind ->
+          writer.writeByte(REWIND_REGIONS).writeLong(rewind.limitMs()).writeLong(rewind.timeMs());
       case Command.CompactRoutes compact ->
           compact.snapshot().writeTo(writer.writeByte(COMPACT_ROUTES));
       case Command.StartAttempt start ->
@@ -156,6 +159,7 @@ final class CommandCodec {
       case CHANGE_AT_REVISION ->
           new Command.ChangeAtRevision(reader.readVarLong(), decode(reader.readBytes()));
       case REWIND_ROUTES -> new Command.RewindRoutes(reader.readLong());
+      case REWIND_REGIONS -> new Command.RewindRegions(reader.readLong(), reader.readLong());
       case APPEND_ROUTES_V1 ->
           new Command.AppendRoutesV1(reader.readLong(), RoutePayload.readFrom(reader));
       case APPEND_ROUTES ->

@@ -91,7 +91,7 @@ public final class RouteAdmission {
           try {
             Request request =
                 createRequest(decoder.get().withScope(scope), regions, isFutureDataset, callback);
-            return () -> repairWatermark(request);
+            return () -> admitRequest(request);
           } catch (InvalidInputException failure) {
             return () -> callback.accept(Outcome.ofRefusal(String.valueOf(failure.getMessage())));
           }
@@ -122,37 +122,78 @@ public final class RouteAdmission {
     return new Request(batch, encoded, payload, regions, isFutureDataset, callback);
   }
 
-  /**
-   * Takes back a watermark that this node's clock, the batch and the published windows all show to
-   * be in the future. A watermark that another node's clock admitted must be far ahead, or ahead of
-   * most members' clocks.
-   */
-  private void repairWatermark(Request request) {
+  private void admitRequest(Request request) {
     clocks.requestSamples();
+    RouteBatch batch = request.batch();
+    long nowMs = loop.getWallClockMs();
+    long medianMs = clocks.estimateMedianMs(nowMs);
+    RouteBatch corrected =
+        batch.selectUpdates(_ -> true, batch.getWatermarkMs() - (nowMs - medianMs));
+    // A feed on this node's machine shares its clock, so its watermark is ahead by a known offset.
+    // An update may be dated by the clock of its switch, and is never corrected.
+    if (dependsOnDeviatingClock(request)
+        && batch.getWatermarkMs() <= nowMs + MAX_LEAD_MS
+        && batch.getWatermarkMs() >= nowMs - MAX_FEED_DELAY_MS
+        && Math.max(corrected.findLatestTimeMs(), state.getRoutingWatermarkMs())
+            <= medianMs + MAX_LEAD_MS) {
+      repairWatermark(
+          new Request(
+              corrected,
+              request.encoded(),
+              request.payload(),
+              request.regions(),
+              request.isFutureDataset(),
+              request.callback()));
+    } else {
+      repairWatermark(request);
+    }
+  }
+
+  /** Takes back the routing watermark, or those of some regions, if they are in the future. */
+  private void repairWatermark(Request request) {
     long nowMs = loop.getWallClockMs();
     long watermarkMs = state.getRoutingWatermarkMs();
+    Optional<Long> regionMs =
+        state.getRegionWatermarksMs().values().stream()
+            .filter(timeMs -> isInFuture(timeMs, request))
+            .min(Long::compare);
+    if (isInFuture(watermarkMs, request) && state.canRewindRoutes(nowMs)) {
+      proposeRewind(new Command.RewindRoutes(nowMs), watermarkMs, request);
+    } else if (regionMs.isPresent() && watermarkMs < nowMs + MAX_LEAD_MS) {
+      proposeRewind(new Command.RewindRegions(nowMs + MAX_LEAD_MS, nowMs), regionMs.get(), request);
+    } else {
+      loadRegions(request);
+    }
+  }
+
+  /**
+   * Returns whether this node's clock and the batch both show a committed watermark to be in the
+   * future. One that another node's clock admitted must be far ahead, or ahead of most members'
+   * clocks.
+   */
+  private boolean isInFuture(long watermarkMs, Request request) {
+    long nowMs = loop.getWallClockMs();
     long maxLeadMs =
-        isWatermarkUnchecked()
+        watermarkMs == state.getRoutes().getVersion1WatermarkMs()
                 || (request.batch().findLatestTimeMs() >= nowMs - MAX_FEED_DELAY_MS
                     && clocks.isMajorityBefore(
                         watermarkMs - MAX_COMMITTED_LEAD_MS, MAX_CLOCK_SAMPLE_AGE_MS))
             ? MAX_LEAD_MS
             : MAX_UNVERIFIED_STEP_MS;
-    if (watermarkMs <= nowMs + maxLeadMs
-        || request.isFutureDataset()
-        || request.batch().findLatestTimeMs() > nowMs + MAX_LEAD_MS
-        || !state.canRewindRoutes(nowMs)) {
-      loadRegions(request);
-      return;
-    }
+    return watermarkMs > nowMs + maxLeadMs
+        && !request.isFutureDataset()
+        && request.batch().findLatestTimeMs() <= nowMs + MAX_LEAD_MS;
+  }
+
+  private void proposeRewind(Command command, long watermarkMs, Request request) {
     stateLog.propose(
-        new Command.RewindRoutes(nowMs),
+        command,
         result -> {
           if (result == CommandResult.ACCEPTED) {
             LOG.warn(
                 "took the routing watermark back from {} ms to this node's clock at {} ms",
                 watermarkMs,
-                nowMs);
+                loop.getWallClockMs());
             loadRegions(request);
           } else {
             request.callback().accept(new Outcome(CommandResult.UNKNOWN, "", List.of()));

@@ -156,6 +156,15 @@ public final class RouteLog {
     regionWatermarksMs.clear();
   }
 
+  boolean rewindRegions(long limitMs, long timeMs) {
+    if (watermarkMs >= limitMs
+        || !regionWatermarksMs.values().removeIf(regionMs -> regionMs > limitMs)) {
+      return false;
+    }
+    entries.add(new Entry(watermarkMs, new RoutePayload.MoveUpdates(limitMs, timeMs)));
+    return true;
+  }
+
   void markRestored() {
     entries.add(new Entry(watermarkMs, new RoutePayload.Restore()));
   }

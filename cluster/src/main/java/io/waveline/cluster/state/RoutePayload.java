@@ -19,6 +19,9 @@ public sealed interface RoutePayload {
   /** No batch: the history takes its watermark back to {@code timeMs}. */
   record Rewind(long timeMs) implements RoutePayload {}
 
+  /** No batch: the history dates its updates after {@code limitMs} at {@code timeMs}. */
+  record MoveUpdates(long limitMs, long timeMs) implements RoutePayload {}
+
   /** No batch: the routes so far are those of a backup, which full tables replace. */
   record Restore() implements RoutePayload {}
 
@@ -27,6 +30,8 @@ public sealed interface RoutePayload {
       case Empty _ -> writer.writeByte(0);
       case Inline inline -> writer.writeByte(1).writeBytes(inline.encodedBatch());
       case Stored stored -> stored.hash().writeTo(writer.writeByte(2));
+      case MoveUpdates move ->
+          writer.writeByte(5).writeLong(move.limitMs()).writeLong(move.timeMs());
       case Restore _ -> writer.writeByte(4);
       case Rewind rewind -> writer.writeByte(3).writeLong(rewind.timeMs());
     }
@@ -40,6 +45,7 @@ public sealed interface RoutePayload {
       case 2 -> new Stored(ContentHash.readFrom(reader));
       case 3 -> new Rewind(reader.readLong());
       case 4 -> new Restore();
+      case 5 -> new MoveUpdates(reader.readLong(), reader.readLong());
       default -> throw new InvalidInputException("unknown route payload kind " + kind);
     };
   }

@@ -231,30 +231,31 @@ public final class RoutingReplica {
                 (int) (appliedEntryCount - routes.getFirstEntryIndex()),
                 routes.getEntries().size());
     RouteLog.Entry first = pending.getFirst();
-    if (first.payload() instanceof RoutePayload.Stored stored) {
-      loadBlob(batches, stored.hash(), batch -> applyBatches(List.of(first), _ -> batch));
-    } else if (first.payload() instanceof RoutePayload.Rewind rewind) {
-      runJob(
-          () -> {
-            history.rewindWatermark(rewind.timeMs());
-            return history.getWatermarkMs();
-          },
-          watermarkMs -> recordApplied(1, watermarkMs));
-    } else if (first.payload() instanceof RoutePayload.Restore) {
-      runJob(
-          () -> {
-            history.advanceWatermark(first.previousWatermarkMs());
-            history.markRestored();
-            return history.getWatermarkMs();
-          },
-          watermarkMs -> recordApplied(1, watermarkMs));
-    } else {
-      applyBatches(
-          pending.stream()
-              .takeWhile(entry -> entry.payload() instanceof RoutePayload.Inline)
-              .toList(),
-          payload -> RouteBatch.decode(((RoutePayload.Inline) payload).encodedBatch()));
+    switch (first.payload()) {
+      case RoutePayload.Stored stored ->
+          loadBlob(batches, stored.hash(), batch -> applyBatches(List.of(first), _ -> batch));
+      case RoutePayload.Rewind rewind ->
+          applyEntry(first, () -> history.rewindWatermark(rewind.timeMs()));
+      case RoutePayload.MoveUpdates move ->
+          applyEntry(first, () -> history.moveFutureUpdates(move.limitMs(), move.timeMs()));
+      case RoutePayload.Restore _ -> applyEntry(first, history::markRestored);
+      default ->
+          applyBatches(
+              pending.stream()
+                  .takeWhile(entry -> entry.payload() instanceof RoutePayload.Inline)
+                  .toList(),
+              payload -> RouteBatch.decode(((RoutePayload.Inline) payload).encodedBatch()));
     }
+  }
+
+  private void applyEntry(RouteLog.Entry entry, Runnable change) {
+    runJob(
+        () -> {
+          history.advanceWatermark(entry.previousWatermarkMs());
+          change.run();
+          return history.getWatermarkMs();
+        },
+        watermarkMs -> recordApplied(1, watermarkMs));
   }
 
   private void applyBatches(

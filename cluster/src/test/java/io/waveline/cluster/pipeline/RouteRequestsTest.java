@@ -11,7 +11,6 @@ import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -77,11 +76,7 @@ class RouteRequestsTest {
     cluster.simulation.runFor(2_000);
 
     commit(new Command.RewindRoutes(getWindowStartMs(2) + 1_500));
-    appendRoutes(
-        List.of(
-            new RouteUpdate(
-                getWindowStartMs(2) + 1_600, "t0", Prefix.parse("0.0.0.0/0"), new int[0])),
-        getWindowStartMs(4));
+    appendRoutes(List.of(createWithdrawal(getWindowStartMs(2) + 1_600)), getWindowStartMs(4));
     sender.advanceWatermark(3);
     cluster.waitUntil(() -> node.getState().getNextWindowStartMs() == getWindowStartMs(3));
 
@@ -103,8 +98,18 @@ class RouteRequestsTest {
     }
 
     assertThat(node.getState().getRoutingWatermarkMs()).isLessThan(nowMs + 5_000);
-    assertThat(submitRoutes(2, RouteBatch.of(List.of(), nowMs + 301_000)))
+    assertThat(
+            submitRoutes(
+                2, RouteBatch.of(List.of(createWithdrawal(nowMs + 301_000)), nowMs + 301_000)))
         .isEqualTo(CommandResult.UNKNOWN);
+
+    long presentMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    assertThat(submitRoutes(2, RouteBatch.of(List.of(), presentMs + 100_000)))
+        .isEqualTo(CommandResult.UNKNOWN);
+    assertThat(submitRoutes(2, RouteBatch.of(List.of(), presentMs + 300_000)))
+        .isEqualTo(CommandResult.ACCEPTED);
+    assertThat(cluster.getAnalyzer(2).getState().getRoutingWatermarkMs())
+        .isBetween(presentMs, presentMs + 50);
   }
 
   @Test
@@ -136,7 +141,6 @@ class RouteRequestsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "future-region-watermark", message = "watermark of the region")
   void futureWatermarkOfOneRegionIsRewound() {
     setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
     long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
@@ -150,6 +154,18 @@ class RouteRequestsTest {
     assertThat(node.getState().getRegionWatermarksMs().values())
         .as("watermark of the region")
         .allMatch(timeMs -> timeMs < nowMs + 60_000);
+  }
+
+  @Test
+  void regionThatIsAheadOfAStalledOneKeepsItsWatermark() {
+    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    appendRoutes(List.of(), nowMs + 4_000, "west");
+    cluster.getMachine(0).jumpWallClock(-300_000);
+
+    appendRoutes(List.of(), nowMs - 300_000, "east");
+
+    assertThat(node.getState().getRegionWatermarksMs()).containsEntry("west", nowMs + 4_000);
   }
 
   @Test
@@ -192,6 +208,10 @@ class RouteRequestsTest {
 
     appendRoutes(List.of(), getWindowStartMs(5), "west");
     assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(5));
+  }
+
+  private static RouteUpdate createWithdrawal(long timeMs) {
+    return new RouteUpdate(timeMs, "t0", Prefix.parse("0.0.0.0/0"), new int[0]);
   }
 
   private WeakReference<List<WindowContext>> requestContext() {

@@ -18,8 +18,8 @@ final class PendingUpdates {
     }
   }
 
-  /** Removes and returns the updates up to {@code throughMs}. */
-  RouteBatch removeThrough(long throughMs) {
+  /** Removes and returns the updates up to {@code throughMs}, with their batches' watermarks. */
+  List<RouteBatch> removeThrough(long throughMs) {
     List<Entry> previous = entries;
     entries = new ArrayList<>();
     List<RouteBatch> removed = new ArrayList<>();
@@ -27,16 +27,24 @@ final class PendingUpdates {
       if (entry.earliestTimeMs() > throughMs) {
         entries.add(entry);
       } else {
-        removed.add(entry.batch().selectUpdates(timeMs -> timeMs <= throughMs, throughMs));
+        removed.add(
+            entry
+                .batch()
+                .selectUpdates(timeMs -> timeMs <= throughMs, entry.batch().getWatermarkMs()));
         addBatch(
             entry
                 .batch()
                 .selectUpdates(timeMs -> timeMs > throughMs, entry.batch().getWatermarkMs()));
       }
     }
-    return removed.isEmpty()
-        ? RouteBatch.of(List.of(), throughMs)
-        : RouteBatch.concatenate(removed);
+    return removed;
+  }
+
+  /** Dates the updates after {@code limitMs} at {@code timeMs}. */
+  void moveUpdates(long limitMs, long timeMs) {
+    List<Entry> previous = entries;
+    entries = new ArrayList<>();
+    previous.forEach(entry -> addBatch(entry.batch().moveTimes(limitMs, timeMs)));
   }
 
   void writeTo(BinaryWriter writer) {

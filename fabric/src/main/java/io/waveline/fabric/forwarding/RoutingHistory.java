@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * belong to one thread at a time; the views that it returns may be shared.
  */
 public final class RoutingHistory {
-  /** Version 1 lacks the update times, and version 2 everything after them. */
-  private static final int VERSION = 3;
+  /**
+   * Version 1 lacks the update times, version 2 everything after them, and version 3 the {@link
+   * EqualTimeChanges}.
+   */
+  private static final int VERSION = 4;
 
   /** With more withdrawn entries than this, those beyond the retention time are discarded. */
   private static final int MAX_WITHDRAWAL_COUNT = 100_000;
@@ -79,11 +83,14 @@ public final class RoutingHistory {
             slot.routes = slot.routes.merge(changes, rows, start, end, Long.MIN_VALUE));
     if (version >= 2) {
       RouteColumns times = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
-      if (version >= 3) {
+      if (version == 3) {
         times.readStatedTimes(reader);
       }
       history.groupRows(
-          times, (slot, rows, start, end) -> slot.updateTimes.recordRows(times, rows, start, end));
+          times,
+          (slot, rows, start, end) ->
+              slot.updateTimes.recordRows(
+                  times, rows, start, end, UpdateTimes.TieBreaker.LAST_ARRIVAL));
     }
     if (version >= 3) {
       history.pendingUpdates.restoreFrom(reader);
@@ -94,6 +101,17 @@ public final class RoutingHistory {
         history.getSlot(reader.readString()).updateTimes.retainedFromMs = reader.readLong();
       }
     }
+    if (version >= 4) {
+      RouteColumns replaced = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
+      for (int row = 0; row < replaced.size(); row++) {
+        history
+            .getSlot(replaced.deviceNames.get(row))
+            .updateTimes
+            .equalTimeChanges
+            .addReplacement(
+                replaced.prefixes.get(row), replaced.nextHops.get(row), replaced.timesMs.get(row));
+      }
+    }
     return history;
   }
 
@@ -101,9 +119,11 @@ public final class RoutingHistory {
   public byte[] encode() {
     RouteColumns columns = new RouteColumns();
     RouteColumns times = new RouteColumns();
+    RouteColumns replaced = new RouteColumns();
     slots.sort(Comparator.comparing(slot -> slot.deviceName));
     for (RouteSlot slot : slots) {
       slot.updateTimes.addRowsTo(times, slot.deviceName);
+      slot.updateTimes.equalTimeChanges.addRowsTo(replaced, slot.deviceName);
       DeviceRoutes routes = slot.routes;
       for (int row = 0; row < routes.size(); row++) {
         columns.add(
@@ -114,7 +134,6 @@ public final class RoutingHistory {
         new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeLong(retainedFromMs);
     columns.writeTo(writer);
     times.writeTo(writer);
-    times.writeStatedTimes(writer);
     pendingUpdates.writeTo(writer);
     writer.writeBoolean(hasAllUpdateTimes).writeBoolean(tableDetector != null);
     if (tableDetector != null) {
@@ -125,6 +144,7 @@ public final class RoutingHistory {
         slots.stream().filter(slot -> slot.updateTimes.retainedFromMs > Long.MIN_VALUE).toList(),
         (slot, _) ->
             writer.writeString(slot.deviceName).writeLong(slot.updateTimes.retainedFromMs));
+    replaced.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -142,7 +162,7 @@ public final class RoutingHistory {
   public void addUpdates(RouteBatch batch) {
     if (batch.isVersion1()) {
       // Logged batches of that version keep the effect that published windows depend on.
-      mergeUpdates(batch, watermarkMs + 1);
+      mergeUpdates(batch, null);
       return;
     }
     if (!hasAllUpdateTimes) {
@@ -203,6 +223,11 @@ public final class RoutingHistory {
     compiler = null;
   }
 
+  /** Dates the updates after {@code limitMs}, which is after the watermark, at {@code timeMs}. */
+  public void moveFutureUpdates(long limitMs, long timeMs) {
+    pendingUpdates.moveUpdates(limitMs, timeMs);
+  }
+
   /** Returns {@link Long#MIN_VALUE} before the first batch. */
   public long getWatermarkMs() {
     return watermarkMs;
@@ -243,16 +268,34 @@ public final class RoutingHistory {
   }
 
   private void mergePendingUpdates(long throughMs) {
-    mergeUpdates(pendingUpdates.removeThrough(throughMs), watermarkMs + 1);
+    List<RouteBatch> batches = pendingUpdates.removeThrough(throughMs);
+    if (batches.isEmpty()) {
+      return;
+    }
+    long[] endRows = batches.stream().mapToLong(RouteBatch::getUpdateCount).toArray();
+    for (int index = 1; index < endRows.length; index++) {
+      endRows[index] += endRows[index - 1];
+    }
+    mergeUpdates(
+        RouteBatch.concatenate(batches),
+        row -> batches.get(SortedArrays.countAtMost(endRows, row)).getWatermarkMs());
   }
 
-  private void mergeUpdates(RouteBatch batch, long minTimeMs) {
+  private void mergeUpdates(RouteBatch batch, @Nullable IntToLongFunction batchWatermarksMs) {
     RouteColumns columns = batch.getColumns();
     groupRows(
         columns,
         (slot, rows, start, end) -> {
-          int newEnd = slot.updateTimes.recordRows(columns, rows, start, end);
-          slot.routes = slot.routes.merge(columns, rows, start, newEnd, minTimeMs);
+          UpdateTimes.TieBreaker tieBreaker =
+              batchWatermarksMs == null
+                  ? UpdateTimes.TieBreaker.LAST_ARRIVAL
+                  : new WatermarkTieBreaker(
+                      new WatermarkTieBreaker.Updates(columns, batchWatermarksMs, watermarkMs + 1),
+                      slot,
+                      rows,
+                      end);
+          int newEnd = slot.updateTimes.recordRows(columns, rows, start, end, tieBreaker);
+          slot.routes = slot.routes.merge(columns, rows, start, newEnd, watermarkMs + 1);
         });
   }
 

@@ -3,7 +3,6 @@ package io.waveline.fabric.forwarding;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
-import io.waveline.fabric.routes.RouteUpdate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,20 +25,27 @@ final class UpdateTimes {
    */
   long retainedFromMs = Long.MIN_VALUE;
 
+  final EqualTimeChanges equalTimeChanges = new EqualTimeChanges();
+
   private Prefix[] prefixes = {};
   private long[] timesMs = {};
 
-  /** Orders equal stated times: a line that followed a watermark of its feed takes effect later. */
-  private long[] effectiveTimesMs = {};
+  /** Decides on a row whose stated time equals that of its prefix's latest update. */
+  interface TieBreaker {
+    int NO_ROW = -1;
+    TieBreaker LAST_ARRIVAL = (_, _) -> true;
+
+    /** {@code latestRow} is that update, or {@link #NO_ROW} if an earlier call recorded it. */
+    boolean isLatest(int index, int latestRow);
+  }
 
   /**
    * Records the rows from {@code start} to {@code end}, which are sorted by prefix and time, and
    * removes those that are older than their prefix's latest update. Returns the new end.
    */
-  int recordRows(RouteColumns updates, int[] rows, int start, int end) {
+  int recordRows(RouteColumns updates, int[] rows, int start, int end, TieBreaker tieBreaker) {
     Prefix[] mergedPrefixes = new Prefix[prefixes.length + end - start];
     long[] mergedTimesMs = new long[mergedPrefixes.length];
-    long[] mergedEffectiveTimesMs = new long[mergedPrefixes.length];
     int size = 0;
     int ownIndex = 0;
     int newEnd = start;
@@ -48,7 +54,6 @@ final class UpdateTimes {
           && (index == end
               || prefixes[ownIndex].compareTo(updates.prefixes.get(rows[index])) <= 0)) {
         mergedPrefixes[size] = prefixes[ownIndex];
-        mergedEffectiveTimesMs[size] = effectiveTimesMs[ownIndex];
         mergedTimesMs[size++] = timesMs[ownIndex++];
         continue;
       }
@@ -56,23 +61,25 @@ final class UpdateTimes {
       Prefix prefix = updates.prefixes.get(row);
       boolean hasEntry = size > 0 && mergedPrefixes[size - 1].equals(prefix);
       long statedTimeMs = updates.getStatedTimeMs(row);
-      long effectiveTimeMs = updates.timesMs.get(row);
-      boolean isLatest =
-          (hasEntry && statedTimeMs == mergedTimesMs[size - 1])
-              ? effectiveTimeMs >= mergedEffectiveTimesMs[size - 1]
-              : statedTimeMs >= (hasEntry ? mergedTimesMs[size - 1] : retainedFromMs);
+      boolean isLatest = statedTimeMs >= (hasEntry ? mergedTimesMs[size - 1] : retainedFromMs);
+      if (hasEntry && statedTimeMs == mergedTimesMs[size - 1]) {
+        boolean followsRow =
+            newEnd > start && updates.prefixes.get(rows[newEnd - 1]).equals(prefix);
+        isLatest =
+            tieBreaker.isLatest(index - 1, followsRow ? rows[newEnd - 1] : TieBreaker.NO_ROW);
+      } else if (isLatest) {
+        equalTimeChanges.removePrefix(prefix);
+      }
       if (isLatest) {
         if (!hasEntry) {
           mergedPrefixes[size++] = prefix;
         }
         mergedTimesMs[size - 1] = statedTimeMs;
-        mergedEffectiveTimesMs[size - 1] = effectiveTimeMs;
         rows[newEnd++] = row;
       }
     }
     prefixes = Arrays.copyOf(mergedPrefixes, size);
     timesMs = Arrays.copyOf(mergedTimesMs, size);
-    effectiveTimesMs = Arrays.copyOf(mergedEffectiveTimesMs, size);
     return newEnd;
   }
 
@@ -82,7 +89,7 @@ final class UpdateTimes {
 
   void removeAfter(long timeMs) {
     retainEntries(index -> timesMs[index] <= timeMs);
-    Arrays.setAll(effectiveTimesMs, index -> Math.min(effectiveTimesMs[index], timeMs + 1));
+    equalTimeChanges.removeAfter(timeMs);
     retainedFromMs = Math.min(retainedFromMs, timeMs + 1);
   }
 
@@ -118,7 +125,6 @@ final class UpdateTimes {
       IntStream.range(0, size()).forEach(index -> entries.put(prefixes[index], timesMs[index]));
       prefixes = entries.keySet().toArray(Prefix[]::new);
       timesMs = entries.values().stream().mapToLong(Long::longValue).toArray();
-      effectiveTimesMs = timesMs.clone();
     }
   }
 
@@ -127,7 +133,7 @@ final class UpdateTimes {
     prefixes = routes.listLatestPrefixes().toArray(Prefix[]::new);
     timesMs = new long[prefixes.length];
     Arrays.fill(timesMs, RESTORED_TIME_MS);
-    effectiveTimesMs = timesMs.clone();
+    equalTimeChanges.clear();
     retainedFromMs = Long.MIN_VALUE;
   }
 
@@ -143,21 +149,17 @@ final class UpdateTimes {
   }
 
   private void retainEntries(IntPredicate isRetained) {
+    IntStream.range(0, size())
+        .filter(isRetained.negate())
+        .forEach(index -> equalTimeChanges.removePrefix(prefixes[index]));
     int[] indexes = IntStream.range(0, size()).filter(isRetained).toArray();
     prefixes = Arrays.stream(indexes).mapToObj(index -> prefixes[index]).toArray(Prefix[]::new);
     timesMs = Arrays.stream(indexes).mapToLong(index -> timesMs[index]).toArray();
-    effectiveTimesMs = Arrays.stream(indexes).mapToLong(index -> effectiveTimesMs[index]).toArray();
   }
 
   void addRowsTo(RouteColumns columns, String deviceName) {
     for (int index = 0; index < prefixes.length; index++) {
-      columns.add(
-          new RouteUpdate(
-              Math.max(timesMs[index], effectiveTimesMs[index]),
-              deviceName,
-              prefixes[index],
-              NextHops.WITHDRAWN.ifindexes,
-              timesMs[index]));
+      columns.add(timesMs[index], deviceName, prefixes[index], NextHops.WITHDRAWN);
     }
   }
 }

@@ -126,6 +126,26 @@ public final class RouteBatch {
     return new RouteBatch(selected, newWatermarkMs, isVersion1, scope);
   }
 
+  /** Replaces every time after {@code limitMs} with {@code timeMs}. */
+  public RouteBatch moveTimes(long limitMs, long timeMs) {
+    if (findLatestTimeMs() <= limitMs) {
+      return this;
+    }
+    RouteColumns moved = new RouteColumns();
+    for (RouteUpdate update : getUpdates()) {
+      moved.add(
+          update.timeMs() <= limitMs
+              ? update
+              : new RouteUpdate(
+                  timeMs,
+                  update.deviceName(),
+                  update.prefix(),
+                  update.nextHops(),
+                  Math.min(timeMs, update.statedTimeMs())));
+    }
+    return new RouteBatch(moved, watermarkMs <= limitMs ? watermarkMs : timeMs, isVersion1, scope);
+  }
+
   public List<String> getDeviceNames() {
     return Collections.unmodifiableList(columns.deviceNames.getDictionary());
   }
