@@ -134,10 +134,24 @@ final class ActivityModel {
     silenceProbability = 0;
   }
 
+  /** Like {@link #markIdle} for 0 seconds, but keeps a longer period. */
+  void extendIdlePeriod() {
+    markIdle(Math.max(0, idleTimeoutSeconds - CYCLE_SECONDS - WINDOW_SECONDS));
+  }
+
+  void endIdlePeriod() {
+    idleTimeoutSeconds = 0;
+  }
+
   double getRecordsPerCycle() {
+    return getUsualRecords(0) + getUsualRecords(WINDOW_SECONDS);
+  }
+
+  /** Returns the records of the window at {@code windowSecond} by its own history alone. */
+  double getUsualRecords(long windowSecond) {
     double activeSeconds = 0;
-    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
-      activeSeconds += getActivity(phase);
+    for (int second = 0; second < WINDOW_SECONDS; second++) {
+      activeSeconds += getActivity(windowSecond + second);
     }
     return recordsPerActiveSecond * activeSeconds;
   }

@@ -38,6 +38,7 @@ public final class CoverageEstimator {
 
   private final List<StreamModel> streams = new ArrayList<>();
   private final Map<Source, ActivityModel> models = new LinkedHashMap<>();
+  private final IdleRacks idleRacks = new IdleRacks();
 
   /** Creates the state before the first window. */
   public CoverageEstimator() {}
@@ -47,6 +48,7 @@ public final class CoverageEstimator {
     estimator.streams.addAll(readAnyVersion(checkpoint, STREAMS, StreamModel::readFrom));
     readAnyVersion(checkpoint, ACTIVITY, ActivityModel::readFrom)
         .forEach(model -> estimator.models.put(model.source, model));
+    estimator.idleRacks.readFrom(checkpoint);
     return estimator;
   }
 
@@ -67,6 +69,7 @@ public final class CoverageEstimator {
     checkpoint.writeSection(STREAMS, writer -> writer.writeList(streams, StreamModel::writeTo));
     checkpoint.writeSection(
         ACTIVITY, writer -> writer.writeList(models.values(), ActivityModel::writeTo));
+    idleRacks.writeTo(checkpoint);
   }
 
   public CountedSequences getCountedSequences() {
@@ -76,17 +79,21 @@ public final class CoverageEstimator {
   }
 
   /** Estimates the window's coverage from {@code tallies}, which are sorted by stream. */
-  public WindowCoverage advance(WindowContext context, List<StreamTally> tallies) {
+  public WindowCoverage advance(
+      WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
+    long windowSecond = context.startMs() / 1000;
     models.keySet().removeIf(source -> isRetired(source.address(), context));
-    List<ExporterObservation> observations = alignWithModels(observeStreams(tallies));
+    List<ExporterObservation> observations = alignWithModels(observeStreams(tallies, windowSecond));
     List<ActivityModel> exporters = List.copyOf(models.values());
     for (int index = 0; index < exporters.size(); index++) {
       locateSource(exporters.get(index), observations.get(index), context);
     }
+    idleRacks.updateModels(
+        context.topology(), windowSecond, exporters, observations, remoteRecords);
     correctForLoss(observations);
-    long windowSecond = context.startMs() / 1000;
     VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
     LastSecondLoss.estimateAll(exporters, observations, forecast);
+    TruncatedFlushes.estimateAll(exporters, observations, windowSecond);
     List<TailEstimate> tails = createTails(forecast, exporters, observations, windowSecond);
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
@@ -166,7 +173,8 @@ public final class CoverageEstimator {
   }
 
   /** Also adds the models of new sources, and removes those of moved ones. */
-  private Map<Source, ExporterObservation> observeStreams(List<StreamTally> tallies) {
+  private Map<Source, ExporterObservation> observeStreams(
+      List<StreamTally> tallies, long windowSecond) {
     List<Delivery> deliveries = matchTallies(tallies);
     Map<IpAddress, List<StreamModel>> streamsByAddress =
         streams.stream().collect(Collectors.groupingBy(stream -> stream.key.exporter()));
@@ -205,12 +213,8 @@ public final class CoverageEstimator {
         .filter(source -> !models.containsKey(source))
         .sorted()
         .forEachOrdered(source -> models.put(source, new ActivityModel(source)));
-    models.values().stream()
-        .collect(Collectors.groupingBy(model -> model.source.address()))
-        .values()
-        .forEach(
-            siblings ->
-                MovedTraffic.findMovedSources(siblings, observations).forEach(models::remove));
+    MovedTraffic.findMovedSources(models.values(), observations, windowSecond)
+        .forEach(models::remove);
     return observations;
   }
 

@@ -53,6 +53,9 @@ final class ExporterObservation {
 
   boolean isTruncated;
 
+  /** Whether the last message has several records, and at least as many as the average one. */
+  boolean endsWithFullMessage;
+
   /** Whether a gap is too long for random loss, so that the deliveries understate the volume. */
   boolean hasLongGap;
 

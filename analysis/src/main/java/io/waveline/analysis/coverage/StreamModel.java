@@ -182,6 +182,8 @@ final class StreamModel {
 
     if (tally.activeMessageCount > 0) {
       lastRecordSecond = tally.getLastActiveSecond();
+      observation.endsWithFullMessage |=
+          lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
     }
 

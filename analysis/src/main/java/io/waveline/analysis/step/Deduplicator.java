@@ -2,12 +2,14 @@ package io.waveline.analysis.step;
 
 import io.waveline.analysis.MessageList;
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.coverage.RemoteRecords;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.analysis.coverage.StreamTally;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the messages that count in a window as they arrive, and tallies them for coverage. */
@@ -36,6 +39,7 @@ final class Deduplicator {
   /** Copies with records that lost against a provisional copy with other records. */
   final List<FlowMessage> conflictingCopies = new ArrayList<>();
 
+  private final RecordColumns sampledRecords = new RecordColumns();
   private ContentHash digest = new ContentHash(0, 0);
 
   Deduplicator(WindowContext context) {
@@ -80,10 +84,12 @@ final class Deduplicator {
     List<StreamTally> tallies = new ArrayList<>();
     SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
     RejectedMessages rejected = findConflictingCopies();
+    RemoteRecords remoteRecords = new RemoteRecords();
     ContentHash sum = digest;
     for (DomainMessages domain : sortedDomains) {
       if (!domain.isSflow()) {
         tallies.addAll(domain.computeTallies(_ -> true));
+        sampleRecords(domain, _ -> true, remoteRecords);
         continue;
       }
       int[] indexes = domain.listMessageIndexes();
@@ -108,10 +114,28 @@ final class Deduplicator {
         }
       }
       tallies.addAll(domain.computeTallies(countedIndexes::contains));
+      sampleRecords(domain, countedIndexes::contains, remoteRecords);
     }
     tallies.sort(Comparator.comparing(StreamTally::getKey));
     StreamTally.finishAll(tallies);
-    return new InputSummary(sum, tallies, sflowDatagrams, rejected);
+    return new InputSummary(sum, tallies, sflowDatagrams, rejected, remoteRecords);
+  }
+
+  private void sampleRecords(
+      DomainMessages domain, IntPredicate isCounted, RemoteRecords remoteRecords) {
+    if (domain.exporterSwitch == Topology.NONE) {
+      return;
+    }
+    sampledRecords.clear();
+    int[] indexes = domain.listMessageIndexes();
+    for (int position = indexes.length - 1;
+        position >= 0 && sampledRecords.size < RemoteRecords.SAMPLE_SIZE;
+        position--) {
+      if (isCounted.test(indexes[position])) {
+        getMessage(indexes[position]).appendRecords(sampledRecords);
+      }
+    }
+    remoteRecords.addRecords(context.topology(), domain.exporterSwitch, sampledRecords);
   }
 
   boolean hasDomain(StreamKey key) {

@@ -1,5 +1,6 @@
 package io.waveline.analysis.step;
 
+import io.waveline.analysis.coverage.RemoteRecords;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.analysis.coverage.StreamTally;
 import io.waveline.common.BinaryReader;
@@ -21,11 +22,14 @@ record InputSummary(
     ContentHash messageDigest,
     List<StreamTally> tallies,
     SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams,
-    RejectedMessages rejected) {
+    RejectedMessages rejected,
+    RemoteRecords remoteRecords) {
   static InputSummary merge(List<InputSummary> parts) {
     SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
     RejectedMessages rejected = new RejectedMessages();
+    RemoteRecords remoteRecords = new RemoteRecords();
     for (InputSummary part : parts) {
+      remoteRecords.addAll(part.remoteRecords);
       sflowDatagrams.putAll(part.sflowDatagrams);
       rejected.addAll(part.rejected);
     }
@@ -38,7 +42,8 @@ record InputSummary(
             .sorted(Comparator.comparing(StreamTally::getKey))
             .toList(),
         sflowDatagrams,
-        rejected);
+        rejected,
+        remoteRecords);
   }
 
   static InputSummary readFrom(BinaryReader reader) {
@@ -50,7 +55,8 @@ record InputSummary(
         ContentHash.readFrom(reader),
         reader.readList(StreamTally::readFrom),
         sflowDatagrams,
-        RejectedMessages.readFrom(reader));
+        RejectedMessages.readFrom(reader),
+        RemoteRecords.readFrom(reader));
   }
 
   void writeTo(BinaryWriter writer) {
@@ -63,5 +69,6 @@ record InputSummary(
     messageDigest.writeTo(writer);
     writer.writeList(tallies, StreamTally::writeTo);
     rejected.writeTo(writer);
+    remoteRecords.writeTo(writer);
   }
 }

@@ -118,7 +118,7 @@ public final class Localizer {
       sflowHistory.addWindow(input.sflowDatagrams());
       rejected = input.rejected();
       emptyWindowCount = input.tallies().isEmpty() ? emptyWindowCount + 1 : 0;
-      coverage = coverageEstimator.advance(context, input.tallies());
+      coverage = coverageEstimator.advance(context, input.tallies(), input.remoteRecords());
     }
     Objects.requireNonNull(coverage, "a later summary arrived before the first round's");
     byte[] nextQuery = detector.accept(readers, coverage);

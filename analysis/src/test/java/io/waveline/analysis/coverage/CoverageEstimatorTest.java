@@ -98,7 +98,10 @@ class CoverageEstimatorTest {
         tally.finish();
         tallies.add(tally);
       }
-      assertThat(estimator.advance(FABRIC.createContext(window), tallies).isComplete())
+      assertThat(
+              estimator
+                  .advance(FABRIC.createContext(window), tallies, new RemoteRecords())
+                  .isComplete())
           .isEqualTo(window < 4);
     }
   }
@@ -117,7 +120,10 @@ class CoverageEstimatorTest {
         }
       }
       tally.finish();
-      assertThat(estimator.advance(FABRIC.createContext(window), List.of(tally)).coverage())
+      assertThat(
+              estimator
+                  .advance(FABRIC.createContext(window), List.of(tally), new RemoteRecords())
+                  .coverage())
           .isGreaterThan(0.99);
     }
   }
@@ -138,7 +144,8 @@ class CoverageEstimatorTest {
           estimator
               .advance(
                   FABRIC.createContext(window),
-                  tally.messageCount == 0 ? List.of() : List.of(tally))
+                  tally.messageCount == 0 ? List.of() : List.of(tally),
+                  new RemoteRecords())
               .coverage();
     }
     assertThat(coverage).isBetween(0.38, 0.42);
@@ -161,8 +168,11 @@ class CoverageEstimatorTest {
       }
       before.finish();
       after.finish();
-      estimator.advance(FABRIC.createContext(0), List.of(before));
-      assertThat(estimator.advance(FABRIC.createContext(1), List.of(after)).coverage())
+      estimator.advance(FABRIC.createContext(0), List.of(before), new RemoteRecords());
+      assertThat(
+              estimator
+                  .advance(FABRIC.createContext(1), List.of(after), new RemoteRecords())
+                  .coverage())
           .isEqualTo(1);
     }
   }
@@ -183,7 +193,8 @@ class CoverageEstimatorTest {
           }
         });
     WindowCoverage coverage =
-        CoverageEstimator.readFrom(checkpoint).advance(FABRIC.createContext(0), List.of());
+        CoverageEstimator.readFrom(checkpoint)
+            .advance(FABRIC.createContext(0), List.of(), new RemoteRecords());
     assertThat(coverage.report().missingRecordCount()).isEqualTo(expectedMissingCount);
   }
 
@@ -216,7 +227,8 @@ class CoverageEstimatorTest {
           tallies.add(tally);
         }
       }
-      WindowCoverage coverage = estimator.advance(FABRIC.createContext(window), tallies);
+      WindowCoverage coverage =
+          estimator.advance(FABRIC.createContext(window), tallies, new RemoteRecords());
       maxError =
           Math.max(
               maxError,

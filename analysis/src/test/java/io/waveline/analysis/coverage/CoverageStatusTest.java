@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.analysis.coverage.ExportGenerator.ExportStream;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,7 +170,6 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W50", message = "windows with a wrong status")
   void countsAnExportThatWasLostWhileIdleAsSoonAsTheTrafficReturns() {
     ExportGenerator generator = createFabric(40, 0, 20);
     for (ExportStream stream : generator.streams.subList(0, 10)) {
@@ -216,7 +214,6 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W46", message = "windows with a wrong status")
   void countsAStreamThatIsLostWhileTheTrafficDoubles() {
     ExportGenerator generator = createFabric(12, 0, 60);
     for (int exporter = 0; exporter < 4; exporter++) {
@@ -244,7 +241,6 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W45", message = "windows with a wrong status")
   void countsALossThatBeginsWithinAFlushInTheLastSecond() {
     ExportGenerator generator = createFabric(16, 0, 0);
     for (ExportStream stream : generator.streams) {
@@ -255,10 +251,52 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W50", message = "windows with a wrong status")
   void doesNotCountIdleRacksBeforeTheirNextTemplate() {
     ExportGenerator generator = createFabric(40, 0, 20);
     generator.streams.subList(0, 8).forEach(stream -> stream.scaleRate(120, 300, 0));
+    generator.assertStatusIsRight(300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.01, 0.03, 0.1})
+  void countsTheLossOfARegionWhoseTrafficIsLocal(double globalShare) {
+    ExportGenerator generator = createFabric(36, 4, 20);
+    generator.globalShare = globalShare;
+    generator.streams.subList(36, 40).forEach(stream -> stream.addLoss(100, 1e9, 1));
+    generator.assertStatusIsRight(1800);
+  }
+
+  @Test
+  void doesNotCountIdleRacksThatSendNoTemplates() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    for (ExportStream stream : generator.streams.subList(0, 10)) {
+      stream.refreshSeconds = Integer.MAX_VALUE;
+      stream.scaleRate(120, 1500, 0);
+    }
+    generator.assertStatusIsRight(1600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {190, 195, 200, 205})
+  void doesNotCountAFailoverAtTheStartOfASurge(int surgeSecond) {
+    ExportGenerator generator = createFabric(12, 0, 60);
+    for (int exporter = 0; exporter < 4; exporter++) {
+      generator.streams.get(exporter).scaleRate(200, 500, 2);
+      ExportStream second = generator.addStream(exporter, 1, time -> time < 200 ? 60 : 0);
+      second.refreshSeconds = Integer.MAX_VALUE;
+    }
+    generator.streams.forEach(stream -> stream.scaleRate(surgeSecond, 260, 10));
+    generator.assertStatusIsRight(400, second -> second != 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.5, 10})
+  void doesNotCountASmallerFlushInTheLastSecond(double factor) {
+    ExportGenerator generator = createFabric(16, 0, 0);
+    for (ExportStream stream : generator.streams) {
+      stream.recordRate = second -> second % 5 == 4 ? 1500 : 0;
+      stream.scaleRate(100, 200, factor);
+    }
     generator.assertStatusIsRight(300);
   }
 

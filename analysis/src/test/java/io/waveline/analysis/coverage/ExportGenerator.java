@@ -25,6 +25,8 @@ import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Feeds the estimator from configurable export streams, and records each window's true coverage.
@@ -82,6 +84,11 @@ final class ExportGenerator {
   final SplittableRandom random;
   final List<ExportStream> streams = new ArrayList<>();
   final List<Result> results = new ArrayList<>();
+
+  /** The share of a rack's flows whose other end may be in another region. */
+  double globalShare = 1;
+
+  private final SplittableRandom peerRandom = new SplittableRandom(1);
   private final Topology topology;
   private final RoutingHistory history = new RoutingHistory();
   private CoverageEstimator estimator = new CoverageEstimator();
@@ -146,7 +153,7 @@ final class ExportGenerator {
     history.apply(RouteBatch.of(List.of(), StarFabric.START_MS + 86_400_000));
     for (int startSecond = 5 * results.size(); startSecond < endSecond; startSecond += 5) {
       List<StreamTally> tallies = new ArrayList<>();
-      long emittedCount = 0;
+      long[] emittedByRack = new long[topology.getSwitchCount()];
       for (ExportStream stream : streams) {
         for (int second = startSecond; second < startSecond + 5; second++) {
           if (second == stream.rebootSecond) {
@@ -156,7 +163,8 @@ final class ExportGenerator {
           if (second == startSecond || second == stream.rebootSecond) {
             tallies.add(new StreamTally(stream.key, stream.unit));
           }
-          emittedCount += emitSecond(stream, second, tallies.getLast());
+          emittedByRack[topology.findSwitch(stream.key.exporter())] +=
+              emitSecond(stream, second, tallies.getLast());
         }
       }
       tallies.removeIf(tally -> tally.messageCount == 0);
@@ -170,10 +178,13 @@ final class ExportGenerator {
                   topology,
                   history,
                   AnalysisSettings.DEFAULT),
-              tallies);
+              tallies,
+              sampleRemoteRecords(tallies, emittedByRack));
       results.add(
           new Result(
-              startSecond, (double) coverage.recordCount() / emittedCount, coverage.coverage()));
+              startSecond,
+              (double) coverage.recordCount() / LongStream.of(emittedByRack).sum(),
+              coverage.coverage()));
       Checkpoint checkpoint = new Checkpoint(0);
       estimator.writeTo(checkpoint);
       estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));
@@ -193,6 +204,32 @@ final class ExportGenerator {
                 .limit(10))
         .as("windows with a wrong status")
         .isEmpty();
+  }
+
+  /** The other end of each flow is the host of a random rack that has emitted records. */
+  private RemoteRecords sampleRemoteRecords(List<StreamTally> tallies, long[] emittedByRack) {
+    int[] hosts =
+        IntStream.range(0, topology.getDeviceCount())
+            .filter(
+                device ->
+                    topology.isHost(device)
+                        && emittedByRack[topology.getAttachedSwitch(device)] > 0)
+            .toArray();
+    RemoteRecords records = new RemoteRecords();
+    for (StreamTally tally : tallies) {
+      int exporter = topology.findSwitch(tally.key.exporter());
+      for (long remaining = Math.min(tally.recordCount, RemoteRecords.SAMPLE_SIZE);
+          remaining > 0; ) {
+        int host = hosts[peerRandom.nextInt(hosts.length)];
+        if (topology.getRegionIndex(topology.getAttachedSwitch(host))
+                == topology.getRegionIndex(exporter)
+            || peerRandom.nextDouble() < globalShare) {
+          records.addRecord(topology, exporter, host, peerRandom.nextLong());
+          remaining--;
+        }
+      }
+    }
+    return records;
   }
 
   private int emitSecond(ExportStream stream, int second, StreamTally tally) {

@@ -353,7 +353,8 @@ class SequenceVariantsTest {
     WindowCoverage coverage =
         estimator.advance(
             fabric.createContext(windowIndex++),
-            new BinaryReader(summary).readList(StreamTally::readFrom));
+            new BinaryReader(summary).readList(StreamTally::readFrom),
+            new RemoteRecords());
     Checkpoint checkpoint = new Checkpoint(0);
     estimator.writeTo(checkpoint);
     estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));

@@ -23,7 +23,7 @@ class GoldenDigestTest {
           4,
           "de0bcc32d126cbdb257a67a0f2c2d0ad",
           5,
-          "de0bcc32d126cbdb257a67a0f2c2d0ad");
+          "45430451df2400e25d9ea8f1b4896208");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

@@ -1,0 +1,77 @@
+package io.waveline.analysis.coverage;
+
+import io.waveline.analysis.checkpoint.Checkpoint;
+import io.waveline.analysis.checkpoint.Section;
+import io.waveline.analysis.coverage.PeerGroup.Peer;
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Topology;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Begins and ends the idle periods of the racks' sources by each rack's {@link RackTraffic}. */
+final class IdleRacks {
+  private static final Section SECTION = new Section("rack_traffic", 1);
+
+  private final Map<IpAddress, RackTraffic> racks = new LinkedHashMap<>();
+
+  void readFrom(Checkpoint checkpoint) {
+    checkpoint
+        .readSection(SECTION, reader -> reader.readList(RackTraffic::readFrom))
+        .ifPresent(list -> list.forEach(rack -> racks.put(rack.address, rack)));
+  }
+
+  void writeTo(Checkpoint checkpoint) {
+    checkpoint.writeSection(
+        SECTION, writer -> writer.writeList(racks.values(), RackTraffic::writeTo));
+  }
+
+  void updateModels(
+      Topology topology,
+      long windowSecond,
+      List<ActivityModel> models,
+      List<ExporterObservation> observations,
+      RemoteRecords remoteRecords) {
+    Map<IpAddress, List<Peer>> exporters = LinkedHashMap.newLinkedHashMap(models.size());
+    for (int index = 0; index < models.size(); index++) {
+      exporters
+          .computeIfAbsent(models.get(index).source.address(), _ -> new ArrayList<>(1))
+          .add(new Peer(models.get(index), observations.get(index)));
+    }
+    racks.keySet().retainAll(exporters.keySet());
+    exporters.forEach(
+        (address, sources) -> {
+          int device = sources.getFirst().observation().device;
+          RemoteRecords.Sample sample = remoteRecords.getSample(device);
+          if (sample.count() == 0 && !racks.containsKey(address)) {
+            return;
+          }
+          RackTraffic rack = racks.computeIfAbsent(address, RackTraffic::new);
+          boolean isIdle = false;
+          if (sources.stream().anyMatch(source -> source.observation().messageCount > 0)) {
+            rack.learnWitness(sample, topology);
+          } else if (rack.hasStopped(
+              sample,
+              witness -> isDelivering(exporters.getOrDefault(witness, List.of()), windowSecond))) {
+            isIdle = true;
+            sources.forEach(source -> source.model().extendIdlePeriod());
+          } else if (sources.stream().anyMatch(source -> source.observation().isReporting)) {
+            isIdle = sources.stream().allMatch(source -> source.model().isIdle());
+          } else if (rack.hasReturned(sample, remoteRecords.getTotalCount())) {
+            sources.forEach(source -> source.model().endIdlePeriod());
+          }
+          rack.learnShare(sample, remoteRecords.getTotalCount(), isIdle);
+        });
+  }
+
+  /** Returns whether an exporter has records, and half of the usual number from each source. */
+  private static boolean isDelivering(List<Peer> sources, long windowSecond) {
+    return sources.stream().anyMatch(source -> source.observation().recordCount > 0)
+        && sources.stream()
+            .allMatch(
+                source ->
+                    2.0 * source.observation().recordCount
+                        >= source.model().getUsualRecords(windowSecond));
+  }
+}
