@@ -56,6 +56,9 @@ final class ExporterObservation {
   /** Whether the last message has several records, and at least as many as the average one. */
   boolean endsWithFullMessage;
 
+  /** Whether a stream with records lacks {@link StreamTally#hasWholeLastSecond}. */
+  boolean mayBeTruncated;
+
   /** Whether a gap is too long for random loss, so that the deliveries understate the volume. */
   boolean hasLongGap;
 

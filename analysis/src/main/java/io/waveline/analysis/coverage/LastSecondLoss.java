@@ -13,8 +13,9 @@ import java.util.Map;
  *
  * <p>Null model: a source's last second has the volume of its earlier ones, or more if that of its
  * peers rises. A shortfall is loss if it is significant by itself, or if the sum over the peers is.
- * A surge that ends at the volume before it is no loss. Other traffic that falls as abruptly
- * delivers the same messages as a cut, and is taken for one.
+ * A surge that ends at the volume before it is no loss. Nor is a second that ends with a partly
+ * filled message. Other traffic that falls as abruptly delivers the same messages as a cut, and is
+ * taken for one.
  */
 final class LastSecondLoss {
   private static final int LAST_SECOND = ActivityModel.WINDOW_SECONDS - 1;
@@ -92,9 +93,10 @@ final class LastSecondLoss {
       Peer member = members.get(index);
       member.observation().lastSecondShortfall = shortfalls.get(index).records;
       member.observation().isTruncated =
-          isWidespread
-              || (shortfalls.get(index).getScore() > minScore
-                  && !isEndOfSurge(volumes.get(index), member.model().baseVolume));
+          member.observation().mayBeTruncated
+              && (isWidespread
+                  || (shortfalls.get(index).getScore() > minScore
+                      && !isEndOfSurge(volumes.get(index), member.model().baseVolume)));
     }
   }
 

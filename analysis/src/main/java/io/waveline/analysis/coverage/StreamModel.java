@@ -182,6 +182,7 @@ final class StreamModel {
 
     if (tally.activeMessageCount > 0) {
       lastRecordSecond = tally.getLastActiveSecond();
+      observation.mayBeTruncated |= !tally.hasWholeLastSecond;
       observation.endsWithFullMessage |=
           lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
       recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);

@@ -30,6 +30,9 @@ public final class StreamTally {
   /** Assumed size of a record that could not be decoded: the NetFlow v5 record. */
   private static final double UNDECODED_RECORD_BYTES = 48;
 
+  /** Among fewer messages of random sizes, the last one is the smallest too often. */
+  private static final int MIN_INNER_MESSAGE_COUNT = 10;
+
   final StreamKey key;
   final SequenceUnit unit;
   final List<MessageRun> runs = new ArrayList<>();
@@ -50,6 +53,12 @@ public final class StreamTally {
 
   /** Bit i is set if an active message was exported in second i of the window. */
   int activeSeconds;
+
+  /**
+   * Whether the last message is smaller than all that another one followed within a second. The
+   * exporter then had no further records, so that second is whole.
+   */
+  boolean hasWholeLastSecond;
 
   final int[] recordsBySecond = new int[ActivityModel.WINDOW_SECONDS];
 
@@ -117,6 +126,7 @@ public final class StreamTally {
    *     because the streams may share a counter whose steps equal a size by chance.
    */
   public void finish(int... sequences) {
+    hasWholeLastSecond = isLastMessageSmallest();
     for (int index = 1; index < messages.size(); index++) {
       SequenceRule.countMatches(
           getSequence(index - 1),
@@ -148,6 +158,24 @@ public final class StreamTally {
     }
     messages.clear();
     messages.trim();
+  }
+
+  private boolean isLastMessageSmallest() {
+    int minSize = Integer.MAX_VALUE;
+    int innerCount = 0;
+    int last = -1;
+    for (int index = 0; index < messages.size(); index++) {
+      if (getSize(index) > 0) {
+        if (last >= 0 && getSecond(last) == getSecond(index)) {
+          minSize = Math.min(minSize, getSize(last));
+          innerCount++;
+        }
+        last = index;
+      }
+    }
+    return innerCount >= MIN_INNER_MESSAGE_COUNT
+        && getSize(last) < minSize
+        && getSecond(last) == getLastActiveSecond();
   }
 
   private static boolean hasNumberBetween(int[] sequences, int sequence, int nextSequence) {
@@ -254,6 +282,7 @@ public final class StreamTally {
           sum.recordsBySecond,
           second -> sum.recordsBySecond[second] + tally.recordsBySecond[second]);
     }
+    sum.hasWholeLastSecond = tallies.stream().allMatch(tally -> tally.hasWholeLastSecond);
     if (tallies.size() > 1) {
       int origin = sum.runs.getFirst().firstSequence();
       sum.runs.sort(
@@ -290,6 +319,7 @@ public final class StreamTally {
         .writeVarLong(droppedSampleCount)
         .writeVarLong(undecodedBytes)
         .writeByte(activeSeconds)
+        .writeBoolean(hasWholeLastSecond)
         .writeList(runs, MessageRun::writeTo);
     for (int count : matchCounts) {
       writer.writeVarLong(count);
@@ -308,6 +338,7 @@ public final class StreamTally {
 
     tally.undecodedBytes = reader.readVarLong();
     tally.activeSeconds = reader.readByte();
+    tally.hasWholeLastSecond = reader.readBoolean();
     tally.runs.addAll(reader.readList(MessageRun::readFrom));
     Arrays.setAll(tally.matchCounts, _ -> reader.readVarInt());
     for (int second = 0; second < tally.recordsBySecond.length; second++) {

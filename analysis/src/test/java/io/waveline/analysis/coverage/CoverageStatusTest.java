@@ -300,6 +300,17 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(300);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 16})
+  void doesNotCountAFallOfTheTrafficInTheLastSecond(int fallingCount) {
+    ExportGenerator generator = createFabric(16, 0, 300);
+    for (ExportStream stream : generator.streams.subList(0, fallingCount)) {
+      stream.scaleRate(80, 99, 4);
+      stream.scaleRate(80, 120, 3);
+    }
+    generator.assertStatusIsRight(130);
+  }
+
   /** Each five minutes have one change of the traffic, and then one loss. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
