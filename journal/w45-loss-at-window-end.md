@@ -29,13 +29,14 @@ remembers its volume outside surges. A variance from a source's own four seconds
 
 ## Cost and limits
 
-An overloaded owner holds up to an eighth more than its buffer. Any other fall of the traffic by over a quarter within a window's last second makes that
-window incomplete, because it delivers the same messages as a cut.
+An overloaded owner holds up to an eighth more than its buffer. A fall of the traffic by over a quarter within a window's last second was taken for loss too: on four fresh seeds of `evaluate events`,
+three windows without loss were incomplete, the worst at 0.892. An exporter sends a partly filled datagram only when it has no more records, so a last message that is smaller than all
+inner ones now proves its second whole, and those three are within 2 points. An exporter that fills every datagram still gives no such proof.
 
-Still open: the test needs messages in all five seconds. A cut within a flush that lies wholly in the last second is not seen
-(`CoverageStatusTest.countsALossThatBeginsWithinAFlushInTheLastSecond`). Comparing the flush with earlier ones is untried.
+`LastSecondLoss` needs messages in all five seconds. `TruncatedFlushes` compares a flush in the last second with earlier ones, if it ends with a full message.
 
 ## Tests
 
-`SheddingTest`, and in `CoverageStatusTest`: `countsALossThatBeginsInTheLastSecond`, `countsALossThatBeginsWithASurge` and
+`SheddingTest`, and in `CoverageStatusTest`: `countsALossThatBeginsInTheLastSecond`, `countsALossThatBeginsWithASurge`, `countsALossThatBeginsWithinAFlushInTheLastSecond`,
+`doesNotCountASmallerFlushInTheLastSecond`, `doesNotCountAFallOfTheTrafficInTheLastSecond` and
 `chargesAGapAcrossTheBoundaryToTheWindowThatLacksTheRecords`.

@@ -12,6 +12,9 @@ therefore continues the source of one that has ended.
 The tests of reboots also showed that a new sFlow stream that starts at number 0 was taken for delayed datagrams, so that its second window lacked as many
 records as its first had (0.92 for 1.0). Only a run that ends before the next expected number is now skipped.
 
+A stream that was lost as all traffic rose by its volume passed for a failover. `MovedTraffic` now divides by the median rise of the exporters without a stopped stream
+(`countsAStreamThatIsLostWhileTheTrafficDoubles`, `doesNotCountAFailoverAtTheStartOfASurge`). A rise of that one exporter alone gives the messages of a failover.
+
 Cost: about 30 bytes of checkpoint for each further source. Sections `streams` 3 and `exporter_activity` 2 migrate the earlier ones. An export that is turned off
 for good beside another one now lowers coverage, as a silent switch does.
 

@@ -10,7 +10,14 @@ first, for a routed ingress link and for routed links to two neighbors: a draine
 
 Cost: a search of the routes for each switch without hosts that sent nothing in a window's last second. Its time was not measured on a large fabric.
 
-Still open: a rack that becomes idle counts as lost until its next template, and with NetFlow v5 until the timeout. Its messages and routes are those of a rack whose export is lost
-(`CoverageStatusTest.doesNotCountIdleRacksBeforeTheirNextTemplate`). Other switches' records toward its hosts could tell them apart, which is untried.
+A rack that became idle still counted as lost until its next template, and with NetFlow v5 for a day. An export that was lost while idle was noticed only after two template
+intervals. Other switches' records tell both: each worker samples 64 records of each domain and counts them by the racks of their ends (`RemoteRecords`, `IdleRacks`).
 
-Tests: `CoverageStatusTest.takesConsecutiveNumbersAsProofOfAnIdleExporter` and `expectsRecordsFromASpineOnlyWhileItIsRouted`.
+- No such record can also mean that their exporters are lost too, as in a region with local traffic. `RackTraffic` therefore requires a witness that still delivers.
+- The first version sampled a window's last records. The simulator emits those of an incast last, so lost racks passed for idle: 0.917 for 0.655 in
+  `events-with-partial-data:9400002281`. The sample is now spread over the window, and counts only if it has the flows of the working racks.
+
+That costs two address lookups for each sampled record, and up to 45 bytes of checkpoint for each rack. The window in which a rack becomes idle still counts its silence as loss.
+
+Tests: `CoverageStatusTest.takesConsecutiveNumbersAsProofOfAnIdleExporter`, `doesNotCountIdleRacksBeforeTheirNextTemplate`, `countsTheLossOfARegionWhoseTrafficIsLocal`,
+`countsLostRacksWhileAnIncastFillsTheSample` and `expectsRecordsFromASpineOnlyWhileItIsRouted`; `IdleRackTest`.

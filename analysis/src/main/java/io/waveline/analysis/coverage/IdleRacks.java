@@ -14,6 +14,11 @@ import java.util.Map;
 final class IdleRacks {
   private static final Section SECTION = new Section("rack_traffic", 1);
 
+  /** The sample may have fewer records for at most {@link #MAX_MISSED_SHARE} of the busy racks. */
+  private static final int MIN_BUSY_RECORD_COUNT = 3;
+
+  private static final double MAX_MISSED_SHARE = 0.02;
+
   private final Map<IpAddress, RackTraffic> racks = new LinkedHashMap<>();
 
   void readFrom(Checkpoint checkpoint) {
@@ -40,6 +45,7 @@ final class IdleRacks {
           .add(new Peer(models.get(index), observations.get(index)));
     }
     racks.keySet().retainAll(exporters.keySet());
+    boolean isRepresentative = isRepresentative(remoteRecords, exporters);
     exporters.forEach(
         (address, sources) -> {
           int device = sources.getFirst().observation().device;
@@ -49,20 +55,49 @@ final class IdleRacks {
           }
           RackTraffic rack = racks.computeIfAbsent(address, RackTraffic::new);
           boolean isIdle = false;
-          if (sources.stream().anyMatch(source -> source.observation().messageCount > 0)) {
+          if (hasRecords(sources)) {
             rack.learnWitness(sample, topology);
-          } else if (rack.hasStopped(
-              sample,
-              witness -> isDelivering(exporters.getOrDefault(witness, List.of()), windowSecond))) {
+          } else if ((isRepresentative || isIdle(sources))
+              && rack.hasStopped(
+                  sample,
+                  witness ->
+                      isDelivering(exporters.getOrDefault(witness, List.of()), windowSecond))) {
             isIdle = true;
             sources.forEach(source -> source.model().extendIdlePeriod());
           } else if (sources.stream().anyMatch(source -> source.observation().isReporting)) {
-            isIdle = sources.stream().allMatch(source -> source.model().isIdle());
+            isIdle = isIdle(sources);
           } else if (rack.hasReturned(sample, remoteRecords.getTotalCount())) {
             sources.forEach(source -> source.model().endIdlePeriod());
           }
           rack.learnShare(sample, remoteRecords.getTotalCount(), isIdle);
         });
+  }
+
+  /** An incast, or the order of an exporter's records, can keep busy racks out of the sample. */
+  private boolean isRepresentative(
+      RemoteRecords remoteRecords, Map<IpAddress, List<Peer>> exporters) {
+    int busyCount = 0;
+    int missedCount = 0;
+    for (RackTraffic rack : racks.values()) {
+      List<Peer> sources = exporters.getOrDefault(rack.address, List.of());
+      if (rack.wasBusy && hasRecords(sources)) {
+        busyCount++;
+        missedCount +=
+            remoteRecords.getSample(sources.getFirst().observation().device).count()
+                    < MIN_BUSY_RECORD_COUNT
+                ? 1
+                : 0;
+      }
+    }
+    return missedCount <= MAX_MISSED_SHARE * busyCount;
+  }
+
+  private static boolean hasRecords(List<Peer> sources) {
+    return sources.stream().anyMatch(source -> source.observation().messageCount > 0);
+  }
+
+  private static boolean isIdle(List<Peer> sources) {
+    return sources.stream().allMatch(source -> source.model().isIdle());
   }
 
   /** Returns whether an exporter has records, and half of the usual number from each source. */

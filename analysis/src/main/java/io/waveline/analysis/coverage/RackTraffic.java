@@ -35,6 +35,9 @@ final class RackTraffic {
   /** One from each of the latest windows in which the rack delivered records. */
   private final List<IpAddress> witnesses = new ArrayList<>(MAX_WITNESS_COUNT);
 
+  /** Whether it has ever had a witness. */
+  boolean wasBusy;
+
   /** Its share of all remote records in the latest window that had any. */
   private float latestShare;
 
@@ -52,6 +55,7 @@ final class RackTraffic {
       witnesses.removeFirst();
     }
     if (hasWitness) {
+      wasBusy = true;
       witnesses.add(topology.getDevice(sample.selectExporter()).address());
     }
   }
@@ -75,7 +79,8 @@ final class RackTraffic {
     writer
         .writeList(witnesses, StreamKey::writeAddress)
         .writeFloat(latestShare)
-        .writeFloat(idleShare);
+        .writeFloat(idleShare)
+        .writeBoolean(wasBusy);
   }
 
   static RackTraffic readFrom(BinaryReader reader) {
@@ -83,6 +88,7 @@ final class RackTraffic {
     rack.witnesses.addAll(reader.readList(StreamKey::readAddress));
     rack.latestShare = reader.readFloat();
     rack.idleShare = reader.readFloat();
+    rack.wasBusy = reader.readBoolean();
     return rack;
   }
 }

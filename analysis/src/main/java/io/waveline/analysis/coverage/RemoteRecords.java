@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /** By rack switch: the sampled records of other switches that have one of its hosts at an end. */
 public final class RemoteRecords {
-  /** A domain's latest messages are sampled until they have this many records. */
+  /** A domain's messages are sampled until they have this many records. */
   public static final int SAMPLE_SIZE = 64;
 
   /**

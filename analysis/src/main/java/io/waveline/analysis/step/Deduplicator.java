@@ -128,10 +128,13 @@ final class Deduplicator {
     }
     sampledRecords.clear();
     int[] indexes = domain.listMessageIndexes();
-    for (int position = indexes.length - 1;
-        position >= 0 && sampledRecords.size < RemoteRecords.SAMPLE_SIZE;
-        position--) {
-      if (isCounted.test(indexes[position])) {
+    // Every prefix of the bit-reversed order is spread evenly over the window.
+    int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(indexes.length);
+    for (int rank = 0;
+        rank < 1 << bitCount && sampledRecords.size < RemoteRecords.SAMPLE_SIZE;
+        rank++) {
+      int position = indexes.length - 1 - (Integer.reverse(rank) >>> (Integer.SIZE - bitCount));
+      if (position >= 0 && isCounted.test(indexes[position])) {
         getMessage(indexes[position]).appendRecords(sampledRecords);
       }
     }

@@ -311,6 +311,15 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(130);
   }
 
+  @Test
+  void countsLostRacksWhileAnIncastFillsTheSample() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    generator.streams.subList(30, 40).forEach(stream -> stream.addLoss(100, 1e9, 1));
+    generator.runUntil(120);
+    generator.maxPeerCount = 2;
+    generator.assertStatusIsRight(200);
+  }
+
   /** Each five minutes have one change of the traffic, and then one loss. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})

@@ -88,6 +88,9 @@ final class ExportGenerator {
   /** The share of a rack's flows whose other end may be in another region. */
   double globalShare = 1;
 
+  /** The sampled flows lead only to this many racks, as in an incast. */
+  int maxPeerCount = Integer.MAX_VALUE;
+
   private final SplittableRandom peerRandom = new SplittableRandom(1);
   private final Topology topology;
   private final RoutingHistory history = new RoutingHistory();
@@ -220,7 +223,7 @@ final class ExportGenerator {
       int exporter = topology.findSwitch(tally.key.exporter());
       for (long remaining = Math.min(tally.recordCount, RemoteRecords.SAMPLE_SIZE);
           remaining > 0; ) {
-        int host = hosts[peerRandom.nextInt(hosts.length)];
+        int host = hosts[peerRandom.nextInt(Math.min(hosts.length, maxPeerCount))];
         if (topology.getRegionIndex(topology.getAttachedSwitch(host))
                 == topology.getRegionIndex(exporter)
             || peerRandom.nextDouble() < globalShare) {
