@@ -16,9 +16,10 @@ At first any unused number could join an epoch and move its head back. An indepe
 swapped the epochs' roles, and 80 copies counted. A head now only rises, and only a number that was really used again is evidence of a restart, against the one epoch that had it. With a restart, a delayed partner and 10% loss at both relays, weaker forms of that rule counted copies in 956 and in 25 of 2,000 random runs, and this one in none.
 
 **Cost.** A new checkpoint section, also sent with the first query: under 2 KB for each agent, and up to about 1 MB of further hashes in
-all. Earlier checkpoints supply their two windows of numbers. A restarted agent that is first heard at a number n that was counted within a day can have about n / 4
+all. Earlier checkpoints supply their two windows of numbers. Without the uptime (w04-sflow-restart.md), a restarted agent that is first heard at a number n that was counted within a day can have about n / 4
 datagrams refused, if no window before then reaches a retained hash. That holds above 2,000 agents; with up to 32 the hashes are denser, and it is n / 256.
 
-**Limits.** A copy that is delayed by over a day can count again. An agent with a constant number is remembered for 16 windows.
+**Limits.** The uptime shows that a copy precedes its epoch's latest datagram, at any delay up to 24 days. A copy that is over a day late still counts again
+if it has no uptime, since its input then equals that of a restart, or if its numbering ended over a day ago. An agent with a constant number is remembered for 16 windows.
 
-**Tests.** `AcknowledgementTest.countsNoDelayedSflowCopyAndAcknowledgesOnlyTheRecognizedOnes`, `SflowStreamTest`.
+**Tests.** `AcknowledgementTest.countsNoDelayedSflowCopyAndAcknowledgesOnlyTheRecognizedOnes`, `SflowStreamTest`, `SflowUptimeTest`.

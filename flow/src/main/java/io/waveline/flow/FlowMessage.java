@@ -1,5 +1,6 @@
 package io.waveline.flow;
 
+import static io.waveline.flow.MessageLayout.ALL_FLAGS;
 import static io.waveline.flow.MessageLayout.DOMAIN_OFFSET;
 import static io.waveline.flow.MessageLayout.EXPORTER_OFFSET;
 import static io.waveline.flow.MessageLayout.EXPORT_TIME_MASK;
@@ -7,9 +8,11 @@ import static io.waveline.flow.MessageLayout.EXPORT_TIME_OFFSET;
 import static io.waveline.flow.MessageLayout.FIELD_COUNT;
 import static io.waveline.flow.MessageLayout.FLAGS_OFFSET;
 import static io.waveline.flow.MessageLayout.HAS_COUNTERS;
+import static io.waveline.flow.MessageLayout.HAS_UPTIME;
 import static io.waveline.flow.MessageLayout.IPV6_ADDRESS_BASE;
 import static io.waveline.flow.MessageLayout.IPV6_EXPORTER;
 import static io.waveline.flow.MessageLayout.OLDEST_VERSION;
+import static io.waveline.flow.MessageLayout.PARTIAL_DROP_COUNT;
 import static io.waveline.flow.MessageLayout.PAYLOAD_HASH_OFFSET;
 import static io.waveline.flow.MessageLayout.PROTOCOL_OFFSET;
 import static io.waveline.flow.MessageLayout.RECORD_COUNT_OFFSET;
@@ -94,8 +97,7 @@ public final class FlowMessage {
     if (!ExportProtocol.isValidCode(data[offset + PROTOCOL_OFFSET])) {
       throw createError(index, "unknown protocol code %d", data[offset + PROTOCOL_OFFSET] & 0xff);
     }
-    if ((getFlags() & ~(IPV6_EXPORTER | IPV6_ADDRESS_BASE | HAS_COUNTERS | UNCONFIRMED_TEMPLATE))
-        != 0) {
+    if ((getFlags() & ~ALL_FLAGS) != 0) {
       throw createError(index, "unknown flags 0x%x", getFlags());
     }
     if (hasCounters() && getHeaderEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
@@ -184,6 +186,13 @@ public final class FlowMessage {
     return LittleEndian.getLong(data, offset + EXPORT_TIME_OFFSET) & EXPORT_TIME_MASK;
   }
 
+  /** Returns the uptime in an sFlow datagram's header, below 2^32; 0 if it is unknown. */
+  public long getUptimeMs() {
+    return (getFlags() & HAS_UPTIME) == 0
+        ? 0
+        : Integer.toUnsignedLong(LittleEndian.getInt(data, getHeaderEnd() - Integer.BYTES));
+  }
+
   public long getPayloadHash() {
     return LittleEndian.getLong(data, offset + PAYLOAD_HASH_OFFSET);
   }
@@ -241,13 +250,14 @@ public final class FlowMessage {
         hasher.hashBytesToLong(data, start, offset + getLength() - start));
   }
 
-  /** Hashes all that a verdict depends on: not the format version or the template's state. */
+  /** Hashes all that a verdict depends on: not the format version or the sender's state. */
   public ContentHash hashContent() {
-    if (!hasUnconfirmedTemplate()) {
+    int senderStateFlags = UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT;
+    if ((getFlags() & senderStateFlags) == 0) {
       return ContentHash.of(data, offset + 1, getLength() - 1);
     }
     byte[] confirmed = toByteArray();
-    confirmed[FLAGS_OFFSET] = (byte) (getFlags() & ~UNCONFIRMED_TEMPLATE);
+    confirmed[FLAGS_OFFSET] = (byte) (getFlags() & ~senderStateFlags);
     return new FlowMessage().wrap(confirmed, 0).hashContent();
   }
 
@@ -263,9 +273,9 @@ public final class FlowMessage {
 
   /**
    * Orders copies of one message; the least is the one that counts. It has the fewest undecoded
-   * bytes, then the fewest missing options, then a confirmed template, then the most dropped
-   * samples, then the earliest export time, then the lexicographically least bytes after the format
-   * version.
+   * bytes, then the fewest missing options, then a confirmed template, then the most exact count of
+   * dropped samples, then the earliest export time, then the lexicographically least bytes after
+   * the format version.
    */
   public int compareCopies(FlowMessage other) {
     int order = Integer.compare(getUndecodedBytes(), other.getUndecodedBytes());
@@ -276,7 +286,7 @@ public final class FlowMessage {
       order = Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
     }
     if (order == 0) {
-      order = Integer.compare(other.getDroppedSampleCount(), getDroppedSampleCount());
+      order = Integer.compare(rankDropCount(), other.rankDropCount());
     }
     if (order == 0) {
       order = Long.compare(getExportTimeMs(), other.getExportTimeMs());
@@ -356,6 +366,15 @@ public final class FlowMessage {
     return (lacksInterval ? 1 : 0) + (lacksBootTime ? 1 : 0);
   }
 
+  /**
+   * A count includes the drops of datagrams that its sender missed, so the least complete one is
+   * best, and otherwise the greatest. A sender that omits the uptime marks no count as partial.
+   */
+  private int rankDropCount() {
+    boolean isComplete = (getFlags() & (HAS_UPTIME | PARTIAL_DROP_COUNT)) == HAS_UPTIME;
+    return isComplete ? getDroppedSampleCount() : Integer.MAX_VALUE - getDroppedSampleCount();
+  }
+
   private long getIdentityTimeMs() {
     return getProtocol() == ExportProtocol.SFLOW5 ? 0 : getExportTimeMs();
   }
@@ -370,7 +389,8 @@ public final class FlowMessage {
   }
 
   private int getHeaderEnd() {
-    return offset + EXPORTER_OFFSET + getAddressLength(getFlags(), IPV6_EXPORTER);
+    int uptimeLength = (getFlags() & HAS_UPTIME) == 0 ? 0 : Integer.BYTES;
+    return offset + EXPORTER_OFFSET + getAddressLength(getFlags(), IPV6_EXPORTER) + uptimeLength;
   }
 
   private int getBasesOffset() {

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * method. Each field gets the smallest width that holds it in every record of the message.
  */
 public final class FlowMessageWriter {
-  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 48;
+  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 52;
 
   private final FlowMessage message = new FlowMessage();
   private final CRC32C crc = new CRC32C();
@@ -26,7 +26,8 @@ public final class FlowMessageWriter {
   private int domain;
   private int sequence;
   private long exportTimeMs;
-  private boolean hasUnconfirmedTemplate;
+  private int uptimeMs;
+  private int version4Flags;
 
   /** Starts an IPFIX message from source port 0. */
   public FlowMessageWriter start(
@@ -52,7 +53,7 @@ public final class FlowMessageWriter {
     this.exportTimeMs = exportTimeMs & MessageLayout.EXPORT_TIME_MASK;
     rows.start(this.exportTimeMs);
     counters.clear();
-    hasUnconfirmedTemplate = false;
+    version4Flags = 0;
     return this;
   }
 
@@ -73,7 +74,20 @@ public final class FlowMessageWriter {
 
   /** See {@link FlowMessage#hasUnconfirmedTemplate}. */
   public FlowMessageWriter markTemplateUnconfirmed() {
-    hasUnconfirmedTemplate = true;
+    version4Flags |= MessageLayout.UNCONFIRMED_TEMPLATE;
+    return this;
+  }
+
+  /** States that the count of dropped sFlow samples may be too low. */
+  public FlowMessageWriter markDropCountPartial() {
+    version4Flags |= MessageLayout.PARTIAL_DROP_COUNT;
+    return this;
+  }
+
+  /** See {@link FlowMessage#getUptimeMs}. */
+  public FlowMessageWriter setUptimeMs(long uptimeMs) {
+    this.uptimeMs = (int) uptimeMs;
+    version4Flags |= MessageLayout.HAS_UPTIME;
     return this;
   }
 
@@ -113,6 +127,10 @@ public final class FlowMessageWriter {
     byte[] buffer = this.buffer;
     int flags = IpAddress.isIpv4(exporterHigh, exporterLow) ? 0 : MessageLayout.IPV6_EXPORTER;
     int length = writeAddress(MessageLayout.EXPORTER_OFFSET, exporterHigh, exporterLow);
+    if ((version4Flags & MessageLayout.HAS_UPTIME) != 0) {
+      LittleEndian.putInt(buffer, length, uptimeMs);
+      length += Integer.BYTES;
+    }
     if (!counters.isEmpty()) {
       flags |= MessageLayout.HAS_COUNTERS;
       length = CounterSection.writeEntries(counters, buffer, length);
@@ -135,11 +153,10 @@ public final class FlowMessageWriter {
 
   private void writeHeader(int length, int flags, long payloadHash) {
     byte[] buffer = this.buffer;
-    int version = hasUnconfirmedTemplate ? MessageLayout.VERSION : MessageLayout.DEFAULT_VERSION;
+    int version = version4Flags != 0 ? MessageLayout.VERSION : MessageLayout.DEFAULT_VERSION;
     LittleEndian.putInt(buffer, 0, length << 8 | version);
     buffer[MessageLayout.PROTOCOL_OFFSET] = (byte) protocol.getCode();
-    buffer[MessageLayout.FLAGS_OFFSET] =
-        (byte) (flags | (hasUnconfirmedTemplate ? MessageLayout.UNCONFIRMED_TEMPLATE : 0));
+    buffer[MessageLayout.FLAGS_OFFSET] = (byte) (flags | version4Flags);
     LittleEndian.putShort(buffer, MessageLayout.SOURCE_PORT_OFFSET, sourcePort);
     LittleEndian.putInt(buffer, MessageLayout.DOMAIN_OFFSET, domain);
     LittleEndian.putInt(buffer, MessageLayout.SEQUENCE_OFFSET, sequence);

@@ -12,6 +12,7 @@ import io.waveline.common.LittleEndian;
  * 24 export time in ms u48 | record count u16
  * 32 sequence increment u16 | undecoded bytes u16
  * 36 exporter address (4 or 16)
+ *    if flagged: uptime in ms u32
  *    if flagged: counter sample count u16 | counter samples
  *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
  * </pre>
@@ -19,7 +20,10 @@ import io.waveline.common.LittleEndian;
 final class MessageLayout {
   static final int VERSION = 4;
 
-  /** Version 4 adds only {@link #UNCONFIRMED_TEMPLATE}, so other messages keep this one. */
+  /**
+   * Version 4 adds only the flags from {@link #UNCONFIRMED_TEMPLATE} on, so other messages keep
+   * this one.
+   */
   static final int DEFAULT_VERSION = 3;
 
   /** Every message of this version or a later one is also valid in the present version. */
@@ -41,6 +45,9 @@ final class MessageLayout {
   static final int IPV6_ADDRESS_BASE = 2;
   static final int HAS_COUNTERS = 4;
   static final int UNCONFIRMED_TEMPLATE = 8;
+  static final int HAS_UPTIME = 16;
+  static final int PARTIAL_DROP_COUNT = 32;
+  static final int ALL_FLAGS = 63;
   static final long EXPORT_TIME_MASK = (1L << 48) - 1;
 
   // The fields of a row, in order. Byte i of the widths holds the width of field i in bits.

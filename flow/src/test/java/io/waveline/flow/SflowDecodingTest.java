@@ -16,7 +16,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.util.List;
@@ -128,7 +127,6 @@ class SflowDecodingTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "sflow-drops-in-a-pair", message = "dropped samples")
   void countsDropsOnceIfOneRelayOfAPairMissedADatagram() {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
@@ -142,6 +140,23 @@ class SflowDecodingTest {
     assertThat(sink.messages.get(1).getDroppedSampleCount() + countedCopy.getDroppedSampleCount())
         .as("dropped samples")
         .isEqualTo(40);
+  }
+
+  @Test
+  void copyOfARelayWithoutABaselineForDropsLoses() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    acceptDrops(admission, 900, 10);
+    List.of(admission, partner).forEach(receiver -> acceptDrops(receiver, 1000, 40));
+
+    assertThat(sink.messages.getLast().getDroppedSampleCount()).isEqualTo(30);
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isNegative();
+  }
+
+  @Test
+  void retainsTheUptimeOfTheHeader() {
+    acceptDrops(admission, 900, 0);
+    assertThat(sink.messages.getLast().getUptimeMs()).isEqualTo(1000);
   }
 
   @Test

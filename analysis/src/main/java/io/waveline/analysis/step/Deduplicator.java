@@ -82,7 +82,7 @@ final class Deduplicator {
         Comparator.<DomainMessages>comparingInt(domain -> domain.exporterSwitch)
             .thenComparing(domain -> domain.key));
     List<StreamTally> tallies = new ArrayList<>();
-    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
+    SortedMap<StreamKey, List<SflowDatagram>> sflowDatagrams = new TreeMap<>();
     RejectedMessages rejected = findConflictingCopies();
     RemoteRecords remoteRecords = new RemoteRecords();
     ContentHash sum = digest;
@@ -93,8 +93,8 @@ final class Deduplicator {
         continue;
       }
       int[] indexes = domain.listMessageIndexes();
-      List<Fingerprint> datagrams =
-          Arrays.stream(indexes).mapToObj(index -> Fingerprint.of(getMessage(index))).toList();
+      List<SflowDatagram> datagrams =
+          Arrays.stream(indexes).mapToObj(index -> SflowDatagram.of(getMessage(index))).toList();
       List<SflowStream.Novelty> novelties =
           history.getStream(domain.key).classifyDatagrams(datagrams);
       IntOpenHashSet countedIndexes = new IntOpenHashSet();
@@ -103,14 +103,15 @@ final class Deduplicator {
         if (novelties.get(position) == SflowStream.Novelty.NEW) {
           countedIndexes.add(indexes[position]);
           sflowMessages.addMessage(message, domain.exporterSwitch);
-          sflowDatagrams
-              .computeIfAbsent(domain.key, _ -> new ArrayList<>())
-              .add(datagrams.get(position));
         } else {
           sum = addHash(sum, message, -1);
         }
         if (novelties.get(position) == SflowStream.Novelty.UNKNOWN) {
           rejected.addPossibleCopy(domain.key, message.getSequence());
+        } else if (novelties.get(position) != SflowStream.Novelty.COPY) {
+          sflowDatagrams
+              .computeIfAbsent(domain.key, _ -> new ArrayList<>())
+              .add(datagrams.get(position));
         }
       }
       tallies.addAll(domain.computeTallies(countedIndexes::contains));

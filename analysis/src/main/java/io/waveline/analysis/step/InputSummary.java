@@ -16,16 +16,16 @@ import java.util.TreeMap;
  *
  * @param messageDigest the sum of the messages' content hashes, in which order cannot matter
  * @param tallies sorted by stream
- * @param sflowDatagrams the counted ones of each stream, in sequence order
+ * @param sflowDatagrams the counted ones and the late copies of each stream, in sequence order
  */
 record InputSummary(
     ContentHash messageDigest,
     List<StreamTally> tallies,
-    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams,
+    SortedMap<StreamKey, List<SflowDatagram>> sflowDatagrams,
     RejectedMessages rejected,
     RemoteRecords remoteRecords) {
   static InputSummary merge(List<InputSummary> parts) {
-    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
+    SortedMap<StreamKey, List<SflowDatagram>> sflowDatagrams = new TreeMap<>();
     RejectedMessages rejected = new RejectedMessages();
     RemoteRecords remoteRecords = new RemoteRecords();
     for (InputSummary part : parts) {
@@ -47,9 +47,9 @@ record InputSummary(
   }
 
   static InputSummary readFrom(BinaryReader reader) {
-    SortedMap<StreamKey, List<Fingerprint>> sflowDatagrams = new TreeMap<>();
+    SortedMap<StreamKey, List<SflowDatagram>> sflowDatagrams = new TreeMap<>();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      sflowDatagrams.put(StreamKey.readFrom(reader), Fingerprint.readAll(reader));
+      sflowDatagrams.put(StreamKey.readFrom(reader), SflowDatagram.readAll(reader));
     }
     return new InputSummary(
         ContentHash.readFrom(reader),
@@ -64,7 +64,7 @@ record InputSummary(
         sflowDatagrams.entrySet(),
         (entry, _) -> {
           entry.getKey().writeTo(writer);
-          Fingerprint.writeAll(entry.getValue(), writer);
+          SflowDatagram.writeAll(entry.getValue(), writer);
         });
     messageDigest.writeTo(writer);
     writer.writeList(tallies, StreamTally::writeTo);

@@ -34,6 +34,12 @@ final class SequenceEpoch {
   /** The windows since the first datagram was added. */
   int windowCount;
 
+  /** Of the datagram that was sent last. */
+  private AgentTime latestTime = AgentTime.UNKNOWN;
+
+  /** Whether a copy has seemed to follow a reboot since {@link #latestTime}. */
+  boolean hasLateCopy;
+
   /** Sorted, except between {@link #addDatagram} and {@link #limitSize}. */
   private List<Fingerprint> fingerprints = new ArrayList<>();
 
@@ -56,6 +62,39 @@ final class SequenceEpoch {
     return Math.abs(sequence - headSequence);
   }
 
+  /**
+   * Returns whether the times of {@code datagram} show a reboot after this epoch. A number above
+   * the uptime in milliseconds shows that the uptime has only wrapped.
+   */
+  boolean precedesBootOf(SflowDatagram datagram) {
+    return !hasLateCopy
+        && datagram.getSequence() <= datagram.time().uptimeMs()
+        && datagram.time().isBootedAfter(latestTime);
+  }
+
+  /**
+   * Returns whether the times of {@code datagram} show that it was sent after all of this epoch.
+   */
+  boolean precedesDatagram(SflowDatagram datagram) {
+    return datagram.time().isInSameBootAfter(latestTime) || precedesBootOf(datagram);
+  }
+
+  /** A datagram that was sent later than all others must have the highest number. */
+  boolean canAddDatagram(SflowDatagram datagram) {
+    return !sequences.contains(datagram.getSequence())
+        && !precedesBootOf(datagram)
+        && (datagram.getSequence() > headSequence
+            || datagram.time().measureUptimeSince(latestTime) <= 0);
+  }
+
+  boolean isLateCopy(SflowDatagram datagram) {
+    return precedesBootOf(datagram) && hasFingerprint(datagram.fingerprint());
+  }
+
+  AgentTime getLatestTime() {
+    return latestTime;
+  }
+
   /** Estimates how many windows ago {@code sequence} was counted, at a constant rate. */
   double estimateAgeWindows(long sequence) {
     double share =
@@ -69,9 +108,17 @@ final class SequenceEpoch {
     idleWindowCount = 0;
   }
 
-  void addDatagram(Fingerprint datagram) {
-    addSequence(datagram.sequence());
-    fingerprints.add(datagram);
+  void addDatagram(SflowDatagram datagram) {
+    int elapsedMs = datagram.time().measureUptimeSince(latestTime);
+    // A datagram without uptime may be the latest, so it makes the time unknown.
+    boolean isLatest =
+        latestTime.isKnown() ? elapsedMs >= 0 : datagram.getSequence() >= headSequence;
+    if (isLatest) {
+      latestTime = datagram.time();
+      hasLateCopy &= elapsedMs == 0;
+    }
+    addSequence(datagram.getSequence());
+    fingerprints.add(datagram.fingerprint());
   }
 
   /** Retains all fingerprints only within {@code recentCount} numbers of the head. */
@@ -101,6 +148,15 @@ final class SequenceEpoch {
             .writeVarLong(idleWindowCount)
             .writeVarLong(windowCount)
             .writeSignedVarLong(lastReusedSequence));
+  }
+
+  void writeTime(BinaryWriter writer) {
+    latestTime.writeTo(writer.writeBoolean(hasLateCopy), AgentTime.UNKNOWN);
+  }
+
+  void readTime(BinaryReader reader) {
+    hasLateCopy = reader.readBoolean();
+    latestTime = AgentTime.readFrom(reader, AgentTime.UNKNOWN);
   }
 
   static SequenceEpoch readFrom(BinaryReader reader) {

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * assign one datagram to different windows; only the first of these counts it.
  */
 final class SflowHistory {
-  private static final Section SECTION = new Section("sflow_history", 1);
+  private static final Section SECTION = new Section("sflow_history", 2);
 
   /** Shared by all epochs, at 5 bytes each. */
   private static final int RECENT_FINGERPRINT_BUDGET = 1 << 16;
@@ -30,7 +30,7 @@ final class SflowHistory {
   /** {@code coverage} supplies the counted numbers if {@code checkpoint} predates this section. */
   static SflowHistory readCheckpoint(Checkpoint checkpoint, CoverageEstimator coverage) {
     return checkpoint
-        .readSection(SECTION, reader -> readFrom(reader, _ -> true))
+        .readAnyVersion(SECTION, (reader, _) -> readFrom(reader, _ -> true))
         .orElseGet(
             () -> {
               SflowHistory history = new SflowHistory();
@@ -58,8 +58,8 @@ final class SflowHistory {
     return streams.computeIfAbsent(key, _ -> new SflowStream());
   }
 
-  void addWindow(Map<StreamKey, List<Fingerprint>> countedDatagrams) {
-    countedDatagrams.forEach((key, datagrams) -> getStream(key).addDatagrams(datagrams));
+  void addWindow(Map<StreamKey, List<SflowDatagram>> datagramsByStream) {
+    datagramsByStream.forEach((key, datagrams) -> getStream(key).addDatagrams(datagrams));
     int epochCount = streams.values().stream().mapToInt(SflowStream::getEpochCount).sum();
     int recentCount =
         Math.clamp(

@@ -16,7 +16,9 @@ import java.util.function.Predicate;
 final class SflowStream {
   private static final int MAX_EPOCH_COUNT = 16;
 
-  /** A number that returns after a longer time is taken for a restart without further evidence. */
+  /**
+   * A number that returns after a longer time is taken for a restart, unless its uptime objects.
+   */
   private static final long MAX_AGE_WINDOWS = 86_400_000 / Windows.LENGTH_MS;
 
   /** A number this near to an epoch's head continues it, despite loss and reordering. */
@@ -26,6 +28,8 @@ final class SflowStream {
   enum Novelty {
     NEW,
     COPY,
+    /** A copy that is so late that its uptime seems to follow a reboot. */
+    LATE_COPY,
     /** Its number was counted, and nothing shows that its payload is another. */
     UNKNOWN
   }
@@ -34,40 +38,60 @@ final class SflowStream {
   private final List<SequenceEpoch> epochs = new ArrayList<>();
 
   /** Classifies all distinct {@code datagrams} of one window, which are evidence for each other. */
-  List<Novelty> classifyDatagrams(List<Fingerprint> datagrams) {
+  List<Novelty> classifyDatagrams(List<SflowDatagram> datagrams) {
     List<Novelty> novelties = new ArrayList<>(datagrams.size());
-    for (Fingerprint datagram : datagrams) {
-      novelties.add(
-          epochs.stream().anyMatch(epoch -> epoch.hasFingerprint(datagram))
-              ? Novelty.COPY
-              : Novelty.NEW);
-    }
+    datagrams.forEach(datagram -> novelties.add(classifyByFingerprint(datagram)));
     for (SequenceEpoch epoch : epochs) {
-      NavigableSet<Long> copiedSequences = new TreeSet<>(List.of(epoch.headSequence));
-      NavigableSet<Long> reusedSequences = new TreeSet<>();
-      if (epoch.lastReusedSequence >= 0 && hasActiveSuccessor(epoch)) {
-        reusedSequences.add(epoch.lastReusedSequence);
-      }
-      for (Fingerprint datagram : datagrams) {
-        if (epoch.canCompare(datagram)) {
-          (epoch.hasFingerprint(datagram) ? copiedSequences : reusedSequences)
-              .add(datagram.sequence());
-        }
-      }
+      Predicate<SflowDatagram> isPossibleCopy = createCopyPredicate(epoch, datagrams);
       for (int index = 0; index < datagrams.size(); index++) {
-        long sequence = datagrams.get(index).sequence();
-        // Without a fingerprint to compare, the nearest number of known origin decides.
-        if (novelties.get(index) == Novelty.NEW
-            && epoch.sequences.contains(sequence)
-            && !epoch.canCompare(datagrams.get(index))
-            && epoch.estimateAgeWindows(sequence) <= MAX_AGE_WINDOWS
-            && measureDistance(sequence, copiedSequences)
-                <= measureDistance(sequence, reusedSequences)) {
+        if (novelties.get(index) == Novelty.NEW && isPossibleCopy.test(datagrams.get(index))) {
           novelties.set(index, Novelty.UNKNOWN);
         }
       }
     }
     return novelties;
+  }
+
+  private Novelty classifyByFingerprint(SflowDatagram datagram) {
+    for (SequenceEpoch epoch : epochs) {
+      if (epoch.hasFingerprint(datagram.fingerprint())) {
+        return epoch.precedesBootOf(datagram) ? Novelty.LATE_COPY : Novelty.COPY;
+      }
+    }
+    return Novelty.NEW;
+  }
+
+  /** Selects those of {@code datagrams} that {@code epoch} may have, but cannot compare. */
+  private Predicate<SflowDatagram> createCopyPredicate(
+      SequenceEpoch epoch, List<SflowDatagram> datagrams) {
+    NavigableSet<Long> copiedSequences = new TreeSet<>(List.of(epoch.headSequence));
+    NavigableSet<Long> reusedSequences = new TreeSet<>();
+    if (epoch.lastReusedSequence >= 0 && hasActiveSuccessor(epoch)) {
+      reusedSequences.add(epoch.lastReusedSequence);
+    }
+    for (SflowDatagram datagram : datagrams) {
+      if (epoch.hasFingerprint(datagram.fingerprint())) {
+        copiedSequences.add(datagram.getSequence());
+      } else if (epoch.canCompare(datagram.fingerprint()) && !epoch.precedesDatagram(datagram)) {
+        // If times show the restart, they show it for each of its datagrams, so others are copies.
+        reusedSequences.add(datagram.getSequence());
+      }
+    }
+    boolean hasLateCopy = datagrams.stream().anyMatch(epoch::isLateCopy);
+    return datagram -> {
+      long sequence = datagram.getSequence();
+      if (!epoch.sequences.contains(sequence)
+          || epoch.canCompare(datagram.fingerprint())
+          || datagram.time().isInSameBootAfter(epoch.getLatestTime())
+          || (!hasLateCopy && epoch.precedesBootOf(datagram))) {
+        return false;
+      }
+      // Otherwise the nearest number of known origin decides.
+      return (datagram.time().measureUptimeSince(epoch.getLatestTime()) < 0
+              || epoch.estimateAgeWindows(sequence) <= MAX_AGE_WINDOWS)
+          && measureDistance(sequence, copiedSequences)
+              <= measureDistance(sequence, reusedSequences);
+    };
   }
 
   /** A successor that passed the epoch's head during an outage has become part of the epoch. */
@@ -76,18 +100,23 @@ final class SflowStream {
         .anyMatch(successor -> successor.idleWindowCount <= epoch.idleWindowCount);
   }
 
-  /** Adds the new {@code datagrams} of one window, in the order of their numbers. */
-  void addDatagrams(List<Fingerprint> datagrams) {
+  /**
+   * Adds the new {@code datagrams} and late copies of one window, in the order of their numbers.
+   */
+  void addDatagrams(List<SflowDatagram> datagrams) {
     int previousEpochCount = epochs.size();
-    for (Fingerprint datagram : datagrams) {
-      long sequence = datagram.sequence();
-
+    List<SflowDatagram> newDatagrams = new ArrayList<>(datagrams);
+    for (SequenceEpoch epoch : epochs) {
+      epoch.hasLateCopy |= newDatagrams.removeIf(epoch::isLateCopy);
+    }
+    for (SflowDatagram datagram : newDatagrams) {
+      long sequence = datagram.getSequence();
       SequenceEpoch target =
-          findEpoch(sequence)
+          findEpoch(datagram)
               .orElseGet(() -> epochs.size() > previousEpochCount ? epochs.getLast() : addEpoch());
       target.addDatagram(datagram);
       for (SequenceEpoch earlier : epochs.subList(0, epochs.indexOf(target))) {
-        if (earlier.sequences.contains(sequence)) {
+        if (earlier.sequences.contains(sequence) && !earlier.precedesDatagram(datagram)) {
           earlier.lastReusedSequence = sequence;
         }
       }
@@ -119,40 +148,46 @@ final class SflowStream {
 
   void writeTo(BinaryWriter writer) {
     writer.writeList(epochs, SequenceEpoch::writeTo);
+    epochs.forEach(epoch -> epoch.writeTime(writer));
   }
 
   static SflowStream readFrom(BinaryReader reader) {
     SflowStream stream = new SflowStream();
     stream.epochs.addAll(reader.readList(SequenceEpoch::readFrom));
+    // Version 1 of the checkpoint section ends here.
+    if (reader.getRemaining() > 0) {
+      stream.epochs.forEach(epoch -> epoch.readTime(reader));
+    }
     return stream;
   }
 
   /**
-   * Returns the epoch that {@code sequence} continues, fills a gap of, or follows after an outage.
+   * Returns the epoch that {@code datagram} continues, fills a gap of, or follows after an outage.
    */
-  private Optional<SequenceEpoch> findEpoch(long sequence) {
-    return epochs.reversed().stream()
-        .filter(
-            epoch ->
-                !epoch.sequences.contains(sequence)
-                    && epoch.measureDistance(sequence) <= MAX_REORDER_DISTANCE)
+  private Optional<SequenceEpoch> findEpoch(SflowDatagram datagram) {
+    long sequence = datagram.getSequence();
+    List<SequenceEpoch> candidates =
+        epochs.reversed().stream().filter(epoch -> epoch.canAddDatagram(datagram)).toList();
+    return candidates.stream()
+        .filter(epoch -> epoch.measureDistance(sequence) <= MAX_REORDER_DISTANCE)
         .min(
             Comparator.<SequenceEpoch, Boolean>comparing(epoch -> epoch.idleWindowCount > 1)
                 .thenComparingLong(epoch -> epoch.measureDistance(sequence)))
         .or(
             () ->
                 findNearestEpoch(
+                    candidates,
                     sequence,
                     epoch ->
                         sequence >= epoch.sequences.getMinimum() - MAX_REORDER_DISTANCE
                             && sequence < epoch.headSequence))
-        .or(() -> findNearestEpoch(sequence, epoch -> sequence > epoch.headSequence));
+        .or(() -> findNearestEpoch(candidates, sequence, epoch -> sequence > epoch.headSequence));
   }
 
-  private Optional<SequenceEpoch> findNearestEpoch(
-      long sequence, Predicate<SequenceEpoch> condition) {
-    return epochs.reversed().stream()
-        .filter(epoch -> !epoch.sequences.contains(sequence) && condition.test(epoch))
+  private static Optional<SequenceEpoch> findNearestEpoch(
+      List<SequenceEpoch> candidates, long sequence, Predicate<SequenceEpoch> condition) {
+    return candidates.stream()
+        .filter(condition)
         .min(Comparator.comparingLong(epoch -> epoch.measureDistance(sequence)));
   }
 

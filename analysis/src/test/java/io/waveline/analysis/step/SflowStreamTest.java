@@ -19,7 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Uses the smallest number of recent fingerprints, as in the largest fabrics. */
+/**
+ * Uses messages without uptime, and the smallest number of recent fingerprints, as in the largest
+ * fabrics.
+ */
 class SflowStreamTest {
   private SflowStream stream = new SflowStream();
 
@@ -169,9 +172,13 @@ class SflowStreamTest {
   }
 
   private List<Fingerprint> countWindow(List<Fingerprint> first, List<Fingerprint> second) {
-    List<Fingerprint> datagrams = Stream.concat(first.stream(), second.stream()).sorted().toList();
+    List<SflowDatagram> datagrams =
+        Stream.concat(first.stream(), second.stream())
+            .sorted()
+            .map(fingerprint -> new SflowDatagram(fingerprint, AgentTime.UNKNOWN))
+            .toList();
     List<Novelty> novelties = stream.classifyDatagrams(datagrams);
-    List<Fingerprint> counted =
+    List<SflowDatagram> counted =
         IntStream.range(0, datagrams.size())
             .filter(index -> novelties.get(index) == Novelty.NEW)
             .mapToObj(datagrams::get)
@@ -182,7 +189,7 @@ class SflowStreamTest {
     stream.writeTo(writer);
     assertThat(writer.size()).isLessThan(2_000);
     stream = SflowStream.readFrom(new BinaryReader(writer.toByteArray()));
-    return counted;
+    return counted.stream().map(SflowDatagram::fingerprint).toList();
   }
 
   private static List<Fingerprint> createDatagrams(int hash, long firstSequence, int count) {

@@ -1,5 +1,6 @@
 package io.waveline.client.protocol;
 
+import io.waveline.runtime.Endpoint;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;

@@ -5,6 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
 /** Turns the cumulative {@code drops} of each sFlow data source into newly dropped samples. */
 final class SampleDrops {
+  static final int UNKNOWN = -1;
+
   private static final int MAX_ENTRY_COUNT = 1 << 21;
   private static final long ABSENT = -1;
 
@@ -12,8 +14,8 @@ final class SampleDrops {
   private final Long2LongOpenHashMap counters = new Long2LongOpenHashMap();
 
   /**
-   * Returns the samples dropped since the source's last sample. The first value is only a baseline,
-   * since the drops may be of any age.
+   * Returns the samples dropped since the source's last sample, or {@link #UNKNOWN}. The first
+   * value is only a baseline, since the drops may be of any age.
    */
   int countNewDrops(long agentKey, long sourceId, int drops, int samplePool, int interval) {
     if (counters.size() >= MAX_ENTRY_COUNT) {
@@ -27,7 +29,7 @@ final class SampleDrops {
         && (isOverHalf(drops, (int) (previous >> Integer.SIZE))
             || (samplePool - (int) previous < 0 && isOverHalf(samplePool, (int) previous)))) {
       // A reordered sample; after a restart both counters are far lower.
-      return 0;
+      return UNKNOWN;
     }
     long present = (long) drops << Integer.SIZE | Integer.toUnsignedLong(samplePool);
     counters.put(sourceKey, present);
@@ -36,8 +38,8 @@ final class SampleDrops {
       return 0;
     }
     int agentDropCount = drops - (int) (counters.put(agentKey, present) >> Integer.SIZE);
-    if (previous == ABSENT || dropCount <= 0) {
-      return 0;
+    if (previous == ABSENT || dropCount < 0) {
+      return UNKNOWN;
     }
     // Some agents repeat one counter in all sources. Its growth then exceeds a source's own pool.
     long sampleCount = Integer.toUnsignedLong(samplePool - (int) previous) / Math.max(1, interval);

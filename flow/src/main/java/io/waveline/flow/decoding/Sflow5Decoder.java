@@ -70,7 +70,6 @@ final class Sflow5Decoder {
     droppedSampleCount = 0;
     subAgent = readUnsignedInt();
     long sequence = readUnsignedInt();
-    skipBytes(4);
     writer.start(
         ExportProtocol.SFLOW5,
         datagram.sourceHigh,
@@ -79,6 +78,7 @@ final class Sflow5Decoder {
         subAgent,
         sequence,
         datagram.captureTimeUs / 1000);
+    writer.setUptimeMs(readUnsignedInt());
     record.startUs = datagram.captureTimeUs;
     record.endUs = datagram.captureTimeUs;
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {
@@ -157,8 +157,13 @@ final class Sflow5Decoder {
 
   private void countDrops(long sourceId, int drops, int samplePool) {
     long agentKey = SessionTable.computeKey(datagram, ExportProtocol.SFLOW5, subAgent, 0);
-    droppedSampleCount +=
+    int dropCount =
         sampleDrops.countNewDrops(agentKey, sourceId, drops, samplePool, record.samplingInterval);
+    if (dropCount == SampleDrops.UNKNOWN) {
+      writer.markDropCountPartial();
+    } else {
+      droppedSampleCount += dropCount;
+    }
   }
 
   /** Returns 0 for a discarded packet, several interfaces, or the switch itself. */
