@@ -9,6 +9,8 @@ Found by an independent model testing recorded client histories.
 **Fix.** Unless an exporter with a time of day has confirmed its clock, a relay keeps sFlow in the spool for as long as a step could discard it,
 that is, while it is over 10 s ahead of the nodes' clocks.
 
-**Cost.** A relay asks its nodes for the time every second. If all of their clocks are behind, sFlow is delayed by as much.
+At first the clock that was furthest ahead counted. An independent model showed that for an embedded relay this is its own, so it is now the upper median.
 
-**Test.** `ForwarderTest.holdsSflowBackWhileItIsAheadOfTheClustersClock`.
+**Cost.** A relay asks its nodes for the time every second. If most of their clocks are behind, sFlow is delayed by as much.
+
+**Test.** `ForwarderTest.holdsSflowBackWhileItIsAheadOfTheClustersClock`, `ClusterBindingTest`.

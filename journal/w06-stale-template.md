@@ -11,6 +11,9 @@ datagram. Such a copy loses against any other. A restored template that leaves f
 until it is sent again, which also protects a single relay. The flag is not part of a window's digest.
 
 **Cost.** Flagged messages have format version 4, so analyzers are upgraded before relays. A restarted relay makes one more hash
-lookup for each data set. A single relay still cannot notice a change that keeps the record length.
+lookup for each data set.
+
+**Still open.** A single relay cannot notice a change that keeps the record length: with two fields of one width exchanged, the same bytes are valid under both templates.
+Not decoding until the refresh would lose up to a template interval at every restart. Holding data until its watermark would cover only the last 4 s before the refresh, and lose as much on SIGKILL.
 
 **Tests.** `AdmissionTest.copyDecodedWithARestoredTemplateLosesUntilTheTemplateIsRefreshed` and `restoredTemplateDecodesNothingOnceADataSetDidNotFitIt`.

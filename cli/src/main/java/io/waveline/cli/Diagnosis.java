@@ -6,6 +6,7 @@ import io.waveline.analysis.verdict.ExporterReport;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.client.relay.RelayStatus;
+import io.waveline.client.sender.OutcomeCounts.Count;
 import io.waveline.server.http.ClusterStatus;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
@@ -35,6 +36,7 @@ final class Diagnosis {
 
   private static final long RELAY_STATUS_TIMEOUT_MS = 10_000;
   private static final long RELAY_PROGRESS_TIMEOUT_MS = 60_000;
+  private static final int MAX_LATE_PERCENT = 5;
   private static final long MAX_RELAY_CLOCK_ERROR_MS = 1_000;
 
   private static final double MAX_UNUSABLE_SHARE = 0.05;
@@ -104,12 +106,28 @@ final class Diagnosis {
               .formatted(status.clockErrorMs()),
           "Synchronize the clocks of the relay's machine and of the switches.");
     }
+    if (Objects.requireNonNullElse(status.droppedDatagramCount(), 0L) > 0) {
+      addProblem(
+          "sockets",
+          "the kernel has dropped %,d datagrams at the relay's sockets since its start"
+              .formatted(status.droppedDatagramCount()),
+          "Give the relay more CPU or fewer switches, or raise net.core.rmem_max.");
+    }
     if (status.droppedSpoolBytes() > 0) {
       addProblem(
           "spool",
           "the relay has dropped %,d bytes of messages since its start"
               .formatted(status.droppedSpoolBytes()),
           "Restore its connection to the cluster, or raise max_spool_bytes.");
+    }
+    long lateCount = status.statuses().getOrDefault("late", Count.ZERO).messageCount();
+    long messageCount = status.statuses().values().stream().mapToLong(Count::messageCount).sum();
+    if (100 * lateCount > MAX_LATE_PERCENT * messageCount) {
+      addProblem(
+          "late",
+          "%,d of the relay's %,d messages since its start were late"
+              .formatted(lateCount, messageCount),
+          "Check its log for pauses and for outages of its connection, and the switches' clocks.");
     }
     checkAdmission(status.problems());
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import io.waveline.client.ClusterClient;
 import io.waveline.client.relay.RelayStatus;
+import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.common.Json;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -175,14 +176,14 @@ class OnCallCommandsTest {
     Files.write(
         file,
         Json.MAPPER.writeValueAsBytes(
-            new RelayStatus(0, new TreeMap<>(), 0, 4096, 0, null, 0, null, null, List.of())));
+            new RelayStatus(0, 0L, new TreeMap<>(), 0, 4096, 0, null, 0, null, null, List.of())));
     assertThat(runCommand(1, "doctor", "--relay", directory))
         .contains("received no datagram", "spool: the relay has dropped");
 
     Files.write(
         file,
         Json.MAPPER.writeValueAsBytes(
-            new RelayStatus(9, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of())));
+            new RelayStatus(9, 0L, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of())));
     assertThat(runCommand(0, "doctor", "--relay", directory)).contains("No problems found.");
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));
@@ -194,16 +195,32 @@ class OnCallCommandsTest {
   @CsvSource({
     "silent_ms, 75000, received no datagram for 75 s",
     "unacknowledged_ms, 84000, acknowledged no message of the relay for 84 s",
-    "clock_error_ms, -2000, relay_clock"
+    "clock_error_ms, -2000, relay_clock",
+    "dropped_datagram_count, 7, dropped 7 datagrams"
   })
   void doctorNamesARelayThatFailedAfterItsStart(
       String field, long valueMs, String expectedText, @TempDir Path directory) throws IOException {
     ObjectNode status =
         Json.MAPPER.valueToTree(
-            new RelayStatus(9, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of()));
+            new RelayStatus(9, 0L, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of()));
     Files.writeString(directory.resolve("status.json"), status.put(field, valueMs).toString());
 
     assertThat(runCommand(1, "doctor", "--relay", directory)).contains(expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "80, 1"})
+  void doctorNamesARelayWithManyLateMessages(
+      int lateCount, int expectedStatus, @TempDir Path directory) throws IOException {
+    OutcomeCounts counts = new OutcomeCounts();
+    counts.add("acked", 100, 100);
+    counts.add("late", lateCount, lateCount);
+    Json.MAPPER.writeValue(
+        directory.resolve("status.json"),
+        new RelayStatus(9, 0L, counts.getSnapshot(), 0, 0, 0, null, 0, null, null, List.of()));
+
+    assertThat(runCommand(expectedStatus, "doctor", "--relay", directory))
+        .contains(expectedStatus == 0 ? "No problems" : "were late");
   }
 
   @Test

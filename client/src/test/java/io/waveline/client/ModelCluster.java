@@ -237,6 +237,12 @@ public final class ModelCluster {
       if (silentConnections.contains(connection)) {
         return;
       }
+      if (frame instanceof Frame.MembersRequest) {
+        FrameCodec.send(
+            connection,
+            new Frame.Members(historyId, clusterId, List.of(new Endpoint("127.0.0.1", 7400))));
+        return;
+      }
       if (frame instanceof Frame.Identify) {
         FrameCodec.send(connection, new Frame.Identity(historyId, wallClockMs, true, clusterId));
         return;

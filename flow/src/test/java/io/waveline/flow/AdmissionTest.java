@@ -140,8 +140,8 @@ class AdmissionTest {
     assertThat(sink.records)
         .extracting("octets", "samplingInterval")
         .containsExactly(tuple(1000L, 64));
-    saved[0] = 2;
-    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 2");
+    saved[0] = 3;
+    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 3");
   }
 
   @Test

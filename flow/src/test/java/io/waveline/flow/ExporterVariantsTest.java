@@ -116,6 +116,25 @@ class ExporterVariantsTest {
   }
 
   @Test
+  void keepsTheStreamsOfCollectorPortsApartAfterARestart() {
+    RecordingSink earlierSink = new RecordingSink();
+    Admission earlier = new Admission(AdmissionSettings.DEFAULTS, earlierSink);
+    for (int collectorPort : new int[] {4739, 4740}) {
+      Datagram datagram = createDatagram(NOW_US, buildIpfix(TEMPLATE));
+      datagram.collectorPort = collectorPort;
+      earlier.accept(datagram);
+    }
+    admission.restoreTemplates(earlier.saveTemplates());
+
+    sendToCollector(4740, buildIpfix(DATA));
+    sendToCollector(4739, buildIpfix(DATA));
+
+    assertThat(sink.messages)
+        .extracting("sourcePort")
+        .containsExactly(earlierSink.messages.getLast().getSourcePort(), Wire.PORT);
+  }
+
+  @Test
   void usesSavedTemplatesThatHaveNoCollectorPort() {
     Admission earlier = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
     earlier.accept(createDatagram(NOW_US, buildIpfix(TEMPLATE)));

@@ -1,9 +1,9 @@
 package io.waveline.client.protocol;
 
-import io.waveline.runtime.Endpoint;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.runtime.Endpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,6 +32,12 @@ public sealed interface Frame {
    */
   record Identity(long historyId, long wallClockMs, boolean isReady, String clusterId)
       implements Frame {}
+
+  /** Sender to any node: requests {@link Members}. */
+  record MembersRequest() implements Frame {}
+
+  /** Node to sender: its history, and the HTTP addresses of all members. */
+  record Members(long historyId, String clusterId, List<Endpoint> httpAddresses) implements Frame {}
 
   /**
    * Sender to any node: requests {@link Exporters}, unless their version is {@code knownVersion}.

@@ -17,6 +17,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Connection;
+import io.waveline.runtime.Endpoint;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -38,6 +39,7 @@ public final class FrameCodec {
 
   private static final int IDENTIFY = 8;
   private static final int EXPORTERS_REQUEST = 9;
+  private static final int MEMBERS_REQUEST = 10;
   private static final int STATUS = 65;
   private static final int PLACEMENT_REPLY = 66;
   private static final int RECEIPT = 67;
@@ -48,6 +50,7 @@ public final class FrameCodec {
   private static final int UNKNOWN_DEVICES = 71;
   private static final int IDENTITY = 73;
   private static final int EXPORTERS = 74;
+  private static final int MEMBERS = 75;
   private static final byte[] NO_PAYLOAD = {};
 
   private FrameCodec() {}
@@ -79,6 +82,12 @@ public final class FrameCodec {
           new Frame.Identity(
               reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readString());
       case EXPORTERS_REQUEST -> new Frame.ExportersRequest(reader.readLong());
+      case MEMBERS_REQUEST -> new Frame.MembersRequest();
+      case MEMBERS ->
+          new Frame.Members(
+              reader.readLong(),
+              reader.readString(),
+              reader.readList(_ -> Endpoint.parse(reader.readString())));
       case EXPORTERS -> readExporters(reader);
       case PLACEMENT_REQUEST -> new PlacementRequest();
       case BATCH, TIMELY_BATCH ->
@@ -129,6 +138,15 @@ public final class FrameCodec {
               .writeLong(identity.wallClockMs())
               .writeBoolean(identity.isReady())
               .writeString(identity.clusterId());
+      case Frame.MembersRequest _ -> header.writeByte(MEMBERS_REQUEST);
+      case Frame.Members members ->
+          header
+              .writeByte(MEMBERS)
+              .writeLong(members.historyId())
+              .writeString(members.clusterId())
+              .writeList(
+                  members.httpAddresses(),
+                  (address, writer) -> writer.writeString(address.toString()));
       case Frame.ExportersRequest request ->
           header.writeByte(EXPORTERS_REQUEST).writeLong(request.knownVersion());
       case Frame.Exporters exporters ->

@@ -52,10 +52,14 @@ final class CaptureClock {
     long maxSlewUs = Math.max(0, monotonicUs - lastUpdateUs) / SLEW_DIVISOR;
     lastUpdateUs = monotonicUs;
     if (!isVoting() || !confirmed || monotonicUs - voteStartUs > VOTE_DURATION_US) {
+      long systemTimeMs = (monotonicUs + systemOffsetUs) / 1000;
+      // Without an exporter's vote, nothing is gained by dating datagrams into published windows.
       boolean steps =
           isVoting()
               && systemClockExporters.size() >= agreeingExporters.size()
-              && !isBehindCluster((monotonicUs + systemOffsetUs) / 1000, committedMs);
+              && (systemClockExporters.isEmpty()
+                  ? systemTimeMs >= committedMs
+                  : !isBehindCluster(systemTimeMs, committedMs));
       voteStartUs = monotonicUs;
       agreeingExporters.clear();
       systemClockExporters.clear();

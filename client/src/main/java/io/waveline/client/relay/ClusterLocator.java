@@ -8,8 +8,12 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Disk;
+import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
+import io.waveline.runtime.Network;
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Directs a relay's senders to the cluster that the configuration names. The nodes of the saved
  * placement serve only while that cannot be asked, if the configuration and their history are the
- * same.
+ * same, or if they have a member at a configured address.
  */
 final class ClusterLocator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClusterLocator.class);
@@ -32,6 +36,7 @@ final class ClusterLocator {
   private final Relay.Discovery discovery;
   private volatile @Nullable ClusterSeeds seeds;
   private volatile @Nullable SavedHistory saved;
+  private @Nullable SavedHistory probed;
   private boolean isFailing;
 
   ClusterLocator(Disk disk, Relay.Discovery discovery) throws IOException {
@@ -71,18 +76,56 @@ final class ClusterLocator {
     loop.execute(
         () -> {
           ClusterSeeds discovered = seeds;
-          SavedHistory history = saved;
           if (discovered != null) {
             sender.setCluster(discovered);
-          } else if (history != null && placement != null) {
-            loop.schedule(
-                FALLBACK_DELAY_MS,
-                () ->
-                    sender.resumeHistory(
-                        new ClusterSeeds(history.clusterId(), placement.getNodes()),
-                        history.historyId()));
+          } else if (placement != null) {
+            loop.schedule(FALLBACK_DELAY_MS, () -> resumeHistory(sender, placement.getNodes()));
           }
         });
+  }
+
+  /**
+   * Finds the history of saved {@code nodes} for which none was saved with this configuration,
+   * until the discovery succeeds. Any thread may call it.
+   */
+  void probeSavedNodes(
+      EventLoop loop, Network network, List<Endpoint> nodes, Supplier<Sender> sender) {
+    MemberProbe probe =
+        new MemberProbe(
+            loop,
+            network,
+            discovery.httpAddresses(),
+            members -> {
+              if (seeds == null) {
+                probed = new SavedHistory(members.clusterId(), members.historyId());
+                resumeHistory(sender.get(), nodes);
+              }
+            });
+    loop.execute(() -> scheduleProbe(loop, probe, nodes));
+  }
+
+  private void scheduleProbe(EventLoop loop, MemberProbe probe, List<Endpoint> nodes) {
+    loop.schedule(
+        FALLBACK_DELAY_MS,
+        () -> {
+          if (seeds == null && getHistory() == null) {
+            probe.sendRequest(nodes);
+            scheduleProbe(loop, probe, nodes);
+          } else {
+            probe.closeConnections();
+          }
+        });
+  }
+
+  private @Nullable SavedHistory getHistory() {
+    return saved != null ? saved : probed;
+  }
+
+  private void resumeHistory(Sender sender, List<Endpoint> nodes) {
+    SavedHistory history = getHistory();
+    if (history != null) {
+      sender.resumeHistory(new ClusterSeeds(history.clusterId(), nodes), history.historyId());
+    }
   }
 
   void saveHistory(long historyId) throws IOException {

@@ -7,6 +7,7 @@ import io.waveline.client.sender.Sender;
 import io.waveline.flow.admission.Refusal;
 import io.waveline.runtime.EventLoop;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -17,6 +18,7 @@ import java.util.function.Supplier;
  */
 final class Forwarder {
   private static final long CLOCK_CHECK_INTERVAL_MS = 200;
+  private static final long RECEIPT_CHECK_INTERVAL_MS = 10;
 
   private final Spool spool;
   private final OutcomeCounts counts;
@@ -28,7 +30,11 @@ final class Forwarder {
   private long clusterTimeMs;
   private boolean isInputIdle;
   private volatile long stepMonotonicUs;
-  private boolean closed;
+
+  /** Before the last step, the windows up to here were committed and their messages answered. */
+  private volatile long answeredBeforeStepMs = Frame.NO_TIME;
+
+  private volatile boolean closed;
 
   Forwarder(
       Spool spool, OutcomeCounts counts, EventLoop loop, Supplier<BlockingSender> senderFactory) {
@@ -58,9 +64,36 @@ final class Forwarder {
       setInputIdle(intake.isIdleAt(forwardedWatermarkMs));
       chunk = spool.awaitChunk();
     }
-    if (chunk == null) {
-      return;
+    if (chunk != null) {
+      forwardChunk(chunk, intake);
     }
+  }
+
+  /**
+   * Takes over from {@link #forwardNextChunk}, and blocks until the owners have the whole spool or
+   * this is closed. Windows may close before the next start.
+   */
+  void flushSpool(Intake intake) throws InterruptedException {
+    for (SpoolChunk chunk = spool.poll(); chunk != null && !closed; chunk = spool.poll()) {
+      forwardChunk(chunk, intake);
+    }
+    try {
+      while (!suppliedSender.flushMessages()) {
+        Thread.sleep(RECEIPT_CHECK_INTERVAL_MS);
+      }
+    } catch (CancellationException _) {
+      // The messages are still in the spool.
+    }
+  }
+
+  private void forwardChunk(SpoolChunk chunk, Intake intake) throws InterruptedException {
+    boolean precedesStep = spool.isLastChunkBeforeClockStep();
+    long answeredMs = precedesStep ? answeredBeforeStepMs : Frame.NO_TIME;
+    // The stepped clock dates further messages before the former clock's watermarks.
+    long watermarkMs =
+        Math.min(
+            chunk.getWatermarkMs(),
+            precedesStep ? intake.getEarliestExportTimeMs(stepMonotonicUs) : Long.MAX_VALUE);
     try {
       if (isMisdated(chunk, intake)) {
         spool.discardLastChunk();
@@ -71,9 +104,14 @@ final class Forwarder {
         awaitClusterTime(chunk, intake);
         intake.recordSpooledExportTime(chunk.getLastExportTimeMs());
         setInputIdle(isInputIdle && intake.isIdleAt(forwardedWatermarkMs));
-        chunk.forEachMessage(suppliedSender::add);
-        suppliedSender.advanceWatermark(chunk.getWatermarkMs());
-        forwardedWatermarkMs = Math.max(forwardedWatermarkMs, chunk.getWatermarkMs());
+        chunk.forEachMessage(
+            message -> {
+              if (message.getExportTimeMs() >= answeredMs) {
+                suppliedSender.add(message);
+              }
+            });
+        suppliedSender.advanceWatermark(watermarkMs);
+        forwardedWatermarkMs = Math.max(forwardedWatermarkMs, watermarkMs);
       }
     } catch (CancellationException _) {
       // The sender was closed meanwhile; its messages are still in the spool.
@@ -128,6 +166,11 @@ final class Forwarder {
 
   void handleBackwardStep(long monotonicUs) {
     stepMonotonicUs = monotonicUs;
+    Sender previous = sender.getSender();
+    answeredBeforeStepMs =
+        CompletableFuture.supplyAsync(
+                () -> Math.min(previous.getResolvedMs(), previous.getCommittedMs()), loop)
+            .join();
     spool.markClockStep();
     restartSender();
   }

@@ -145,6 +145,14 @@ final class Intake implements AdmissionSink {
     return !CaptureClock.isBehindCluster(nowMs, committedMs) && isAheadOf(chunk, nowMs);
   }
 
+  /**
+   * Returns a time before which no message is admitted from {@code monotonicUs} on. Any thread may
+   * call it.
+   */
+  long getEarliestExportTimeMs(long monotonicUs) {
+    return (monotonicUs + clockOffsetUs) / 1000 - settings.allowedLatenessMs() - Windows.LENGTH_MS;
+  }
+
   boolean isAheadOf(SpoolChunk chunk, long nowMs) {
     return Math.max(chunk.getLastExportTimeMs(), chunk.getWatermarkMs())
         > nowMs + settings.allowedClockOffsetMs() + Windows.LENGTH_MS;

@@ -45,6 +45,11 @@ public final class Relay implements Closeable {
   private static final String SENDER_ID_FILE = "sender-id";
   private static final String STATUS_FILE = "status.json";
   private static final long MAINTENANCE_INTERVAL_MS = 1_000;
+  private static final long LATE_WARNING_INTERVAL_US = 600_000_000;
+  private static final long FLUSH_TIMEOUT_MS = 1_000;
+
+  /** After this time the metrics advance without waiting for the disk. */
+  private static final long SYNC_TIMEOUT_MS = 5_000;
 
   /** The discovery is repeated after each such interval without a commit. */
   private static final long DISCOVERY_INTERVAL_MS = 7_000;
@@ -61,8 +66,10 @@ public final class Relay implements Closeable {
    * How a relay finds its cluster.
    *
    * @param target the configured value that names the cluster
+   * @param httpAddresses the nodes that {@code request} asks
    */
-  public record Discovery(String target, IoWork<ClusterSeeds> request) {}
+  public record Discovery(
+      String target, List<Endpoint> httpAddresses, IoWork<ClusterSeeds> request) {}
 
   private record SenderState(
       long resolvedMs, long committedMs, long bufferedBytes, long historyId) {
@@ -78,6 +85,8 @@ public final class Relay implements Closeable {
   private final OutcomeCounts counts = new OutcomeCounts();
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final CountDownLatch inventorySignal = new CountDownLatch(1);
+  private final DiskWorker maintenanceWorker = new DiskWorker(SYNC_TIMEOUT_MS);
+  private final SocketDrops socketDrops;
   private final ClusterLocator locator;
   private final FileChannel lockFile;
   private final Disk disk;
@@ -86,6 +95,7 @@ public final class Relay implements Closeable {
   private final UdpReceiver receiver;
   private final SystemRuntime runtime;
   private final Forwarder forwarder;
+  private final Thread forwarderThread;
   private final List<Thread> threads;
   private volatile @Nullable Placement placement;
   private volatile RelayStatus status;
@@ -157,9 +167,20 @@ public final class Relay implements Closeable {
     receiver =
         new UdpReceiver(
             config.resolveEndpoints(), Math.min(MAX_RECEIVE_QUEUE_BYTES, heapBytes / 8));
+    socketDrops = new SocketDrops(receiver.getEndpoints());
     status =
         new RelayStatus(
-            0, counts.getSnapshot(), spool.getSizeBytes(), 0, 0, null, 0, null, null, List.of());
+            0,
+            null,
+            counts.getSnapshot(),
+            spool.getSizeBytes(),
+            0,
+            0,
+            null,
+            0,
+            null,
+            null,
+            List.of());
     if (saved != null) {
       setPlacement(saved);
     }
@@ -168,11 +189,18 @@ public final class Relay implements Closeable {
     if (previousSenderId != null) {
       forwarder.replaceSender(new BinaryReader(previousSenderId).readLong());
     }
+    if (saved != null) {
+      locator.probeSavedNodes(
+          runtime.getLoop(),
+          runtime.getNetwork(),
+          saved.getNodes(),
+          () -> forwarder.getSender().getSender());
+    }
+    forwarderThread = startThread("forwarder", () -> forwarder.forwardNextChunk(intake));
     threads =
         List.of(
             startThread("receiver", receiver::receiveBlock),
             startThread("intake", this::decodeNextBlock),
-            startThread("forwarder", () -> forwarder.forwardNextChunk(intake)),
             startThread("maintenance", this::awaitAndMaintain));
     Thread.ofPlatform().daemon().name("relay-discovery").start(this::repeatDiscovery);
     LOGGER.info("relay is listening for UDP on {}", receiver.getEndpoints());
@@ -188,7 +216,10 @@ public final class Relay implements Closeable {
     return status;
   }
 
-  /** Spools and syncs everything that was received. The next start forwards what remains. */
+  /**
+   * Spools, syncs and tries to forward everything that was received. The next start forwards what
+   * remains.
+   */
   @Override
   public synchronized void close() throws IOException {
     if (stopSignal.getCount() == 0) {
@@ -196,10 +227,11 @@ public final class Relay implements Closeable {
     }
     stopSignal.countDown();
     inventorySignal.countDown();
-    forwarder.close();
+    spool.stopReader();
     try (lockFile;
         receiver;
-        runtime) {
+        runtime;
+        Closeable _ = forwarder::close) {
       for (Thread thread : threads) {
         thread.join();
       }
@@ -207,12 +239,33 @@ public final class Relay implements Closeable {
       receiver.receiveBlock();
       receiver.drainBlocks().forEach(this::decodeBlock);
       intake.finish();
+      flushForwarder();
+      maintenanceWorker.awaitIdle();
       spool.close();
       updateStatus(readSenderState());
       saveState();
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void flushForwarder() throws InterruptedException {
+    Thread flusher =
+        Thread.ofPlatform()
+            .daemon()
+            .name("relay-flush")
+            .start(
+                () -> {
+                  try {
+                    forwarderThread.join();
+                    forwarder.flushSpool(intake);
+                  } catch (InterruptedException _) {
+                    Thread.currentThread().interrupt();
+                  }
+                });
+    flusher.join(FLUSH_TIMEOUT_MS);
+    forwarder.close();
+    flusher.join();
   }
 
   private void decodeNextBlock() throws InterruptedException {
@@ -256,9 +309,12 @@ public final class Relay implements Closeable {
       SenderState state = readSenderState();
       updateStatus(state);
       spool.deleteResolvedFiles(state.resolvedMs());
-      spool.sync();
-      locator.saveHistory(state.historyId());
-      saveState();
+      maintenanceWorker.runAction(
+          () -> {
+            spool.sync();
+            locator.saveHistory(state.historyId());
+            saveState();
+          });
       isMaintenanceFailing = false;
     } catch (IOException failure) {
       if (!isMaintenanceFailing) {
@@ -289,6 +345,7 @@ public final class Relay implements Closeable {
     status =
         new RelayStatus(
             intake.getDatagramCount(),
+            socketDrops.readCount(),
             counts.getSnapshot(),
             spool.getSizeBytes(),
             droppedBytes,
@@ -378,8 +435,16 @@ public final class Relay implements Closeable {
   }
 
   private final class OutcomeRecorder implements SenderListener {
+    private long nextWarningUs = Long.MIN_VALUE;
+
     @Override
     public void onOutcome(MessageBatch batch, Frame.Outcome outcome, long latencyMs) {
+      if (outcome == Frame.Outcome.LATE && UdpReceiver.getMonotonicUs() >= nextWarningUs) {
+        nextWarningUs = UdpReceiver.getMonotonicUs() + LATE_WARNING_INTERVAL_US;
+        LOGGER.warn(
+            "the window at {} ms was published without messages of this relay, which are late",
+            batch.windowStartMs());
+      }
       counts.add(OutcomeCounts.getStatus(outcome), batch.messageCount(), batch.recordCount());
     }
 

@@ -1,11 +1,13 @@
 package io.waveline.client.relay;
 
 import io.waveline.client.ClusterClient;
+import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Permission;
 import io.waveline.runtime.security.Credentials;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -53,10 +55,25 @@ public record RelayFile(
         loaded,
         new Relay.Discovery(
             cluster,
+            listHttpAddresses(target),
             () -> {
               try (ClusterClient client = ClusterClient.open(target, loaded)) {
                 return client.discoverSeeds();
               }
             }));
+  }
+
+  /** Returns none for an invalid {@code target}, which the discovery reports. */
+  private static List<Endpoint> listHttpAddresses(String target) {
+    try (ClusterClient client = ClusterClient.open(target, null)) {
+      return client.getBaseUrls().stream().map(URI::create).map(RelayFile::toEndpoint).toList();
+    } catch (IOException | InvalidInputException _) {
+      return List.of();
+    }
+  }
+
+  private static Endpoint toEndpoint(URI url) {
+    int defaultPort = url.getScheme().equals("https") ? 443 : 80;
+    return Endpoint.parse(url.getHost() + ":" + (url.getPort() < 0 ? defaultPort : url.getPort()));
   }
 }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A relay's counters since its start.
  *
+ * @param droppedDatagramCount datagrams that the kernel dropped at the sockets; absent if it does
+ *     not tell
  * @param statuses messages and records by final status, as given by the cluster or by admission
  * @param droppedSpoolBytes messages that were never sent because the spool was full or damaged
  * @param committedMs the end of the last window known to be published
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RelayStatus(
     long receivedDatagramCount,
+    @Nullable Long droppedDatagramCount,
     SortedMap<String, Count> statuses,
     long spoolBytes,
     long droppedSpoolBytes,
@@ -26,4 +29,8 @@ public record RelayStatus(
     long clockErrorMs,
     @Nullable Long silentMs,
     @Nullable Long unacknowledgedMs,
-    List<String> problems) {}
+    List<String> problems) {
+  /** The keys that {@code statuses} can have besides {@code acked}. */
+  public static final List<String> REFUSAL_STATUSES =
+      List.of("late", "expired", "clock_offset", "malformed", "unknown_exporter", "refused");
+}

@@ -4,6 +4,7 @@ import io.waveline.client.protocol.Frame;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,8 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A bounded queue of chunks in append-only files, for one writer and one reader. A file is deleted
  * when all its messages have an outcome, or, oldest first, to stay within the bound. After a
- * restart the remaining files are read again. While the disk refuses writes, chunks pass through
- * memory, and are written as soon as it accepts them again.
+ * restart the remaining files are read again. While the disk refuses writes or is stalled, chunks
+ * pass through memory, and are written as soon as it accepts them again.
  */
 final class Spool {
   static final String DIRECTORY = "spool";
@@ -28,6 +29,8 @@ final class Spool {
   private static final long MAX_FILE_BYTES = 64 << 20;
   private static final long MAX_MEMORY_BYTES = 32 << 20;
   private static final int MIN_FILE_COUNT = 16;
+  private static final long WRITE_TIMEOUT_MS = 2_000;
+  private static final long STALL_CHECK_INTERVAL_MS = 20;
 
   /** A file that the reader has finished is sealed after this many chunks, so that it can go. */
   private static final int CHUNKS_PER_FILE = 100;
@@ -53,6 +56,7 @@ final class Spool {
   private record OpenFile(SpoolFile file, Disk.File handle) {}
 
   private final Disk disk;
+  private final DiskWorker worker = new DiskWorker(WRITE_TIMEOUT_MS);
   private final long maxBytes;
   private final Deque<SpoolFile> readFiles = new ArrayDeque<>();
   private final Deque<SpoolFile> unreadFiles = new ArrayDeque<>();
@@ -69,6 +73,7 @@ final class Spool {
   private long droppedBytes;
   private long firstUnsyncedFileNumber;
   private boolean isWriteFailing;
+  private boolean isWriteTimedOut;
   private boolean isReaderStopped;
 
   Spool(Disk disk, long maxBytes) throws IOException {
@@ -85,15 +90,18 @@ final class Spool {
     }
   }
 
+  /** Blocks if the disk is stalled and the memory is full of chunks that the reader has not had. */
   synchronized void append(SpoolChunk chunk) {
     memoryChunks.add(chunk);
     memoryBytes += chunk.data().length;
     writeMemoryChunks();
     while (memoryBytes > MAX_MEMORY_BYTES) {
-      if (readMemoryChunks.isEmpty()) {
-        droppedBytes += releaseChunk(memoryChunks.removeFirst());
-      } else {
+      if (!readMemoryChunks.isEmpty()) {
         releaseChunk(readMemoryChunks.removeFirst());
+      } else if (isWriteTimedOut && awaitReaderOrDisk()) {
+        writeMemoryChunks();
+      } else {
+        droppedBytes += releaseChunk(memoryChunks.removeFirst());
       }
     }
     notifyAll();
@@ -221,6 +229,9 @@ final class Spool {
   void close() throws IOException {
     synchronized (this) {
       writeMemoryChunks();
+      while (isWriteTimedOut && memoryBytes > 0 && awaitReaderOrDisk()) {
+        writeMemoryChunks();
+      }
       if (memoryBytes > 0) {
         LOGGER.warn("dropping {} bytes that the spool's disk does not accept", memoryBytes);
         droppedBytes += memoryBytes;
@@ -236,6 +247,19 @@ final class Spool {
 
   synchronized long getDroppedBytes() {
     return droppedBytes;
+  }
+
+  /** Returns false if the thread is interrupted. */
+  @SuppressWarnings("WaitNotInLoop") // The callers loop.
+  private boolean awaitReaderOrDisk() {
+    notifyAll();
+    try {
+      wait(STALL_CHECK_INTERVAL_MS);
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
   }
 
   private void writeMemoryChunks() {
@@ -262,7 +286,8 @@ final class Spool {
         deleteOldestFile(readFiles.isEmpty() ? unreadFiles : readFiles);
       }
       OpenFile target = output != null ? output : openOutput();
-      target.handle().write(target.file().size, chunk.data(), 0, length);
+      long position = target.file().size;
+      worker.runAction(() -> target.handle().write(position, chunk.data(), 0, length));
       if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
         target.file().nextChunk = chunk;
       }
@@ -275,6 +300,7 @@ final class Spool {
         LOGGER.warn("cannot write the spool; keeping messages in memory: {}", failure.getMessage());
       }
       isWriteFailing = true;
+      isWriteTimedOut = failure instanceof InterruptedIOException;
       // An empty file is used again, or each failed write would leave one.
       if (output != null && output.file().size > 0) {
         sealOutput();
@@ -285,7 +311,7 @@ final class Spool {
 
   private OpenFile openOutput() throws IOException {
     SpoolFile file = new SpoolFile("%s/%018d".formatted(DIRECTORY, nextFileNumber++), 0);
-    OpenFile opened = new OpenFile(file, disk.open(file.path));
+    OpenFile opened = new OpenFile(file, worker.runWork(() -> disk.open(file.path)));
     unreadFiles.add(file);
 
     output = opened;
@@ -312,7 +338,7 @@ final class Spool {
   private void deleteOldestFile(Deque<SpoolFile> files) throws IOException {
     SpoolFile file = files.getFirst();
     sealIfOutput(file);
-    disk.delete(file.path);
+    worker.runAction(() -> disk.delete(file.path));
     files.removeFirst();
     diskBytes -= file.size;
     droppedBytes += file.size - file.readPosition;

@@ -92,6 +92,13 @@ public final class BlockingSender implements AutoCloseable {
     }
   }
 
+  /** Passes all messages to the sender; returns whether those of open windows have receipts. */
+  public boolean flushMessages() {
+    builder.flushAll();
+    advanceWatermark(sentWindowMs);
+    return awaitCall(result -> result.complete(sender.isDelivered()));
+  }
+
   /** Blocks as described in {@link Sender#finish}. */
   public void finish(long watermarkMs) {
     builder.flushAll();

@@ -1,6 +1,9 @@
 package io.waveline.client.sender;
 
 import io.waveline.client.protocol.Frame;
+import io.waveline.runtime.Endpoint;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class ClusterBinding {
   private static final long CLOCK_SAMPLE_LIFETIME_MS = 5_000;
 
+  private record ClockSample(long offsetMs, long expiryMs) {}
+
+  private final Map<Endpoint, ClockSample> clockSamples = new HashMap<>();
   private @Nullable String clusterId;
   private long historyId = Frame.NO_HISTORY;
   private boolean hadReadyNode;
-
-  /** Of the node whose clock is furthest ahead, so that one slow clock holds no message back. */
-  private long clockOffsetMs;
-
-  private long clockExpiryMs = Long.MIN_VALUE;
 
   long getHistoryId() {
     return historyId;
@@ -45,19 +46,27 @@ final class ClusterBinding {
         && (historyId == Frame.NO_HISTORY || (seed.isReady() && !(hadReadyNode && isProgressing)));
   }
 
-  boolean acceptIdentity(Frame.Identity identity, long monotonicMs) {
+  boolean acceptIdentity(Endpoint node, Frame.Identity identity, long monotonicMs) {
     if (historyId == Frame.NO_HISTORY || identity.historyId() != historyId) {
       return false;
     }
     hadReadyNode |= identity.isReady();
-    if (monotonicMs >= clockExpiryMs || identity.wallClockMs() >= getClusterTimeMs(monotonicMs)) {
-      clockOffsetMs = identity.wallClockMs() - monotonicMs;
-      clockExpiryMs = monotonicMs + CLOCK_SAMPLE_LIFETIME_MS;
-    }
+    clockSamples.values().removeIf(sample -> monotonicMs >= sample.expiryMs());
+    clockSamples.put(
+        node,
+        new ClockSample(
+            identity.wallClockMs() - monotonicMs, monotonicMs + CLOCK_SAMPLE_LIFETIME_MS));
     return true;
   }
 
+  /** Returns the upper median of the nodes' clocks, one of which may be this sender's own. */
   long getClusterTimeMs(long monotonicMs) {
-    return monotonicMs + clockOffsetMs;
+    return monotonicMs
+        + clockSamples.values().stream()
+            .mapToLong(ClockSample::offsetMs)
+            .sorted()
+            .skip(clockSamples.size() / 2)
+            .findFirst()
+            .orElse(0);
   }
 }

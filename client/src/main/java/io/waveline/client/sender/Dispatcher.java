@@ -27,6 +27,12 @@ final class Dispatcher {
   private final List<Request> unplacedRequests = new ArrayList<>();
   private @Nullable Placement placement;
 
+  /**
+   * Earlier windows are committed, and their batches may mix shards: a manifest's hash proves only
+   * an unchanged batch counted while the window's indexes are unreachable.
+   */
+  private long regroupedFromMs = Frame.NO_TIME;
+
   Dispatcher(
       EventLoop loop,
       long senderId,
@@ -49,6 +55,10 @@ final class Dispatcher {
       NodeSession session = sessions.acquire(current.getNodes().get(ownerIndex));
       session.getQueue().add(backlog.add(batch, submittedMs));
       sendBatches(session);
+    } else if (batch.attempt() > 0 && batch.windowStartMs() < regroupedFromMs) {
+      submit(
+          batch.withShard(current.getAttempt(), batch.shardIndex() % current.getShards().size()),
+          submittedMs);
     } else {
       BatchBuilder builder = new BatchBuilder(current, part -> submit(part, submittedMs));
       FlowMessage.forEach(batch.messages(), builder::add);
@@ -60,10 +70,10 @@ final class Dispatcher {
    * Resends the batches whose shard has changed, regrouped if its exporters have; the others keep
    * their receipts.
    */
-  void setPlacement(Placement newPlacement) {
+  void setPlacement(Placement newPlacement, long committedMs) {
     boolean keepsGroups =
         placement != null && listExporters(placement).equals(listExporters(newPlacement));
-
+    regroupedFromMs = keepsGroups ? regroupedFromMs : committedMs;
     placement = newPlacement;
     List<Request> moved = takeRequests(request -> !isShardUnchanged(request.batch, newPlacement));
     // Taken from the end, oldest first, so that each old copy can be collected as the next is made.
@@ -82,6 +92,7 @@ final class Dispatcher {
   /** Forgets the placement and all receipts. */
   void clearPlacement() {
     placement = null;
+    regroupedFromMs = Frame.NO_TIME;
     for (Request request : takeRequests(_ -> true)) {
       backlog.remove(request);
       submit(request.batch, request.submittedMs);
@@ -92,6 +103,7 @@ final class Dispatcher {
     Frame.Status status = session.getStatus();
     while (placement != null
         && status.attempt() == placement.getAttempt()
+        && status.committedMs() >= regroupedFromMs
         && session.isWritable()) {
       Request request = session.getQueue().pollNext(status.committedMs(), status.acceptBeforeMs());
       if (request == null) {

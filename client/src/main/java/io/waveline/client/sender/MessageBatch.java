@@ -14,7 +14,11 @@ public record MessageBatch(
     int messageCount,
     long recordCount) {
   MessageBatch withAttempt(long newAttempt) {
+    return withShard(newAttempt, shardIndex);
+  }
+
+  MessageBatch withShard(long newAttempt, int newShardIndex) {
     return new MessageBatch(
-        windowStartMs, newAttempt, shardIndex, messages, messageCount, recordCount);
+        windowStartMs, newAttempt, newShardIndex, messages, messageCount, recordCount);
   }
 }

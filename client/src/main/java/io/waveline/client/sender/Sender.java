@@ -232,6 +232,10 @@ public final class Sender {
     return Math.min(watermarkMs, backlog.getOldestUnresolvedWindowMs());
   }
 
+  boolean isDelivered() {
+    return backlog.getOldestUndeliveredWindowMs(committedMs) == Long.MAX_VALUE;
+  }
+
   public long getBufferedBytes() {
     return backlog.getByteCount();
   }
@@ -451,7 +455,7 @@ public final class Sender {
       nextPlacementRequestTick = 0;
       lastHeartbeat = null;
       sessions.startAttempt(newPlacement);
-      dispatcher.setPlacement(newPlacement);
+      dispatcher.setPlacement(newPlacement, committedMs);
       builder.setPlacement(newPlacement);
       listener.onPlacement(newPlacement);
     }
@@ -465,7 +469,7 @@ public final class Sender {
       if (sessions.isSeed(session) && binding.isReplacedBy(identity, isProgressing)) {
         bindHistory(identity.clusterId(), identity.historyId());
       }
-      return binding.acceptIdentity(identity, loop.getMonotonicMs());
+      return binding.acceptIdentity(session.getEndpoint(), identity, loop.getMonotonicMs());
     }
 
     @Override

@@ -37,6 +37,10 @@ class FrameCodecTest {
         arguments(new Frame.PlacementRequest(), "0102"),
         arguments(new Frame.Identify(), "0108"),
         arguments(new Frame.Identity(1, 7, true, "a"), "0149" + ONE + SEVEN + "010161"),
+        arguments(new Frame.MembersRequest(), "010a"),
+        arguments(
+            new Frame.Members(7, "a", List.of(new Endpoint("b", 1))),
+            "014b" + SEVEN + "0161 01 03623a31"),
         arguments(new Frame.ExportersRequest(7), "0109" + SEVEN),
         arguments(
             new Frame.Exporters(7, Map.of(IpAddress.parse("10.0.0.1"), 1L)),

@@ -120,6 +120,31 @@ class ForwarderTest {
   }
 
   @Test
+  void closesNoWindowThatTheSteppedClockHasNotPassed() throws Exception {
+    runtime.call(() -> cluster.wallClockMs = EXPORT_TIME_MS);
+    forwarder.handleBackwardStep(UdpReceiver.getMonotonicUs());
+
+    forwardUntil(0, () -> cluster.heartbeatCount > 4 && cluster.receivedBatchCount > 0);
+
+    assertThat(runtime.call(() -> cluster.committedMs)).isEqualTo(Frame.NO_TIME);
+  }
+
+  @Test
+  void flushDeliversMessagesThatWaitForTheNextSecond() throws Exception {
+    BinaryWriter messages = new BinaryWriter();
+    new FlowMessageWriter()
+        .start(ModelCluster.LISTED_EXPORTER, 0, 1, EXPORT_TIME_MS + 9_000)
+        .finish()
+        .writeTo(messages);
+    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS + 9_000, messages));
+    spool.append(SpoolChunk.encode(EXPORT_TIME_MS + 5_000, EXPORT_TIME_MS + 9_000, messages));
+
+    forwarder.flushSpool(createIntake(9_000));
+
+    assertThat(runtime.call(() -> cluster.receivedBatchCount)).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
   void holdsSflowBackWhileItIsAheadOfTheClustersClock() throws Exception {
     long futureMs = EXPORT_TIME_MS + 70_000;
     BinaryWriter messages = new BinaryWriter();
@@ -138,11 +163,15 @@ class ForwarderTest {
     waitUntil(() -> cluster.recordCountByMessage.size() == 2);
   }
 
-  private void forwardUntil(long clockOffsetMs, BooleanSupplier condition) throws Exception {
+  private Intake createIntake(long clockOffsetMs) {
     long monotonicUs = UdpReceiver.getMonotonicUs();
     CaptureClock clock =
         new CaptureClock(monotonicUs, (EXPORT_TIME_MS + clockOffsetMs) * 1000 - monotonicUs);
-    Intake intake = new Intake(AdmissionSettings.DEFAULTS, clock, null, spool, counts, () -> {});
+    return new Intake(AdmissionSettings.DEFAULTS, clock, null, spool, counts, () -> {});
+  }
+
+  private void forwardUntil(long clockOffsetMs, BooleanSupplier condition) throws Exception {
+    Intake intake = createIntake(clockOffsetMs);
     var _ =
         executor.submit(
             () -> {

@@ -34,6 +34,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -203,10 +205,25 @@ class RelayTest {
     if (!hasSavedHistory) {
       Files.delete(directory.resolve("relay/cluster"));
     }
+    assertDeliveryWithoutDiscovery(target, List.of(), expectsDelivery);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"localhost:7400, true", "127.0.0.1:7403, false"})
+  void usesNodesSavedWithoutAHistoryIfAConfiguredAddressIsTheirMember(
+      String address, boolean expectsDelivery) throws Exception {
+    spoolRecords();
+    Files.delete(directory.resolve("relay/cluster"));
+    assertDeliveryWithoutDiscovery("urls", List.of(Endpoint.parse(address)), expectsDelivery);
+  }
+
+  private void assertDeliveryWithoutDiscovery(
+      String target, List<Endpoint> httpAddresses, boolean expectsDelivery) throws Exception {
     AtomicInteger failureCount = new AtomicInteger();
     Relay.Discovery failing =
         new Relay.Discovery(
             target,
+            httpAddresses,
             () -> {
               throw new IOException("failure " + failureCount.incrementAndGet());
             });
@@ -233,6 +250,25 @@ class RelayTest {
         new UdpReceiver(
             List.of(Endpoint.parse("0.0.0.0:" + port), Endpoint.parse("[::]:" + port)), 0)) {
       assertThat(receiver.getEndpoints()).hasSize(1);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void countsDatagramsThatAFullSocketDrops() throws Exception {
+    try (UdpReceiver flooded = new UdpReceiver(List.of(ANY_PORT), 0);
+        UdpReceiver idle = new UdpReceiver(List.of(ANY_PORT), 0);
+        DatagramSocket socket = new DatagramSocket()) {
+      byte[] payload = new byte[60_000];
+      // The kernel doubles the requested 64 MiB, which holds at most 2,237 of these.
+      for (int count = 0; count < 2_500; count++) {
+        socket.send(
+            new DatagramPacket(
+                payload, payload.length, flooded.getEndpoints().getFirst().toSocketAddress()));
+      }
+
+      assertThat(new SocketDrops(flooded.getEndpoints()).readCount()).isBetween(1L, 2_499L);
+      assertThat(new SocketDrops(idle.getEndpoints()).readCount()).isZero();
     }
   }
 
@@ -269,7 +305,7 @@ class RelayTest {
   }
 
   private Relay.Discovery createDiscovery() {
-    return new Relay.Discovery("urls", () -> new ClusterSeeds("model", List.of(node)));
+    return new Relay.Discovery("urls", List.of(), () -> new ClusterSeeds("model", List.of(node)));
   }
 
   /** Leaves a data directory with a placement, a history and undelivered messages. */

@@ -11,9 +11,11 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SpoolTest {
   private static final int CHUNK_BYTES = 1_000;
@@ -111,6 +113,56 @@ class SpoolTest {
 
     assertThat(readWatermarks(spool)).isEqualTo(listRange(20, 30));
     assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).isEqualTo(listRange(0, 30));
+  }
+
+  @Test
+  @Timeout(60)
+  void passesChunksThroughMemoryWhileTheDiskIsStalled() throws IOException {
+    CountDownLatch recovery = new CountDownLatch(1);
+    Spool spool = new Spool(createStalledDisk(recovery), MAX_BYTES);
+    appendChunks(spool, 0, 20);
+    assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 20));
+
+    recovery.countDown();
+    spool.close();
+
+    assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).isEqualTo(listRange(0, 20));
+  }
+
+  @Test
+  @Timeout(60)
+  void waitsForAStalledDiskWhenUnreadChunksFillTheMemory() throws Exception {
+    CountDownLatch recovery = new CountDownLatch(1);
+    Spool spool = new Spool(createStalledDisk(recovery), 64 << 20);
+    BinaryWriter messages = new BinaryWriter().writeRaw(new byte[1 << 20], 0, 1 << 20);
+    Thread writer =
+        Thread.ofPlatform()
+            .start(
+                () ->
+                    listRange(0, 34)
+                        .forEach(
+                            timeMs -> spool.append(SpoolChunk.encode(timeMs, timeMs, messages))));
+    while (writer.isAlive() && spool.getSizeBytes() <= 32 << 20) {
+      Thread.sleep(10);
+    }
+
+    recovery.countDown();
+    writer.join();
+
+    assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 34));
+  }
+
+  private Disk createStalledDisk(CountDownLatch recovery) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("open")) {
+                recovery.await();
+              }
+              return method.invoke(disk, arguments);
+            });
   }
 
   @Test

@@ -7,7 +7,10 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame;
+import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import java.util.List;
@@ -83,6 +86,48 @@ class AcknowledgementTest {
         .isEqualTo(Map.of(ACKED, 1, LATE, 1));
     assertThat(deliverWindow(0, List.of(discarded))).isEqualTo(Map.of(LATE, 1));
     assertThat(cluster.getWindowLine(0).recordCount()).isEqualTo(2);
+  }
+
+  @Test
+  void acknowledgesWithoutAnyIndexAfterTheShardsHaveChanged() {
+    PipelineCluster large = new PipelineCluster(7);
+    TestSender sender = large.startSender("relay", 0, TestFabric.RACK_COUNT);
+    TestSender slower = large.startSender("slower", 0, 0);
+    slower.advanceWatermark(1);
+    sender.sendWindows(0, 2);
+    large.simulation.runFor(5_000);
+    var firstExporters = sender.sender.getPlacement().getShards().getFirst().exporters();
+    large.simulation.getNetwork().isolate(List.of("relay"));
+    slower.advanceWatermark(2);
+    large.waitUntil(() -> slower.sender.getCommittedMs() == getWindowStartMs(2));
+    EncodedTopology topology =
+        EncodedTopology.of(TestFabric.buildTopology(TestFabric.RACK_COUNT + 40));
+    Analyzer node = large.getAnalyzer(0);
+    node.getBlobs()
+        .replicate(
+            List.of(topology.blob()),
+            lease ->
+                node.getStateLog()
+                    .propose(
+                        new Command.SetTopology(topology.blobHash(), getWindowStartMs(2)),
+                        lease,
+                        _ -> {}),
+            _ -> {});
+    large.waitUntil(
+        () ->
+            !slower
+                .sender
+                .getPlacement()
+                .getShards()
+                .getFirst()
+                .exporters()
+                .equals(firstExporters));
+    IntStream.range(0, 3).forEach(id -> large.getMachine(id).kill());
+
+    large.simulation.getNetwork().heal();
+    large.waitUntil(sender::isResolved);
+
+    assertThat(sender.getOutcomeCounts()).isEqualTo(Map.of(ACKED, 2 * TestFabric.RACK_COUNT));
   }
 
   @Test

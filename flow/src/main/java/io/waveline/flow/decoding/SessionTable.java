@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * to one switch except its slot in the table.
  */
 public final class SessionTable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int VERSION_WITHOUT_COLLECTOR_PORTS = 1;
   private static final int MAX_SESSIONS = 1 << 19;
   private static final int MAX_INTERNED_VALUES = 1 << 14;
 
@@ -51,6 +52,7 @@ public final class SessionTable {
   private final LongOpenHashSet restoredKeys = new LongOpenHashSet();
   private long revision;
   private boolean hasSharedOptions;
+  final CollectorPorts collectorPorts = new CollectorPorts();
   final IntervalExpiry intervalExpiry = new IntervalExpiry();
 
   SessionTable() {
@@ -67,6 +69,12 @@ public final class SessionTable {
     long stream = domain << 32 | (long) protocol.getCode() << 16 | sourcePort;
     return Hashing.komihash5_0()
         .hashLongLongLongToLong(datagram.sourceHigh, datagram.sourceLow, stream);
+  }
+
+  void recordCollectorPort(long sessionKey, int collectorPort) {
+    if (collectorPorts.recordSession(sessionKey, collectorPort)) {
+      revision++;
+    }
   }
 
   /** Saves {@code session} for a NetFlow v9 stream that has moved away from its templates' port. */
@@ -176,6 +184,7 @@ public final class SessionTable {
               (template, _) -> writer.writeByte(template.setId).writeBytes(template.definition));
           writer.writeList(keys, (key, _) -> get(key).options().writeTo(writer.writeLong(key)));
         });
+    collectorPorts.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -185,13 +194,21 @@ public final class SessionTable {
    * @throws InvalidInputException if {@code encoded} is corrupt; no session is then added
    */
   public void restore(byte[] encoded) {
-    BinaryReader reader = new BinaryReader(encoded).requireVersion("template", FORMAT_VERSION);
+    boolean hasCollectorPorts =
+        new BinaryReader(encoded).readByte() != VERSION_WITHOUT_COLLECTOR_PORTS;
+    BinaryReader reader =
+        new BinaryReader(encoded)
+            .requireVersion(
+                "template", hasCollectorPorts ? FORMAT_VERSION : VERSION_WITHOUT_COLLECTOR_PORTS);
     Map<Long, Session> restored = new LinkedHashMap<>();
     for (int tables = reader.readVarInt(); tables > 0; tables--) {
       TemplateTable table = TemplateTable.EMPTY.withTemplates(reader.readList(this::readTemplate));
       for (int keys = reader.readVarInt(); keys > 0; keys--) {
         restored.put(reader.readLong(), new Session(table, ExporterOptions.readFrom(reader)));
       }
+    }
+    if (hasCollectorPorts) {
+      collectorPorts.readEntries(reader);
     }
     restored.forEach(this::put);
     validity.markAllRestored();

@@ -38,7 +38,6 @@ final class TemplateDecoder {
 
   private final Long2LongOpenHashMap sharedOptionUpdates = new Long2LongOpenHashMap();
   private final SourcePorts sourcePorts = new SourcePorts();
-  private final CollectorPorts collectorPorts = new CollectorPorts();
   private final NtpFractions ntpFractions = new NtpFractions();
 
   // The message being decoded.
@@ -88,7 +87,7 @@ final class TemplateDecoder {
         protocol,
         datagram.sourceHigh,
         datagram.sourceLow,
-        collectorPorts.getStreamPort(sessionKey, datagram),
+        sessions.collectorPorts.getStreamPort(sessionKey, datagram),
         domain,
         sequence,
         exportTimeMs);
@@ -118,7 +117,7 @@ final class TemplateDecoder {
     if (!isIpfix) {
       return findNetflow9Session(sequence);
     }
-    collectorPorts.recordSession(sessionKey, datagram.collectorPort);
+    var _ = sessions.collectorPorts.recordSession(sessionKey, datagram.collectorPort);
     // Saved templates of the first release have no collector port in their keys.
     return sessions.get(sessionKey - datagram.collectorPort);
   }
@@ -143,7 +142,7 @@ final class TemplateDecoder {
 
   private void commitDefinitions() {
     if (isIpfix) {
-      collectorPorts.recordSession(sessionKey, datagram.collectorPort);
+      sessions.recordCollectorPort(sessionKey, datagram.collectorPort);
     }
     for (Template template : transaction.commit()) {
       reportWarnings(template);

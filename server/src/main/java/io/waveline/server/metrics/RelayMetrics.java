@@ -1,9 +1,12 @@
 package io.waveline.server.metrics;
 
 import io.waveline.client.relay.RelayStatus;
+import io.waveline.client.sender.OutcomeCounts.Count;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The metrics of a relay. */
 public final class RelayMetrics {
@@ -23,16 +26,23 @@ public final class RelayMetrics {
         "waveline_relay_datagrams",
         "Datagrams that the relay received.",
         status.receivedDatagramCount());
-    status
-        .statuses()
-        .forEach(
-            (name, count) ->
-                metrics.addCounter(
-                    "waveline_relay_messages",
-                    "Export messages by their final status.",
-                    count.messageCount(),
-                    "status",
-                    name));
+    if (status.droppedDatagramCount() != null) {
+      metrics.addCounter(
+          "waveline_relay_dropped_datagrams",
+          "Datagrams that the kernel dropped at the relay's sockets.",
+          status.droppedDatagramCount());
+    }
+    // A rate misses the first increase of a series that does not start at 0.
+    SortedMap<String, Count> statuses = new TreeMap<>(status.statuses());
+    RelayStatus.REFUSAL_STATUSES.forEach(name -> statuses.putIfAbsent(name, Count.ZERO));
+    statuses.forEach(
+        (name, count) ->
+            metrics.addCounter(
+                "waveline_relay_messages",
+                "Export messages by their final status.",
+                count.messageCount(),
+                "status",
+                name));
     metrics.addGauge(
         "waveline_relay_spool_bytes", "Size of the relay's spool.", status.spoolBytes());
     metrics.addGauge(

@@ -150,7 +150,7 @@ public final class NodeServer implements Closeable {
               relayConfig,
               dataDirectory.resolve(RELAY_DIRECTORY),
               credentials,
-              new Relay.Discovery(seeds.clusterId(), () -> seeds));
+              new Relay.Discovery(seeds.clusterId(), List.of(), () -> seeds));
       resources.push(relay);
       embeddedRelay = relay;
       metrics.setRelay(relay);

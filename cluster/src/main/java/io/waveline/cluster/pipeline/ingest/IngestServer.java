@@ -3,6 +3,7 @@ package io.waveline.cluster.pipeline.ingest;
 import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.FrameCodec;
 import io.waveline.client.protocol.Placement;
+import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Attempt;
@@ -101,6 +102,7 @@ public final class IngestServer implements Connection.Handler {
       case Frame.Batch batch -> handleBatch(connection, batch);
       case Frame.Routes routes -> handleRoutes(connection, routes);
       case Frame.Identify _ -> FrameCodec.send(connection, createIdentity());
+      case Frame.MembersRequest _ -> FrameCodec.send(connection, createMembers());
       case Frame.ExportersRequest request ->
           sendChangedExporters(connection, request.knownVersion());
       case Frame.Ping _ -> FrameCodec.send(connection, createStatus());
@@ -138,6 +140,13 @@ public final class IngestServer implements Connection.Handler {
         services.loop().getWallClockMs(),
         services.membership().isReady(),
         services.messenger().getClusterId());
+  }
+
+  private Frame createMembers() {
+    return new Frame.Members(
+        services.membership().getHistoryId(),
+        services.messenger().getClusterId(),
+        services.membership().getMembers().stream().map(Member::httpAddress).toList());
   }
 
   private void sendChangedExporters(Connection connection, long knownVersion) {
