@@ -22,6 +22,11 @@ The analyzer logs the regions and their switch count with the batch, since the r
 A few bytes in each logged batch. It remains an inference, as the feed format does not mark tables: changes that return most switches to
 their restored routes within that time still pass for tables. Tables of a minority of the switches withdraw nothing.
 
+`routes send` now ends at a restore (feed-follows-new-history.md), so only a program that keeps posting changes through a restore is affected.
+Its request has the same bytes as the tables of a fabric whose longer prefixes were withdrawn, which is W34; no rule gets both right.
+Restating the tables repairs it.
+
 ## Test
 
 `RouteRetentionTest.changeThatRepeatsARestoredRouteIsNoFullTable` and `tablesInSeveralBatchesReplaceOnlyTheRoutesOfTheirFeed`.
+`changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables` is the expected failure changes-taken-for-tables.

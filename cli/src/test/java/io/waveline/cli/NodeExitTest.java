@@ -87,26 +87,28 @@ class NodeExitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "route-upload-memory", message = "record of an exhausted heap")
   void refusesARouteUploadThatExceedsTheHeap() throws Exception {
+    assertHeapSuffices(1, 1_000_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "route-table-memory", message = "record of an exhausted heap")
+  void refusesRoutesThatExceedTheHeapTogether() throws Exception {
+    assertHeapSuffices(40, 30_000);
+  }
+
+  private void assertHeapSuffices(int requestCount, int lineCount) throws Exception {
     List<Integer> ports = findFreePorts();
     Process node = startNode(ports);
     try {
       while (node.isAlive() && !Files.exists(directory.resolve("data/relay/placement"))) {
         Thread.sleep(20);
       }
-      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), ports.get(0))) {
-        Writer writer = new OutputStreamWriter(socket.getOutputStream(), StandardCharsets.UTF_8);
-        writer.write(
-            "POST /api/v1/routes HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1000000000\r\n\r\n");
-        for (int index = 1; index < 1_000_000; index++) {
-          writer.write(
-              "{\"time_ms\":0,\"device\":\"%0200d\",\"prefix\":\"::/0\",\"next_hops\":[%d]}\n"
-                  .formatted(index, index));
-        }
-      } catch (SocketException _) {
-        // Both a refusal and an exit close the connection.
+      for (int request = 0; request < requestCount; request++) {
+        postRoutes(ports.get(0), request * lineCount, lineCount);
       }
+    } catch (SocketException _) {
+      // The node has exited.
     } finally {
       node.destroyForcibly().waitFor();
     }
@@ -135,6 +137,24 @@ class NodeExitTest {
     assertThat(directory.resolve("data/relay/status.json"))
         .content()
         .contains("\"received_datagram_count\":1,");
+  }
+
+  /** Sends one route for each of many devices with long names, and waits for the response. */
+  private static void postRoutes(int port, int firstDevice, int lineCount) throws IOException {
+    String line =
+        "{\"time_ms\":0,\"device\":\"%0200d\",\"prefix\":\"::/0\",\"next_hops\":[%<7d]}\n";
+    String watermark = "{\"time_ms\":0,\"watermark\":true}";
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      Writer writer = new OutputStreamWriter(socket.getOutputStream(), StandardCharsets.UTF_8);
+      writer.write(
+          "POST /api/v1/routes HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: %d\r\n\r\n"
+              .formatted(lineCount * line.formatted(0).length() + watermark.length()));
+      for (int index = 0; index < lineCount; index++) {
+        writer.write(line.formatted(firstDevice + index));
+      }
+      writer.append(watermark).flush();
+      socket.getInputStream().readNBytes(1);
+    }
   }
 
   private Process startNode(List<Integer> ports) throws IOException {

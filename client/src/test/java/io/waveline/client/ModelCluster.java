@@ -222,7 +222,7 @@ public final class ModelCluster {
     if (retryCondition.getAsBoolean()) {
       return new Frame.Retry(routes.requestId());
     }
-    RouteBatch batch = routes.decodeBatch();
+    RouteBatch batch = routes.decodeBatch(_ -> {});
     batch.getUpdates().stream()
         .filter(update -> update.timeMs() > routeWatermarkMs)
         .forEach(routeUpdates::add);

@@ -14,7 +14,7 @@ public final class Compression {
     return Zstd.compress(content, LEVEL);
   }
 
-  public static byte[] decompress(byte[] frame) {
+  public static int readContentSize(byte[] frame) {
     long contentSize = frame.length == 0 ? -1 : Zstd.getFrameContentSize(frame);
     if (contentSize < 0 || contentSize > MAX_CONTENT_BYTES) {
       throw new InvalidInputException(
@@ -23,8 +23,12 @@ public final class Compression {
               + " is outside 0 to "
               + MAX_CONTENT_BYTES);
     }
+    return (int) contentSize;
+  }
+
+  public static byte[] decompress(byte[] frame) {
     try {
-      return Zstd.decompress(frame, (int) contentSize);
+      return Zstd.decompress(frame, readContentSize(frame));
     } catch (ZstdException failure) {
       throw new InvalidInputException("invalid Zstandard frame: " + failure.getMessage());
     }

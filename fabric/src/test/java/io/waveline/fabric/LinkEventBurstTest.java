@@ -77,7 +77,7 @@ final class LinkEventBurstTest {
         InstantSource.fixed(Instant.ofEpochMilli(9_000)),
         1_000);
     return new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), null)
-        .readRequest();
+        .readRequest(_ -> {});
   }
 
   /** The switches after the racks and two spines have no links. */

@@ -13,6 +13,7 @@ import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.fabric.routes.RouteUpdate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -62,7 +63,14 @@ final class RouteDerivationTest {
     downLinks.set(leafSpine.findLink("t1-s2"));
     assertShortestPaths(history.getView(leafSpine, 9_000, 9_000), downLinks);
     assertSameTablesAsFreshStart(history.getView(leafSpine, 9_000, 9_000), downLinks);
-    assertThat(output.toString(UTF_8)).doesNotContain("retired");
+    assertThat(openFeed(output.toString(UTF_8)).readThrough(9_000).getUpdates())
+        .filteredOn(update -> update.deviceName().equals("retired"))
+        .containsExactly(new RouteUpdate(9_000, "retired", Prefix.parse("0.0.0.0/0"), new int[0]));
+    assertThat(
+            new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), leafSpine)
+                .readThrough(9_000)
+                .getDeviceNames())
+        .doesNotContain("retired");
     assertThat(warnings).isEmpty();
   }
 

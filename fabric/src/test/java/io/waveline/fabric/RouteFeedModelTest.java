@@ -104,7 +104,7 @@ final class RouteFeedModelTest {
           end++;
         }
         positions[feed] = end;
-        history = commitBatch(history, openFeed(lines.subList(start, end)).readRequest());
+        history = commitBatch(history, openFeed(lines.subList(start, end)).readRequest(_ -> {}));
       }
       assertMatchesModel(history, lines, seed);
     }
@@ -128,7 +128,7 @@ final class RouteFeedModelTest {
       RoutingHistory history = new RoutingHistory();
       for (int index = 0; index < requests.size(); index++) {
         for (int sentIndex : List.of(index, Math.max(0, index - random.nextInt(4)))) {
-          history = commitBatch(history, openFeed(requests.get(sentIndex)).readRequest());
+          history = commitBatch(history, openFeed(requests.get(sentIndex)).readRequest(_ -> {}));
         }
       }
       assertMatchesModel(history, requests.stream().flatMap(List::stream).toList(), seed);

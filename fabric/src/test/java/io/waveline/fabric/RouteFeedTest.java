@@ -60,7 +60,7 @@ final class RouteFeedTest {
 
   @Test
   void requestMustEndWithAWatermark() {
-    assertThatThrownBy(() -> openFeed(FEED).readRequest())
+    assertThatThrownBy(() -> openFeed(FEED).readRequest(_ -> {}))
         .hasMessageContaining("must end with a watermark line");
   }
 

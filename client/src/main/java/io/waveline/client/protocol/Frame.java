@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** One frame of the acknowledged protocol. {@link FrameCodec} defines the bytes. */
 public sealed interface Frame {
@@ -122,13 +123,13 @@ public sealed interface Frame {
   record Routes(long requestId, List<String> regions, RouteEncoding encoding, byte[] content)
       implements Frame {
     /** Parses and validates the content, which takes seconds for full tables. */
-    public RouteBatch decodeBatch() {
+    public RouteBatch decodeBatch(LongConsumer onAllocation) {
       if (encoding != RouteEncoding.JSON_LINES) {
-        return RouteBatch.decode(content);
+        return RouteBatch.decode(content, onAllocation);
       }
       try (RouteFeedReader reader =
           new RouteFeedReader("routes", new ByteArrayInputStream(content), null)) {
-        return reader.readRequest();
+        return reader.readRequest(onAllocation);
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }

@@ -56,6 +56,12 @@ public final class RouteFeedUploader implements SenderListener {
         new InvalidInputException("the cluster refused the routes: " + reason));
   }
 
+  /** Unlike invalid input, this is repaired by a restart. */
+  @Override
+  public void onRoutesLost(String reason) {
+    result.completeExceptionally(new IOException("cannot continue with the cluster: " + reason));
+  }
+
   @Override
   public void onOutcome(MessageBatch batch, Frame.Outcome outcome, long latencyMs) {}
 

@@ -44,6 +44,9 @@ final class RouteQueue {
   private long queuedWeight;
   private final Set<String> reportedDevices = new HashSet<>();
   private boolean busy;
+  private boolean hasSentUpdates;
+  private boolean hasAcknowledgedUpdates;
+  private boolean isStopped;
   private Frame.@Nullable Routes request;
   private @Nullable NodeSession target;
   private int ticksUntilTimeout;
@@ -111,7 +114,17 @@ final class RouteQueue {
     ticksUntilTimeout = 0;
   }
 
+  /** Stops the feed if it is running and an update was acknowledged, and returns whether it did. */
+  boolean stopIfAcknowledged() {
+    if (isStopped || !hasAcknowledgedUpdates) {
+      return false;
+    }
+    stopFeed();
+    return true;
+  }
+
   void recordAcknowledgement() {
+    hasAcknowledgedUpdates = hasSentUpdates;
     refusingNodes.clear();
     request = null;
     target = null;
@@ -123,7 +136,7 @@ final class RouteQueue {
     refusingNodes.add(session.getEndpoint());
     if (refusingNodes.size()
         >= Math.min(MAX_REFUSAL_COUNT, sessions.getSessions().size() / 2 + 1)) {
-      stopFeed(reason);
+      refuseFeed(reason);
     } else {
       target = null;
       sendRequest();
@@ -131,9 +144,15 @@ final class RouteQueue {
   }
 
   /** Stays busy for good: a later batch would assert that the refused updates do not exist. */
-  private void stopFeed(String reason) {
+  private void stopFeed() {
+    isStopped = true;
+    busy = true;
     request = null;
     target = null;
+  }
+
+  private void refuseFeed(String reason) {
+    stopFeed();
     onRefused.accept(reason);
   }
 
@@ -154,6 +173,7 @@ final class RouteQueue {
     } while (!batches.isEmpty()
         && !isScheduled(batches.getFirst())
         && updateCount + batches.getFirst().getUpdateCount() <= MAX_JOINED_UPDATE_COUNT);
+    hasSentUpdates |= updateCount > 0;
     queuedWeight -= joined.size() + updateCount;
     loop.offload(() -> RouteBatch.concatenate(joined).encode(), this::startRequest);
   }
@@ -181,6 +201,7 @@ final class RouteQueue {
                 batch.selectUpdates(timeMs -> timeMs > dueMs, batch.getWatermarkMs())),
         parts -> {
           batches.addFirst(parts.getLast());
+          hasSentUpdates |= parts.getFirst().getUpdateCount() > 0;
           queuedWeight -= parts.getFirst().getUpdateCount();
           loop.schedule(
               SCHEDULE_STEP_MS, () -> loop.offload(parts.getFirst()::encode, this::startRequest));
@@ -188,8 +209,11 @@ final class RouteQueue {
   }
 
   private void startRequest(byte[] content) {
+    if (isStopped) {
+      return;
+    }
     if (content.length > MAX_CONTENT_BYTES) {
-      stopFeed(
+      refuseFeed(
           "the updates of one watermark take %d bytes compressed; the limit is %d"
               .formatted(content.length, MAX_CONTENT_BYTES));
       return;

@@ -430,6 +430,10 @@ public final class Sender {
     dispatcher.clearPlacement();
     builder.setPlacement(null);
     sessions.forEachSession(NodeSession::revokeIdentity);
+    if (routes.stopIfAcknowledged()) {
+      listener.onRoutesLost(
+          "it was restored or replaced, and lacks routes that this feed has sent; start the feed again with full tables");
+    }
   }
 
   private void recordStatus(NodeSession session, Frame.Status status) {

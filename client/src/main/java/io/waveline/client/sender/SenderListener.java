@@ -21,6 +21,13 @@ public interface SenderListener {
     throw new IllegalStateException("the cluster refused the routes: " + reason);
   }
 
+  /**
+   * Reports that the cluster has lost route updates that it acknowledged. No later ones are sent.
+   */
+  default void onRoutesLost(String reason) {
+    onRoutesRefused(reason);
+  }
+
   /** Reports the placement of each newer attempt. */
   default void onPlacement(Placement placement) {}
 

@@ -114,7 +114,7 @@ class FrameCodecTest {
                 List.of(),
                 Frame.RouteEncoding.JSON_LINES,
                 lines.getBytes(StandardCharsets.UTF_8))
-            .decodeBatch();
+            .decodeBatch(_ -> {});
     assertThat(batch.getUpdateCount()).isEqualTo(1);
     assertThat(batch.getWatermarkMs()).isEqualTo(3);
   }

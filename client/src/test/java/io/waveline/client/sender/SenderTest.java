@@ -102,6 +102,7 @@ class SenderTest {
     final int exporterCount;
     long peakBufferedBytes;
     boolean finished;
+    boolean hasLostRoutes;
 
     Producer(Scenario scenario, String host, long bufferBytes, long intervalMs, int exporterCount) {
       this.scenario = scenario;
@@ -157,6 +158,11 @@ class SenderTest {
     @Override
     public void onBatchRefused(MessageBatch batch, String reason) {
       throw new AssertionError(reason);
+    }
+
+    @Override
+    public void onRoutesLost(String reason) {
+      hasLostRoutes = true;
     }
 
     @Override
@@ -287,6 +293,21 @@ class SenderTest {
 
     assertThat(scenario.cluster.heartbeatCount).isGreaterThanOrEqualTo(15);
     assertThat(scenario.cluster.receivedBatchCount).isEqualTo(batchCount);
+  }
+
+  @Test
+  void routeFeedStopsWhenItsClusterIsReplaced() {
+    Scenario scenario = new Scenario(1, 3);
+    Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
+    scenario.simulation.runFor(2_500);
+    scenario.cluster.historyId = 2;
+    scenario.simulation.getNetwork().resetConnections("sender");
+    long routeWatermarkMs = scenario.cluster.routeWatermarkMs;
+
+    scenario.simulation.runFor(30_000);
+
+    assertThat(scenario.cluster.routeWatermarkMs).isEqualTo(routeWatermarkMs);
+    assertThat(producer.hasLostRoutes).isTrue();
   }
 
   @Test

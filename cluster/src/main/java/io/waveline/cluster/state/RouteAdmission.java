@@ -10,6 +10,8 @@ import io.waveline.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,26 +76,43 @@ public final class RouteAdmission {
   /**
    * Commits a batch, and passes the outcome to {@code callback} after the call.
    *
-   * @param decoder may run on any thread, and throw {@link InvalidInputException}
+   * @param decoder reports the memory that it needs to its argument; may run on any thread, and
+   *     throw {@link InvalidInputException}
    * @param inputBytes the size of what it decodes; a small batch does not queue behind analysis
    * @param regions the regions for which the watermark holds; empty for the whole fabric
    * @param isFutureDataset whether the flows are dated in the future too
    */
   public void appendRoutes(
-      Supplier<RouteBatch> decoder,
+      Function<LongConsumer, RouteBatch> decoder,
       long inputBytes,
       List<String> regions,
       boolean isFutureDataset,
-      Consumer<Outcome> callback) {
+      Consumer<Outcome> onOutcome) {
+    UploadBudget.Reservation reservation = routing.getUploadBudget().openReservation();
+    Consumer<Outcome> callback =
+        outcome -> {
+          reservation.close();
+          onOutcome.accept(outcome);
+        };
     FeedScope scope = FeedScope.of(regions, routing.getCurrentTopology());
     Supplier<Runnable> preparation =
         () -> {
           try {
             Request request =
-                createRequest(decoder.get().withScope(scope), regions, isFutureDataset, callback);
+                createRequest(
+                    decoder.apply(reservation::addBytes).withScope(scope),
+                    regions,
+                    isFutureDataset,
+                    callback);
             return () -> admitRequest(request);
           } catch (InvalidInputException failure) {
             return () -> callback.accept(Outcome.ofRefusal(String.valueOf(failure.getMessage())));
+          } catch (UploadBudget.ExceededException failure) {
+            CommandResult result =
+                failure.isTemporary() ? CommandResult.UNKNOWN : CommandResult.REFUSED;
+            return () ->
+                callback.accept(
+                    new Outcome(result, String.valueOf(failure.getMessage()), List.of()));
           }
         };
     if (inputBytes <= MAX_INLINE_BYTES) {

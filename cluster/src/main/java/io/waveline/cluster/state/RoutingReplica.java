@@ -40,6 +40,7 @@ public final class RoutingReplica {
   private final List<ContextRequest> requests = new ArrayList<>();
   private final RoutingQueries queries;
   private final FeedRegions feedRegions;
+  private final UploadBudget uploadBudget = new UploadBudget(Runtime.getRuntime().maxMemory() / 2);
   private @Nullable Runnable pendingCopy;
   private RoutingHistory history = new RoutingHistory();
   private long appliedEntryCount;
@@ -123,6 +124,11 @@ public final class RoutingReplica {
         new ContextRequest(
             attempt, windowStartMs, Math.max(windowStartMs, minWatermarkMs), callback));
     startNextJob();
+  }
+
+  /** Returns the budget of the route requests of both HTTP and the ingest port. */
+  public UploadBudget getUploadBudget() {
+    return uploadBudget;
   }
 
   FeedRegions getFeedRegions() {

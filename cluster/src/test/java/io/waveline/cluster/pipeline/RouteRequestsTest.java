@@ -273,7 +273,7 @@ class RouteRequestsTest {
                 .getStateLog()
                 .createRouteAdmission(target.getRouting())
                 .appendRoutes(
-                    () -> batch,
+                    _ -> batch,
                     0,
                     List.of(regions),
                     /* isFutureDataset= */ false,

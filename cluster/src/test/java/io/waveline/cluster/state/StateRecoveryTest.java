@@ -332,7 +332,8 @@ class StateRecoveryTest {
     RouteAdmission admission = nodes[0].stateLog().createRouteAdmission(nodes[0].routing());
     return await(
         callback ->
-            admission.appendRoutes(decoder, 0, List.of(regions), isFutureDataset, callback));
+            admission.appendRoutes(
+                _ -> decoder.get(), 0, List.of(regions), isFutureDataset, callback));
   }
 
   private void commit(Command command) {

@@ -70,17 +70,15 @@ public final class DerivedRouteFeed {
 
   /**
    * Withdraws every entry of {@code previousFeed} at the time of the full tables, which follow.
-   * Otherwise a longer prefix of an earlier topology would stay in force.
+   * Otherwise a longer prefix of an earlier topology would stay in force, as would all routes of a
+   * switch that a later topology has again.
    */
   public void withdrawRoutes(RouteFeedReader previousFeed) throws IOException {
     Map<String, Set<Prefix>> prefixesByDevice = new HashMap<>();
     for (RouteBatch batch; (batch = previousFeed.readBatch()) != null; ) {
       for (RouteUpdate update : batch.getUpdates()) {
         String device = update.deviceName();
-        if (topology.findDevice(device) != Topology.NONE
-            && prefixesByDevice
-                .computeIfAbsent(device, _ -> new HashSet<>())
-                .add(update.prefix())) {
+        if (prefixesByDevice.computeIfAbsent(device, _ -> new HashSet<>()).add(update.prefix())) {
           writer.writeUpdate(new RouteUpdate(startMs, device, update.prefix(), new int[0]));
         }
       }

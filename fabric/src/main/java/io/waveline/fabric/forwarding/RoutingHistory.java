@@ -76,13 +76,13 @@ public final class RoutingHistory {
     RoutingHistory history = new RoutingHistory();
     history.watermarkMs = reader.readLong();
     history.retainedFromMs = reader.readLong();
-    RouteColumns changes = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
+    RouteColumns changes = RouteColumns.readFrom(reader);
     history.groupRows(
         changes,
         (slot, rows, start, end) ->
             slot.routes = slot.routes.merge(changes, rows, start, end, Long.MIN_VALUE));
     if (version >= 2) {
-      RouteColumns times = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
+      RouteColumns times = RouteColumns.readFrom(reader);
       if (version == 3) {
         times.readStatedTimes(reader);
       }
@@ -102,7 +102,7 @@ public final class RoutingHistory {
       }
     }
     if (version >= 4) {
-      RouteColumns replaced = RouteColumns.readFrom(reader, Integer.MAX_VALUE);
+      RouteColumns replaced = RouteColumns.readFrom(reader);
       for (int row = 0; row < replaced.size(); row++) {
         history
             .getSlot(replaced.deviceNames.get(row))

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -19,6 +20,11 @@ public final class DictionaryColumn<T> {
   private final List<T> dictionary = new ArrayList<>();
   private final Object2IntOpenHashMap<T> codeByValue = new Object2IntOpenHashMap<>();
   private final IntArrayList codes = new IntArrayList();
+  private final Consumer<T> onNewValue;
+
+  DictionaryColumn(Consumer<T> onNewValue) {
+    this.onNewValue = onNewValue;
+  }
 
   void add(T value) {
     int code = codes.isEmpty() ? -1 : codes.topInt();
@@ -26,10 +32,15 @@ public final class DictionaryColumn<T> {
       code = codeByValue.getOrDefault(value, dictionary.size());
       if (code == dictionary.size()) {
         codeByValue.put(value, code);
-        dictionary.add(value);
+        addValue(value);
       }
     }
     codes.add(code);
+  }
+
+  private void addValue(T value) {
+    onNewValue.accept(value);
+    dictionary.add(value);
   }
 
   int size() {
@@ -63,7 +74,9 @@ public final class DictionaryColumn<T> {
 
   /** Fills this empty column, which must not be added to afterwards. */
   void readFrom(BinaryReader reader, int rowCount, Function<BinaryReader, T> decoder) {
-    dictionary.addAll(reader.readList(decoder));
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      addValue(decoder.apply(reader));
+    }
     codes.ensureCapacity(rowCount);
     long code = 0;
     while (size() < rowCount) {

@@ -6,6 +6,7 @@ import io.waveline.common.Compression;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -53,6 +54,11 @@ public final class RouteBatch {
   }
 
   public static RouteBatch decode(byte[] encoded) {
+    return decode(encoded, _ -> {});
+  }
+
+  /** {@code onAllocation} gets the bytes of heap that each part needs, and may throw. */
+  public static RouteBatch decode(byte[] encoded, LongConsumer onAllocation) {
     BinaryReader reader = new BinaryReader(encoded);
     boolean isVersion1 = reader.readVersion("route batch", 1, VERSION) == 1;
     long watermarkMs = reader.readLong();
@@ -64,8 +70,9 @@ public final class RouteBatch {
     if (frame.length == 0) {
       return new RouteBatch(new RouteColumns(), watermarkMs, isVersion1, scope);
     }
+    onAllocation.accept(Compression.readContentSize(frame));
     BinaryReader body = new BinaryReader(Compression.decompress(frame));
-    RouteColumns columns = RouteColumns.readFrom(body, RouteColumns.MAX_ROW_COUNT);
+    RouteColumns columns = RouteColumns.readFrom(body, RouteColumns.MAX_ROW_COUNT, onAllocation);
     if (!isVersion1) {
       columns.readStatedTimes(body);
     }

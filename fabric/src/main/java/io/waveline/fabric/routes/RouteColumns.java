@@ -8,22 +8,47 @@ import io.waveline.fabric.Prefix;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** Route updates in 16 bytes each. Batches and snapshots share this form and its encoding. */
 public final class RouteColumns {
   static final int MAX_ROW_COUNT = 32_000_000;
 
-  public final DictionaryColumn<Long> timesMs = new DictionaryColumn<>();
-  public final DictionaryColumn<String> deviceNames = new DictionaryColumn<>();
-  public final DictionaryColumn<Prefix> prefixes = new DictionaryColumn<>();
-  public final DictionaryColumn<NextHops> nextHops = new DictionaryColumn<>();
+  // Estimates of the heap that a node needs while it applies a batch and encodes a snapshot.
+  private static final long ROW_BYTES = 128;
+  private static final long VALUE_BYTES = 128;
+  private static final long DEVICE_BYTES = 768;
+
+  public final DictionaryColumn<Long> timesMs;
+  public final DictionaryColumn<String> deviceNames;
+  public final DictionaryColumn<Prefix> prefixes;
+  public final DictionaryColumn<NextHops> nextHops;
+
+  private final LongConsumer onAllocation;
 
   /** Has only the rows whose stated time is before their time. */
   private final Int2LongMap statedTimeMsByRow = new Int2LongLinkedOpenHashMap(0);
 
   private NextHops lastNextHops = NextHops.WITHDRAWN;
 
+  public RouteColumns() {
+    this(_ -> {});
+  }
+
+  /** {@code onAllocation} gets the bytes of heap that each addition needs, and may throw. */
+  RouteColumns(LongConsumer onAllocation) {
+    this.onAllocation = onAllocation;
+    timesMs = new DictionaryColumn<>(_ -> onAllocation.accept(VALUE_BYTES));
+    deviceNames =
+        new DictionaryColumn<>(name -> onAllocation.accept(DEVICE_BYTES + 8L * name.length()));
+    prefixes = new DictionaryColumn<>(_ -> onAllocation.accept(VALUE_BYTES));
+    nextHops =
+        new DictionaryColumn<>(
+            members -> onAllocation.accept(VALUE_BYTES + 32L * members.ifindexes.length));
+  }
+
   public void add(long timeMs, String deviceName, Prefix prefix, NextHops members) {
+    onAllocation.accept(ROW_BYTES);
     timesMs.add(timeMs);
     deviceNames.add(deviceName);
     prefixes.add(prefix);
@@ -76,10 +101,15 @@ public final class RouteColumns {
     nextHops.writeTo(writer, RouteColumns::writeNextHops);
   }
 
-  public static RouteColumns readFrom(BinaryReader reader, int maxRowCount) {
-    RouteColumns columns = new RouteColumns();
+  public static RouteColumns readFrom(BinaryReader reader) {
+    return readFrom(reader, Integer.MAX_VALUE, _ -> {});
+  }
+
+  static RouteColumns readFrom(BinaryReader reader, int maxRowCount, LongConsumer onAllocation) {
+    RouteColumns columns = new RouteColumns(onAllocation);
     try {
       int rowCount = readCount(reader, "update count", maxRowCount);
+      onAllocation.accept(ROW_BYTES * rowCount);
       columns.timesMs.readFrom(reader, rowCount, BinaryReader::readLong);
       columns.deviceNames.readFrom(reader, rowCount, BinaryReader::readString);
       columns.prefixes.readFrom(

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public final class RouteFeedReader implements Closeable {
   /** Updates that {@link #readThrough} read ahead and that belong to a later batch. */
   private final List<RouteUpdate> deferredUpdates = new ArrayList<>();
 
+  private boolean hasReadRoute;
   private long otherVrfUpdateCount;
   private boolean isLastBatchTerminated;
 
@@ -114,12 +116,19 @@ public final class RouteFeedReader implements Closeable {
         : new RouteBatch(columns, Collections.max(columns.timesMs.getDictionary()));
   }
 
-  /** Reads the whole input of one request, which must end with a watermark line. */
-  public RouteBatch readRequest() throws IOException {
-    List<RouteBatch> batches = new ArrayList<>();
-    for (RouteBatch batch = readBatch(); batch != null; batch = readBatch()) {
-      batches.add(batch);
-      if (batches.size() > MAX_REQUEST_WATERMARK_COUNT) {
+  /**
+   * Reads the whole input of one request, which must end with a watermark line. {@code
+   * onAllocation} gets the bytes of heap that each line needs, and may throw.
+   */
+  public RouteBatch readRequest(LongConsumer onAllocation) throws IOException {
+    RouteColumns columns = new RouteColumns(onAllocation);
+    int watermarkCount = 0;
+    long watermarkMs = 0;
+    while (peekLine()) {
+      consumeLine(columns, Long.MAX_VALUE);
+      isLastBatchTerminated = lines.isWatermark();
+      watermarkMs = lines.getTimeMs();
+      if (lines.isWatermark() && ++watermarkCount > MAX_REQUEST_WATERMARK_COUNT) {
         throw new InvalidInputException(
             "the request body has more than " + MAX_REQUEST_WATERMARK_COUNT + " watermarks");
       }
@@ -128,7 +137,7 @@ public final class RouteFeedReader implements Closeable {
       throw new InvalidInputException(
           "the request body must end with a watermark line, such as {\"time_ms\":1799000004000,\"watermark\":true}");
     }
-    return RouteBatch.concatenate(batches);
+    return new RouteBatch(columns, watermarkMs);
   }
 
   /** Returns the number of lines so far that were skipped because they belong to another VRF. */
@@ -185,12 +194,25 @@ public final class RouteFeedReader implements Closeable {
       }
       if (isOtherVrf && !lines.isWatermark()) {
         otherVrfUpdateCount++;
-      } else if (!isMappedPrefix || lines.isWatermark()) {
+      } else if ((!isMappedPrefix && !isRemovedDevice()) || lines.isWatermark()) {
         pendingUpdate = createUpdate();
         hasPendingLine = true;
+        hasReadRoute |= pendingUpdate != null && !ifindexes.isEmpty();
       }
     }
     return true;
+  }
+
+  /** A feed may begin by withdrawing the routes of devices that an earlier topology had. */
+  private boolean isRemovedDevice() {
+    return !hasReadRoute
+        && topology != null
+        && fieldError == null
+        && prefix != null
+        && hasNextHops
+        && ifindexes.isEmpty()
+        && deviceName != null
+        && topology.findDevice(deviceName) == Topology.NONE;
   }
 
   private void addDeferredUpdates(RouteColumns columns, long throughMs) {
@@ -232,7 +254,7 @@ public final class RouteFeedReader implements Closeable {
         }
         prefix =
             prefixByText.computeIfAbsent(
-                TimedJsonLines.readString(name, parser), text -> parsePrefix(text.strip()));
+                TimedJsonLines.readString(name, parser).strip(), this::parsePrefix);
       }
       case "next_hops" -> readNextHops(parser);
       case "stated_time_ms" ->

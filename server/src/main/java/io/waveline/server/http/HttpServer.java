@@ -10,6 +10,7 @@ import io.javalin.http.HttpStatus;
 import io.javalin.http.MethodNotAllowedResponse;
 import io.javalin.util.JavalinBindException;
 import io.waveline.cluster.Analyzer;
+import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.security.Credentials;
@@ -132,7 +133,7 @@ public final class HttpServer implements Closeable {
     config.jetty.modifyServletContextHandler(
         handler -> handler.addFilter(new HeadFilter(), "/*", EnumSet.of(DispatcherType.REQUEST)));
     config.jetty.multipartConfig.maxInMemoryFileSize(
-        TopologyEndpoints.MAX_UPLOAD_BYTES >> 20, SizeUnit.MB);
+        TopologyEndpoints.MAX_UPLOAD_BYTES, SizeUnit.BYTES);
     // A virtual thread for each request, so that those of stalled clients delay no other.
     QueuedThreadPool threads = new QueuedThreadPool(8, 2);
     threads.setReservedThreads(0);
@@ -188,6 +189,16 @@ public final class HttpServer implements Closeable {
     routes.exception(
         InvalidInputException.class,
         (failure, context) -> sendError(context, HttpStatus.BAD_REQUEST.getCode(), failure));
+    routes.exception(
+        UploadBudget.ExceededException.class,
+        (failure, context) ->
+            sendError(
+                context,
+                (failure.isTemporary()
+                        ? HttpStatus.SERVICE_UNAVAILABLE
+                        : HttpStatus.CONTENT_TOO_LARGE)
+                    .getCode(),
+                failure));
     routes.exception(
         UnavailableException.class,
         (failure, context) ->

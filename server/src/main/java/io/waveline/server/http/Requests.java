@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads parameters and bodies. Invalid ones are answered with 400, oversized ones with 413. */
@@ -79,8 +78,7 @@ final class Requests {
 
   /** Parses a small JSON or YAML body with the checks of a configuration file. */
   static <T> T readBody(Context context, Class<T> type) throws IOException {
-    return Yaml.parse(
-        "request body", openBody(context, MAX_JSON_BYTES, _ -> {}).readAllBytes(), type);
+    return Yaml.parse("request body", openBody(context, MAX_JSON_BYTES).readAllBytes(), type);
   }
 
   static @Nullable UploadedFile findUploadedFile(Context context, String name) {
@@ -98,11 +96,8 @@ final class Requests {
     }
   }
 
-  /**
-   * Returns the body, limited also when its length was not declared. {@code onRead} gets the size
-   * of each read.
-   */
-  static InputStream openBody(Context context, long maxBytes, LongConsumer onRead) {
+  /** Returns the body, limited also when its length was not declared. */
+  static InputStream openBody(Context context, long maxBytes) {
     requireMaxLength(context, maxBytes);
     return new FilterInputStream(context.bodyInputStream()) {
       private long byteCount;
@@ -126,7 +121,6 @@ final class Requests {
         if (byteCount > maxBytes) {
           throw createSizeError(maxBytes);
         }
-        onRead.accept(count);
       }
     };
   }

@@ -3,21 +3,24 @@ package io.waveline.server.http;
 import io.javalin.config.RoutesConfig;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.RouteAdmission;
+import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.server.NodeAccess;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 
 /** Takes the route feed over HTTP. A request is committed as one batch, or not at all. */
 final class RouteEndpoints {
 
   private static final long MAX_JSON_LINES_BYTES = 1 << 30;
+  private static final int MIN_LINE_BYTES = 56;
 
   private final NodeAccess node;
-  private final UploadBudget uploads = new UploadBudget(MAX_JSON_LINES_BYTES);
 
   /**
    * The response.
@@ -42,24 +45,35 @@ final class RouteEndpoints {
     routes.post(
         "/api/v1/routes",
         context -> {
+          UploadBudget uploads = node.query(analyzer -> analyzer.getRouting().getUploadBudget());
           try (UploadBudget.Reservation reservation = uploads.openReservation();
-              RouteFeedReader reader =
-                  new RouteFeedReader(
-                      "request body",
-                      Requests.openBody(context, MAX_JSON_LINES_BYTES, reservation::addBytes),
-                      null)) {
+              InputStream body = Requests.openBody(context, MAX_JSON_LINES_BYTES);
+              RouteFeedReader reader = new RouteFeedReader("request body", body, null)) {
+            RouteBatch batch = readBatch(reader, body, reservation);
             Responses.sendJson(
-                context, appendRoutes(reader, context.queryParams("region"), reservation));
+                context,
+                appendRoutes(
+                    batch, context.queryParams("region"), reader.getOtherVrfUpdateCount()));
           } catch (EOFException _) {
             throw new InvalidInputException("the request body is truncated");
           }
         });
   }
 
-  private Result appendRoutes(
-      RouteFeedReader reader, List<String> regions, UploadBudget.Reservation reservation)
+  private static RouteBatch readBatch(
+      RouteFeedReader reader, InputStream body, UploadBudget.Reservation reservation)
       throws IOException {
-    RouteBatch batch = reader.readRequest();
+    try {
+      return reader.readRequest(reservation::addBytes);
+    } catch (UploadBudget.ExceededException failure) {
+      // Most clients read no response before they have sent the whole body.
+      reservation.close();
+      body.transferTo(OutputStream.nullOutputStream());
+      throw failure;
+    }
+  }
+
+  private Result appendRoutes(RouteBatch batch, List<String> regions, long otherVrfUpdateCount) {
     long previousWatermarkMs = getWatermarkMs();
     RouteAdmission.Outcome outcome =
         node.await(
@@ -68,8 +82,8 @@ final class RouteEndpoints {
                     .getStateLog()
                     .createRouteAdmission(analyzer.getRouting())
                     .appendRoutes(
-                        () -> batch,
-                        reservation.getBytes(),
+                        _ -> batch,
+                        (long) MIN_LINE_BYTES * batch.getUpdateCount(),
                         regions,
                         /* isFutureDataset= */ false,
                         callback));
@@ -86,7 +100,7 @@ final class RouteEndpoints {
         getWatermarkMs(),
         batch.getUpdateCount() - lateCount,
         lateCount,
-        reader.getOtherVrfUpdateCount(),
+        otherVrfUpdateCount,
         outcome.unknownDevices());
   }
 

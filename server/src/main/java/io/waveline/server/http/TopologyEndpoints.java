@@ -10,6 +10,7 @@ import io.waveline.analysis.AnalysisSettings;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
@@ -23,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions of the topology and of the analysis settings. */
 public final class TopologyEndpoints {
-  /** Wavecrest's two files have about 35 MB. */
-  static final int MAX_UPLOAD_BYTES = 256 << 20;
+  /** Wavecrest's two files have about 35 MB, and its analysis needs about 30 times as much heap. */
+  static final int MAX_UPLOAD_BYTES =
+      (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 24);
 
   private final NodeAccess node;
   private final UploadBudget uploads = new UploadBudget(MAX_UPLOAD_BYTES);

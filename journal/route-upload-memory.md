@@ -1,0 +1,28 @@
+# One upload exhausted a node's heap
+
+Found by an independent model testing under stress.
+
+## Symptom
+
+A route request with many distinct values ended the node with `OutOfMemoryError`. Nothing bounded a compressed batch on the ingest port or a topology by the heap either.
+
+## Cause
+
+The limits were fixed sizes of the body. A line takes from 16 bytes to several times its text, and a compressed batch any amount.
+
+## Fix
+
+The decoders report an estimate for each row and each distinct value to one budget, of half the heap, for both ports. A request that exceeds it alone is refused,
+and one that does so with others is to be repeated. A topology may have 1/24 of the heap. A lower limit on the text was rejected: it would refuse ordinary tables, which repeat their values.
+
+With a heap of 256 MiB, requests just below the limit (900,000 lines, 440,000 prefixes, 90,000 devices) were each sent twice and compacted, and windows were
+published afterwards. So were those of a topology of 170,000 hosts. 1,500,000 lines and 900,000 hosts were refused.
+
+## Cost
+
+32,000,000 lines in one batch need a heap of 8 GiB. The routes of many requests together can still exceed the heap (route-table-memory). Refusing
+them was not built: a repeat, which adds nothing, cannot be told from new routes before it is applied, and a refusal ends the feed.
+
+## Test
+
+`NodeExitTest.refusesARouteUploadThatExceedsTheHeap`, and the expected failure after it.
