@@ -9,7 +9,6 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
-import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -23,7 +22,6 @@ import io.waveline.fabric.routes.RouteUpdate;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class RouteRequestsTest {
   private final PipelineCluster cluster =
       new PipelineCluster(3, 3, 64 << 20, PipelineCluster.RETENTION);
+  private final ClusterWrites writes = new ClusterWrites(cluster);
   private final Analyzer node = cluster.getAnalyzer(0);
 
   @BeforeEach
@@ -58,7 +57,8 @@ class RouteRequestsTest {
   void fencedAttemptReleasesItsRequestsWhileRoutesAreMissing() {
     WeakReference<List<WindowContext>> reference = requestContext();
 
-    commit(new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
+    writes.commit(
+        new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
     System.gc();
 
     assertThat(reference.get()).isNull();
@@ -75,7 +75,7 @@ class RouteRequestsTest {
     sender.sender.advanceWatermark(getWindowStartMs(3) - 1);
     cluster.simulation.runFor(2_000);
 
-    commit(new Command.RewindRoutes(getWindowStartMs(2) + 1_500));
+    writes.commit(new Command.RewindRoutes(getWindowStartMs(2) + 1_500));
     appendRoutes(List.of(createWithdrawal(getWindowStartMs(2) + 1_600)), getWindowStartMs(4));
     sender.advanceWatermark(3);
     cluster.waitUntil(() -> node.getState().getNextWindowStartMs() == getWindowStartMs(3));
@@ -142,7 +142,7 @@ class RouteRequestsTest {
 
   @Test
   void futureWatermarkOfOneRegionIsRewound() {
-    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    writes.setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
     long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
     cluster.getMachine(2).jumpWallClock(3_600_000);
     submitRoutes(2, RouteBatch.of(List.of(), nowMs + 3_600_000), "west");
@@ -158,7 +158,7 @@ class RouteRequestsTest {
 
   @Test
   void regionThatIsAheadOfAStalledOneKeepsItsWatermark() {
-    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    writes.setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
     long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
     appendRoutes(List.of(), nowMs + 4_000, "west");
     cluster.getMachine(0).jumpWallClock(-300_000);
@@ -170,8 +170,9 @@ class RouteRequestsTest {
 
   @Test
   void laggedModelIsNotUsedAcrossAScheduledTopology() {
-    commit(new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
-    setTopology(TestFabric.buildTopology(TestFabric.RACK_COUNT + 1), getWindowStartMs(15));
+    writes.commit(
+        new Command.SetSettings(AnalysisSettings.withDefaults(null, null, null, null, 2), 0));
+    writes.setTopology(TestFabric.buildTopology(TestFabric.RACK_COUNT + 1), getWindowStartMs(15));
     TestSender sender = cluster.startSender();
     publishWindows(sender, 0, 12);
     long attempt = node.getState().getAttempt();
@@ -185,22 +186,22 @@ class RouteRequestsTest {
 
   @Test
   void feedOfARegionOutlivesATopologyThatOmitsIt() {
-    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    writes.setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
     appendRoutes(List.of(), getWindowStartMs(1), "west");
-    setTopology(createTopology("east"), Command.NEXT_WINDOW);
+    writes.setTopology(createTopology("east"), Command.NEXT_WINDOW);
     appendRoutes(List.of(), getWindowStartMs(2), "east");
 
     appendRoutes(List.of(), getWindowStartMs(3), "west");
 
-    setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
+    writes.setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
     appendRoutes(List.of(), getWindowStartMs(4), "east");
     assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(3));
   }
 
   @Test
   void windowsOfAScheduledTopologyWaitForItsNewRegion() {
-    setTopology(createTopology("east"), Command.NEXT_WINDOW);
-    setTopology(createTopology("east", "west"), getWindowStartMs(5));
+    writes.setTopology(createTopology("east"), Command.NEXT_WINDOW);
+    writes.setTopology(createTopology("east", "west"), getWindowStartMs(5));
 
     appendRoutes(List.of(), getWindowStartMs(4), "east");
     appendRoutes(List.of(), getWindowStartMs(9), "east");
@@ -251,47 +252,12 @@ class RouteRequestsTest {
     return builder.build();
   }
 
-  private void setTopology(Topology topology, long fromMs) {
-    EncodedTopology encoded = EncodedTopology.of(topology);
-    assertAccepted(
-        callback ->
-            node.getStateLog()
-                .proposeWithBlob(
-                    new Command.SetTopology(encoded.blobHash(), fromMs), encoded.blob(), callback));
-  }
-
   private void appendRoutes(List<RouteUpdate> updates, long watermarkMs, String... regions) {
     assertThat(submitRoutes(0, RouteBatch.of(updates, watermarkMs), regions))
         .isEqualTo(CommandResult.ACCEPTED);
   }
 
   private CommandResult submitRoutes(int id, RouteBatch batch, String... regions) {
-    Analyzer target = cluster.getAnalyzer(id);
-    return awaitResult(
-        callback ->
-            target
-                .getStateLog()
-                .createRouteAdmission(target.getRouting())
-                .appendRoutes(
-                    _ -> batch,
-                    0,
-                    List.of(regions),
-                    /* isFutureDataset= */ false,
-                    outcome -> callback.accept(outcome.result())));
-  }
-
-  private void commit(Command command) {
-    assertAccepted(callback -> node.getStateLog().propose(command, callback));
-  }
-
-  private void assertAccepted(Consumer<Consumer<CommandResult>> operation) {
-    assertThat(awaitResult(operation)).isEqualTo(CommandResult.ACCEPTED);
-  }
-
-  private CommandResult awaitResult(Consumer<Consumer<CommandResult>> operation) {
-    List<CommandResult> results = new ArrayList<>();
-    operation.accept(results::add);
-    cluster.waitUntil(() -> !results.isEmpty());
-    return results.getFirst();
+    return writes.submitRoutes(id, batch, /* isFutureDataset= */ false, regions);
   }
 }

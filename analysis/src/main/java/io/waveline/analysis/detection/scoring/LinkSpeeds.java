@@ -9,6 +9,10 @@ public final class LinkSpeeds {
 
   private static final double MAX_BUNDLE_GBPS = 10_000;
 
+  // Beyond these, a capacity or a utilization does not fit a float.
+  private static final double MIN_SPEED_GBPS = 1e-6;
+  private static final double MAX_SPEED_GBPS = 1e12;
+
   private static final Set<Double> ETHERNET_SPEEDS_GBPS =
       Set.of(10.0, 25.0, 40.0, 50.0, 100.0, 200.0, 400.0, 800.0, 1600.0);
 
@@ -18,7 +22,7 @@ public final class LinkSpeeds {
   public static double getSpeedGbps(Topology topology, int link) {
     double statedSpeed = topology.getSpeedGbps(link);
     if (!hasOtherUnit(topology, link)) {
-      return statedSpeed;
+      return Math.clamp(statedSpeed, MIN_SPEED_GBPS, MAX_SPEED_GBPS);
     }
     double speed = statedSpeed / UNIT_RATIO;
     while (speed >= (topology.isHostLink(link) ? UNIT_RATIO : MAX_BUNDLE_GBPS)) {

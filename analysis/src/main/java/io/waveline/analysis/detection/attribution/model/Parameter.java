@@ -122,11 +122,18 @@ public enum Parameter {
     return grid[index];
   }
 
-  /** Returns the indexes of the values from {@code minimum} to {@code maximum}. */
+  /**
+   * Returns the indexes of the values from {@code minimum} to {@code maximum}, or else that of the
+   * nearest value.
+   */
   int[] findIndexes(double minimum, double maximum) {
-    return IntStream.range(0, grid.length)
-        .filter(index -> grid[index] >= minimum && grid[index] <= maximum)
-        .toArray();
+    int[] indexes =
+        IntStream.range(0, grid.length)
+            .filter(index -> grid[index] >= minimum && grid[index] <= maximum)
+            .toArray();
+    return indexes.length > 0
+        ? indexes
+        : new int[] {findNearestIndex(IntStream.range(0, grid.length).toArray(), minimum)};
   }
 
   /** Returns the first of {@code indexes} whose value is nearest to {@code target}. */
