@@ -67,6 +67,12 @@ public final class AttemptLeader {
   /** Above this load per owner and window, a move takes longer than a short count round. */
   private static final long MAX_CHEAP_MOVE_BYTES = 32 << 20;
 
+  /**
+   * Above the imbalance that a failed relay of a pair causes, which is at most 2, and below that of
+   * one site of three carrying all load.
+   */
+  private static final double MIN_EXPENSIVE_MOVE_GAIN = 2.2;
+
   private static final long SHORT_COUNT_ROUND_MS = 1_500;
 
   /** A step is discarded only for an owner that would take longer than a new attempt. */
@@ -214,6 +220,9 @@ public final class AttemptLeader {
               ? "first attempt"
               : findRestartReason(assignment, liveNodes, elapsedMs);
     }
+    if (restartReason != null && assignment != null) {
+      applyYoungSuspicions(assignment, liveNodes, nowMs);
+    }
     rebalanceAgeMs += elapsedMs;
 
     boolean isRebalanceDue = followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS;
@@ -236,7 +245,10 @@ public final class AttemptLeader {
     if (restartReason != null) {
       proposeAttempt(plan.assignment(), restartReason);
     } else if (plan.previousCost()
-        > (isRebalanceDue ? getMinRebalanceGain() : MIN_INTERRUPTING_GAIN) * plan.cost()) {
+        > (isRebalanceDue
+                ? getMinRebalanceGain(computeBytesPerOwner(), countRoundMs, hasBacklog)
+                : MIN_INTERRUPTING_GAIN)
+            * plan.cost()) {
       proposeAttempt(
           plan.assignment(),
           "reducing the cost of the placement from %.2f to %.2f"
@@ -244,12 +256,38 @@ public final class AttemptLeader {
     }
   }
 
-  private double getMinRebalanceGain() {
-    long windowBytes = shardLoads.stream().mapToLong(ShardLoad::byteCount).sum();
-    if (assignment != null
-        && countRoundMs < SHORT_COUNT_ROUND_MS
-        && windowBytes > MAX_CHEAP_MOVE_BYTES * assignment.listParticipants().size()) {
-      return Double.POSITIVE_INFINITY;
+  /**
+   * Counts the failed requests that the next attempt would discard, or frequent attempts would keep
+   * a cut link in the tree. A member that accuses several may be one of the survivors of a failure
+   * that the leader has not detected yet, and is not blamed.
+   */
+  private void applyYoungSuspicions(Assignment current, List<Node> liveNodes, long nowMs) {
+    if (suspicionAgeMs >= services.messenger().scaleTimeout(SUSPICION_DELAY_MS)) {
+      return;
+    }
+    suspicionsByReporter.forEach(
+        (reporterId, suspicions) -> {
+          Suspicion first = suspicions.getFirst();
+          if (suspicions.size() == 1
+              && first.cause() == Cause.REQUEST_FAILED
+              && current.nodes().stream()
+                  .anyMatch(node -> node.id() == first.memberId() && liveNodes.contains(node))) {
+            exclusions.applySuspicions(reporterId, suspicions, nowMs);
+          }
+        });
+    suspicionsByReporter.clear();
+  }
+
+  private long computeBytesPerOwner() {
+    return assignment == null
+        ? 0
+        : shardLoads.stream().mapToLong(ShardLoad::byteCount).sum()
+            / assignment.listParticipants().size();
+  }
+
+  static double getMinRebalanceGain(long bytesPerOwner, long countRoundMs, boolean hasBacklog) {
+    if (countRoundMs < SHORT_COUNT_ROUND_MS && bytesPerOwner > MAX_CHEAP_MOVE_BYTES) {
+      return MIN_EXPENSIVE_MOVE_GAIN;
     }
     if (countRoundMs >= SHORT_COUNT_ROUND_MS) {
       return MIN_BUSY_REBALANCE_GAIN;

@@ -63,6 +63,23 @@ class AttemptPlannerTest {
         .isEqualTo(5);
   }
 
+  @Test
+  void largeShardsReturnFromTheThirdSiteAlthoughItKeepsUp() {
+    List<LiveMember> members =
+        IntStream.range(0, 6)
+            .mapToObj(id -> new LiveMember(ControlCluster.createMember(id), 1, 4, false, 3))
+            .toList();
+    AttemptPlanner planner = createPlanner();
+    Assignment duringCut =
+        planner.planAttempt(1, null, members, Set.of(1, 2, 4, 5), 0).assignment();
+
+    AttemptPlanner.Plan plan = planner.planAttempt(2, duringCut, members, Set.of(), 0);
+
+    assertThat(plan.previousCost() / plan.cost())
+        .isGreaterThan(AttemptLeader.getMinRebalanceGain(200 << 20, 500, /* hasBacklog= */ false));
+    assertThat(plan.assignment().listParticipants()).hasSize(6);
+  }
+
   private static AttemptPlanner createPlanner() {
     return new AttemptPlanner(ContentHash.of(new byte[0]), TestFabric.TOPOLOGY);
   }

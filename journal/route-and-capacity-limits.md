@@ -1,0 +1,24 @@
+# Known limits of route feeds and capacity
+
+Listed by an independent model reading the journal. Each was compared with the promises.
+
+## Not bugs
+
+| Entry | Why |
+| --- | --- |
+| cluster 9: a cluster that has published future windows refuses present routes | It takes an explicit replay of a future dataset. Accepting them would change published windows. The feed ends with an error that names both times |
+| cluster 18: a late update takes effect after the watermark | The feed had asserted that nothing was missing. Applying it to the windows that happen to be unpublished would make verdicts depend on timing |
+| cluster 22: waits of 56 s with flapping disks, and 43 s for a dead sender behind a cut link | Both are several faults at once, and within the promised 60 s. `RoleRecoveryTest` has the second; the first was not run again |
+| cluster 25: a misspelled region stops the windows | It equals a region whose feed is down. Publishing would guess its routes, and `doctor` names it |
+| cluster 25: a time 5 s ahead, or most clocks behind, ends the feed | The two cannot be told apart, and a future watermark postpones every update |
+| A line that is older than a forgotten withdrawal of its device counts as a repeat | It must be over an hour late, in a feed with over 100,000 withdrawn entries. Deciding it exactly needs every withdrawal ever made, which was W40 |
+
+## Open
+
+Each has an expected failure on one of its causes, since the simulation has no CPU time.
+
+| Entry | Test |
+| --- | --- |
+| cluster 23: a bare majority cannot carry the surge | `RoleRecoveryTest.survivorsWriteOnlyTheLostFragmentsOfOpenWindows`: after one of seven nodes fails, 54 MB are written for 42 MB of open segments |
+| cluster 24: slow machines keep their roles | `RoleRecoveryTest.localizerThatIsSlowFromItsStartLosesItsRole` |
+| cluster 27: very wide switches stall the localizer | `WideSwitchTest` |
