@@ -43,7 +43,9 @@ public final class RouteFeedUploader implements SenderListener {
       try {
         return uploader.result.get();
       } catch (ExecutionException failure) {
-        throw new IOException(failure.getCause());
+        throw failure.getCause() instanceof IOException cause
+            ? cause
+            : new IOException(failure.getCause());
       } finally {
         thread.interrupt();
       }
