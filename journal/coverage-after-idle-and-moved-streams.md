@@ -9,13 +9,9 @@ Found by an independent model testing those fixes, with `analyze` on 40 racks.
 | Flows move to another line card; a process restarts beside a quiet one; a second failover | 0.80 to 0.90, 1.0 | Each source was valued alone | `MovedTraffic` drops a source whose siblings take over its volume within a cycle |
 | A stream that once had three records sends templates beside a lost one | 1.0, 0.75 | Any stream of the source could prove idleness | Only an established one can |
 
-A sibling's rise counts only at the start of a silence, since a later incast would otherwise hide the loss. Cost: a move makes up to two windows incomplete, and
-an export that is lost while idle is noticed up to two template intervals and 15 s later, where d35e9d7 counted it at once (the expected failure
-`countsAnExportThatWasLostWhileIdleAsSoonAsTheTrafficReturns`). With one interval, `holdsForHoursOfRandomEvents` had eight incomplete windows without loss.
+A sibling's rise counts only at the start of a silence, since a later incast would otherwise hide the loss. Cost: a move makes up to two windows incomplete.
+A template proves idleness for two intervals, unless [other switches' records](w50-idle-switches.md) end it. With one interval, `holdsForHoursOfRandomEvents` had eight incomplete windows without loss.
 That test also showed that an idle exporter which restarts on a new port needs its former stream's standing.
 
 Tests, in `CoverageStatusTest`: `learnsAPacedFlushWithEmptyWindowsBetween`, `countsAnExportThatStaysOffAfterADrain`,
 `countsAnExportThatWasLostWhileIdleOnceItsTemplateIsOverdue`, `doesNotCountTrafficThatMovesToAnotherStream` and `takesNoProofOfIdlenessFromATransientStream`.
-
-Still open: a stream that is lost during a brief rise of the traffic is taken as moved (`countsAStreamThatIsLostWhileTheTrafficDoubles`). Untried: keep its
-model, and count it again when the siblings fall back.
