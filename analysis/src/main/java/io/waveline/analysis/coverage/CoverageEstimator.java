@@ -85,8 +85,9 @@ public final class CoverageEstimator {
     models.keySet().removeIf(source -> isRetired(source.address(), context));
     List<ExporterObservation> observations = alignWithModels(observeStreams(tallies, windowSecond));
     List<ActivityModel> exporters = List.copyOf(models.values());
+    TransitSearch transit = new TransitSearch(context.routing());
     for (int index = 0; index < exporters.size(); index++) {
-      locateSource(exporters.get(index), observations.get(index), context);
+      locateSource(exporters.get(index), observations.get(index), context, transit);
     }
     idleRacks.updateModels(
         context.topology(), windowSecond, exporters, observations, remoteRecords);
@@ -119,11 +120,14 @@ public final class CoverageEstimator {
 
   /** A switch that the routes have left has no flows to export, so its silence is no loss. */
   private static void locateSource(
-      ActivityModel model, ExporterObservation observation, WindowContext context) {
+      ActivityModel model,
+      ExporterObservation observation,
+      WindowContext context,
+      TransitSearch transit) {
     observation.device = context.topology().findSwitch(model.source.address());
     boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
     if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
-      boolean isRouted = TransitSearch.isOnAnyPath(context.routing(), observation.device);
+      boolean isRouted = transit.isOnAnyPath(observation.device);
       observation.isDrained = model.wasRouted && !isRouted;
       model.wasRouted |= isRouted;
       if (observation.isDrained) {

@@ -8,16 +8,24 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.stream.IntStream;
 
 /** Follows the routes backward from a switch, until it finds hosts whose traffic reaches it. */
 public final class TransitSearch {
   /** A switch, and the destination classes that it forwards toward the start of the search. */
   private record Step(int device, BitSet classes) {}
 
-  private TransitSearch() {}
+  private final RoutingView routing;
+
+  /** The switches that routed links lead to from a switch with hosts; empty until it is needed. */
+  private final BitSet reachableSwitches = new BitSet();
+
+  public TransitSearch(RoutingView routing) {
+    this.routing = routing;
+  }
 
   /** Returns whether a path between two hosts includes {@code device} at the end of the view. */
-  public static boolean isOnAnyPath(RoutingView routing, int device) {
+  public boolean isOnAnyPath(int device) {
     Topology topology = routing.getTopology();
     DestinationClasses classes = routing.getForwarding().classes();
     if (classes.getAttachedClasses(device).length > 0) {
@@ -31,10 +39,10 @@ public final class TransitSearch {
     for (Step step = new Step(device, allClasses); step != null; step = steps.pollLast()) {
       for (int port = 0; port < topology.getPortCount(step.device); port++) {
         int ingressLink = topology.getEgressLink(step.device, port) ^ 1;
-        if (!routing.isRouted(ingressLink)) {
+        int neighbor = topology.getSourceDevice(ingressLink);
+        if (!routing.isRouted(ingressLink) || !isReachable(neighbor)) {
           continue;
         }
-        int neighbor = topology.getSourceDevice(ingressLink);
         BitSet forwarded = findForwardedClasses(routing.getForwarding(), neighbor, ingressLink);
         forwarded.and(step.classes);
         int[] attachedClasses = classes.getAttachedClasses(neighbor);
@@ -54,6 +62,34 @@ public final class TransitSearch {
       }
     }
     return false;
+  }
+
+  /** Spares the tables of a part of the fabric that keeps its routes while no rack uses it. */
+  private boolean isReachable(int device) {
+    if (reachableSwitches.isEmpty()) {
+      Topology topology = routing.getTopology();
+      IntArrayList pending =
+          IntArrayList.toList(
+              IntStream.range(0, topology.getSwitchCount())
+                  .filter(
+                      index ->
+                          routing.getForwarding().classes().getAttachedClasses(index).length > 0));
+      pending.intStream().forEach(reachableSwitches::set);
+      while (!pending.isEmpty()) {
+        int source = pending.popInt();
+        for (int port = 0; port < topology.getPortCount(source); port++) {
+          int link = topology.getEgressLink(source, port);
+          int target = topology.getTargetDevice(link);
+          if (!topology.isHostLink(link >> 1)
+              && !reachableSwitches.get(target)
+              && routing.isRouted(link)) {
+            reachableSwitches.set(target);
+            pending.add(target);
+          }
+        }
+      }
+    }
+    return reachableSwitches.get(device);
   }
 
   private static BitSet findForwardedClasses(Forwarding forwarding, int device, int egressLink) {
