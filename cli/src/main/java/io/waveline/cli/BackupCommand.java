@@ -3,6 +3,7 @@ package io.waveline.cli;
 import io.waveline.client.ClusterClient;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Permission;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -29,7 +30,9 @@ final class BackupCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
 
-  @Parameters(paramLabel = "FILE", description = "Replaced only when the new backup is complete.")
+  @Parameters(
+      paramLabel = "FILE",
+      description = "Replaced only by a complete backup of the same history.")
   private Path file;
 
   static String describeState(ClusterState state) {
@@ -52,6 +55,11 @@ final class BackupCommand implements Callable<Integer> {
               client.get("/api/v1/backup/state"),
               hash -> client.get("/api/v1/backup/blobs/" + hash),
               output);
+      if (Files.exists(file) && Backup.hasOtherHistory(Files.newInputStream(file), state)) {
+        throw new InvalidInputException(
+            file
+                + " is a backup of another history than the cluster's, which may have lost its disks; restore it, or move it away and repeat the backup");
+      }
       syncPath(partialFile);
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
       syncPath(file.toAbsolutePath().resolveSibling("."));

@@ -215,6 +215,29 @@ class FeedDeliveryTest {
   }
 
   @Test
+  void firesNoClosedAlarmInAnAlertmanagerThatCatchesUp() throws Exception {
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    try (TestCluster cluster = createCluster(address).start(0)) {
+      cluster.publishWindow(0, raise("core1"));
+      cluster.publishWindow(1, recover("core1"), raise(ODD_LINK));
+      Process alertmanager = startAlertmanager(address);
+      try {
+        waitUntil(
+            () ->
+                cluster.get("/metrics").body().contains("pending_events{receiver=\"pager\"} 0.0"));
+        assertThat(
+                cluster
+                    .send(HttpRequest.newBuilder(URI.create("http://" + address + "/metrics")))
+                    .body())
+            .contains("alertmanager_alerts_received_total{status=\"resolved\",version=\"v2\"} 2\n");
+        assertThat(listFiringEvents(cluster, address)).hasSize(1);
+      } finally {
+        alertmanager.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
   void repeatsAResolutionAfterAnAlertmanagerRestart() throws Exception {
     String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
     Process alertmanager = startAlertmanager(address);

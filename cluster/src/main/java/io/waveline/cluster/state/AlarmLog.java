@@ -74,6 +74,10 @@ final class AlarmLog {
     feed.apply(window, allChanges).forEach(event -> publishEvent(event, publishedMs));
   }
 
+  void extendMutes(long startMs, long endMs) {
+    mutedAlarmByLink.replaceAll((_, muted) -> muted.skipUnobservedTime(startMs, endMs));
+  }
+
   /** Makes all later offsets and sequence numbers exceed {@code number}. */
   void skipNumbers(long number) {
     offsets.skipOffsets(number);

@@ -51,11 +51,10 @@ public final class Backup {
   public static ClusterState extractArchive(InputStream input, Disk disk, long nowMs)
       throws IOException {
     try (ZipInputStream archive = new ZipInputStream(input)) {
-      ZipEntry first = archive.getNextEntry();
-      if (first == null || !first.getName().equals(STATE_ENTRY)) {
-        throw new InvalidInputException("the file was not written by 'waveline backup'");
-      }
-      byte[] snapshot = archive.readAllBytes();
+      byte[] snapshot =
+          readSnapshot(archive)
+              .orElseThrow(
+                  () -> new InvalidInputException("the file was not written by 'waveline backup'"));
       ClusterState state = decodeState(snapshot);
       Set<ContentHash> missing = state.getRetainedBlobs();
       BlobFiles files = new BlobFiles(disk);
@@ -75,6 +74,27 @@ public final class Backup {
       throw new InvalidInputException(
           "the backup is truncated or corrupt: " + failure.getMessage());
     }
+  }
+
+  /**
+   * Returns whether {@code input} is a backup of another history than {@code state}, and closes it.
+   */
+  public static boolean hasOtherHistory(InputStream input, ClusterState state) throws IOException {
+    try (ZipInputStream archive = new ZipInputStream(input)) {
+      return readSnapshot(archive)
+          .map(Backup::decodeState)
+          .filter(saved -> saved.getFirstWindowStartMs() != state.getFirstWindowStartMs())
+          .isPresent();
+    } catch (ZipException | EOFException corruption) {
+      return false;
+    }
+  }
+
+  private static Optional<byte[]> readSnapshot(ZipInputStream archive) throws IOException {
+    ZipEntry first = archive.getNextEntry();
+    return first != null && first.getName().equals(STATE_ENTRY)
+        ? Optional.of(archive.readAllBytes())
+        : Optional.empty();
   }
 
   /** Returns the command that {@link #extractArchive} has left on {@code disk}, if any. */

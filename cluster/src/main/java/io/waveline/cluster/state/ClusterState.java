@@ -41,6 +41,9 @@ public final class ClusterState {
   /** Applies until the first {@link Command.ActivateAnalysis}; its release logged no version. */
   private static final int INITIAL_ANALYSIS_VERSION = 2;
 
+  /** Log entries of earlier analysis versions must keep their effect when they are replayed. */
+  private static final int MIN_VERSION_WITH_MUTE_EXTENSION = 5;
+
   private final List<Runnable> listeners = new ArrayList<>();
   private final Timeline<ContentHash> topologies = new Timeline<>();
   private final Timeline<AnalysisSettings> settings = new Timeline<>();
@@ -518,6 +521,7 @@ public final class ClusterState {
       return false;
     }
     gaps.addGap(windows.getEndIndex() - 1, gap.startMs(), gap.endMs(), gap.publishedMs());
+    extendMutes(gap.startMs(), gap.endMs());
     totals = totals.addIdleWindows((gap.endMs() - gap.startMs()) / Windows.LENGTH_MS);
     return true;
   }
@@ -538,9 +542,18 @@ public final class ClusterState {
             commit.verdictHash(),
             commit.manifestHash()));
     totals = totals.add(commit.line());
+    if (commit.line().status() != WindowLine.Status.COMPLETE) {
+      extendMutes(startMs, commit.line().endMs());
+    }
     alarms.applyChanges(commit.line(), commit.alarmChanges(), commit.publishedMs());
     advisories.applyChanges(commit.line(), commit.advisoryChanges(), commit.publishedMs());
     return true;
+  }
+
+  private void extendMutes(long startMs, long endMs) {
+    if (getAnalysisVersion(startMs) >= MIN_VERSION_WITH_MUTE_EXTENSION) {
+      alarms.extendMutes(startMs, endMs);
+    }
   }
 
   private boolean supersedeAlarm(Command.SupersedeAlarm supersede) {

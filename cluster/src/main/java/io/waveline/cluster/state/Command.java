@@ -13,6 +13,13 @@ import java.util.List;
  * names it.
  */
 public sealed interface Command {
+  /**
+   * Always refused. A node that has its result has applied all commands that were confirmed before.
+   */
+  static Command createBarrier() {
+    return new ActivateAnalysis(0);
+  }
+
   /** The {@code fromMs} that selects the first window not yet committed. */
   long NEXT_WINDOW = Long.MIN_VALUE;
 

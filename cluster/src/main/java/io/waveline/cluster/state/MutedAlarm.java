@@ -15,6 +15,17 @@ public record MutedAlarm(AlarmEvent alarm, String comment, long untilMs) {
   private static final String CAVEAT =
       "An operator closed an earlier alarm, and the link has not recovered since; the evidence is that alarm's.";
 
+  /** The end of a mute, in which the detector must get complete windows to see a recovery. */
+  private static final long OBSERVED_PERIOD_MS = 120_000;
+
+  /**
+   * Returns this mute, extended if its last two minutes overlap a time without complete windows.
+   */
+  MutedAlarm skipUnobservedTime(long startMs, long endMs) {
+    long remainingMs = Math.clamp(untilMs - startMs, 0, OBSERVED_PERIOD_MS);
+    return new MutedAlarm(alarm, comment, Math.max(untilMs, endMs + remainingMs));
+  }
+
   AlarmChange createRaise() {
     String caveat = Objects.requireNonNullElse(alarm.caveat(), "");
     return new AlarmChange(

@@ -16,6 +16,9 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.testing.ExpectedFailure;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +121,42 @@ class ClusterStateTest {
         .containsExactly(tuple("a", 3L, false));
     apply(createCommit(1, 4, recover("a")));
     assertThat(state.getOpenAlarms()).isEmpty();
+  }
+
+  @Test
+  void endsAMuteOnlyAfterTwoMinutesOfCompleteWindows() {
+    apply(createCommit(1, 0, raise("a"), raise("b")));
+    apply(new Command.ActivateAnalysis(5));
+    apply(new Command.StartAttempt(2, new byte[0]));
+    apply(new Command.SupersedeAlarm("a", 1, "still faulty", 1, 600_000, 1));
+    apply(new Command.SupersedeAlarm("b", 1, "replaced", 1, 600_000, 1));
+    assertThat(apply(new Command.CommitGap(2, getWindowMs(1), getWindowMs(200), 1))).isTrue();
+    apply(createCommit(2, 200, WindowLine.Status.INCOMPLETE));
+    for (int window = 201; window < 224; window++) {
+      apply(createCommit(2, window));
+    }
+    assertThat(state.getOpenAlarms()).isEmpty();
+
+    apply(createCommit(2, 224, recover("b")));
+
+    assertThat(state.getOpenAlarms()).extracting(AlarmEvent::link).containsExactly("a");
+  }
+
+  @Test
+  void recognizesABackupOfAnotherHistory() throws IOException {
+    apply(createCommit(1, 0));
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    Backup.writeArchive(state.encodeSnapshot(), _ -> new byte[0], output);
+    byte[] archive = output.toByteArray();
+    apply(createCommit(1, 1));
+    assertThat(Backup.hasOtherHistory(new ByteArrayInputStream(archive), state)).isFalse();
+
+    state.restoreSnapshot(new ClusterState().encodeSnapshot());
+    startFirstAttempt();
+    assertThat(apply(createCommit(1, 9))).isTrue();
+
+    assertThat(Backup.hasOtherHistory(new ByteArrayInputStream(archive), state)).isTrue();
+    assertThat(Backup.hasOtherHistory(new ByteArrayInputStream(archive, 0, 50), state)).isFalse();
   }
 
   @Test

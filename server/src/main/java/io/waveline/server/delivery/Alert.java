@@ -47,9 +47,14 @@ record Alert(
   private static final List<String> ANNOTATED_FIELDS =
       List.of("symptom", "safe_to_drain", "drain_reason", "reason");
 
-  static Alert of(FeedEvent event, Description description, String clusterId, Instant now) {
+  /**
+   * Only an event that {@code isOpen} fires, so that a receiver that catches up pages for no closed
+   * one.
+   */
+  static Alert of(
+      FeedEvent event, boolean isOpen, Description description, String clusterId, Instant now) {
     boolean isRaised = event.type() == AlarmEvent.Type.RAISED;
-    Instant latest = isRaised ? now : now.minus(CLOCK_MARGIN);
+    Instant latest = isOpen ? now : now.minus(CLOCK_MARGIN);
     Instant published =
         Instant.ofEpochMilli(
             Math.min(Objects.requireNonNull(event.publishedMs()), latest.toEpochMilli()));
@@ -57,7 +62,7 @@ record Alert(
         createLabels(event, clusterId),
         createAnnotations(event, description),
         isRaised ? published.toString() : null,
-        (isRaised ? now.plus(FIRING_DURATION) : published).toString(),
+        (isOpen ? now.plus(FIRING_DURATION) : published).toString(),
         description.url());
   }
 

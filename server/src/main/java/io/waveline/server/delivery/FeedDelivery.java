@@ -15,6 +15,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -170,11 +172,22 @@ public final class FeedDelivery implements Closeable {
       throws IOException, InterruptedException {
     EventViews views = new EventViews(node.loadTopology(), receiver.getConsoleUrl());
     if (receiver.isAlertmanager()) {
+      Set<Long> openOffsets =
+          node.query(analyzer -> feed.getOpenEvents(analyzer.getState())).stream()
+              .map(event -> Objects.requireNonNull(event.offset()))
+              .collect(Collectors.toSet());
       Instant now = Instant.now();
       receiver.post(
           client,
           events.stream()
-              .map(event -> Alert.of(event, views.describeEvent(event), clusterId, now))
+              .map(
+                  event ->
+                      Alert.of(
+                          event,
+                          openOffsets.contains(event.offset()),
+                          views.describeEvent(event),
+                          clusterId,
+                          now))
               .toList());
     } else {
       List<?> described = events.stream().map(views::toDescribedJson).toList();

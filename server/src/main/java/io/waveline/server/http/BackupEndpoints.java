@@ -4,6 +4,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
+import io.waveline.cluster.state.Command;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.server.NodeAccess;
@@ -23,6 +24,7 @@ final class BackupEndpoints {
   }
 
   private void sendState(Context context) {
+    node.commit(Command.createBarrier());
     byte[] snapshot = node.query(analyzer -> analyzer.getState().encodeSnapshot());
     context.contentType(ContentType.OCTET_STREAM).result(snapshot);
   }
