@@ -162,6 +162,42 @@ public final class Checker {
     }
   }
 
+  @Command(
+      name = "relay-pair",
+      description =
+          "Starts three nodes and two relays on loopback, and compares acknowledged with counted records.")
+  int checkRelayPair(
+      @Mixin RunOptions options,
+      @Option(
+              names = "--base-port",
+              defaultValue = "7400",
+              paramLabel = "P",
+              description = "The processes use P to P+10.")
+          int basePort)
+      throws IOException, InterruptedException {
+    if (options.wavelineCommand.isEmpty() || options.workload.regionCount != 1) {
+      throw new IllegalArgumentException("'relay-pair' needs --waveline and one region");
+    }
+    WavelineCommand waveline = new WavelineCommand(options.wavelineCommand);
+    Path directory = options.outputDirectory;
+    try (LocalCluster cluster =
+            new LocalCluster(
+                waveline,
+                options.workload.createFabric(),
+                directory.resolve("cluster"),
+                3,
+                basePort);
+        LocalRelay first =
+            new LocalRelay(waveline, cluster.urls, directory.resolve("relay-0"), basePort + 9);
+        LocalRelay second =
+            new LocalRelay(waveline, cluster.urls, directory.resolve("relay-1"), basePort + 10);
+        PrintWriter log = openLog(options);
+        RelayPairCheck check =
+            new RelayPairCheck(options, cluster, List.of(first, second), createEventLog(log))) {
+      return check.checkCluster();
+    }
+  }
+
   private static InetSocketAddress parseAddress(String text) {
     URI uri = URI.create("//" + text);
     if (uri.getHost() == null || uri.getPort() < 0) {

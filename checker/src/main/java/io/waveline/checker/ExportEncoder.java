@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Encodes an export as an IPFIX datagram, and as that datagram's normalized message. */
+/** Encodes an export as an IPFIX datagram, as that datagram's normalized message, or as sFlow. */
 final class ExportEncoder {
   static final short SOURCE_PORT = 23_999;
   private static final int DOMAIN = 1;
@@ -29,15 +29,21 @@ final class ExportEncoder {
   private ExportEncoder() {}
 
   static byte[] encodeDatagram(Export export) {
-    int templateSetBytes = 8 + 2 * TEMPLATE.length;
+    return encodeDatagram(export, true);
+  }
+
+  static byte[] encodeDatagram(Export export, boolean hasTemplate) {
+    int templateSetBytes = hasTemplate ? 8 + 2 * TEMPLATE.length : 0;
     int dataSetBytes = 4 + RECORD_BYTES * export.flows().size();
     ByteBuffer out = ByteBuffer.allocate(16 + templateSetBytes + dataSetBytes);
     out.putShort((short) 10).putShort((short) out.capacity());
     out.putInt((int) (export.timeMs() / 1000)).putInt(export.sequence()).putInt(DOMAIN);
-    out.putShort((short) 2).putShort((short) templateSetBytes);
-    out.putShort(TEMPLATE_ID).putShort((short) (TEMPLATE.length / 2));
-    for (short value : TEMPLATE) {
-      out.putShort(value);
+    if (hasTemplate) {
+      out.putShort((short) 2).putShort((short) templateSetBytes);
+      out.putShort(TEMPLATE_ID).putShort((short) (TEMPLATE.length / 2));
+      for (short value : TEMPLATE) {
+        out.putShort(value);
+      }
     }
     out.putShort(TEMPLATE_ID).putShort((short) dataSetBytes);
     for (Flow flow : export.flows()) {
@@ -47,6 +53,24 @@ final class ExportEncoder {
       out.put(TCP).put(TCP_FLAGS).putInt(flow.octets()).putInt(flow.packets());
       out.putLong(flow.startMs()).putLong(flow.endMs());
       out.putShort((short) flow.ingress()).putShort((short) flow.egress());
+    }
+    return out.array();
+  }
+
+  /** Encodes each flow as a flow sample with one record of sampled IPv4 fields. */
+  static byte[] encodeSflowDatagram(Export export, int sequence, int uptimeMs) {
+    ByteBuffer out = ByteBuffer.allocate(28 + 80 * export.flows().size());
+    out.putInt(5).putInt(1).putInt(Fabric.getRackAddress(export.rack())).putInt(0);
+    out.putInt(sequence).putInt(uptimeMs).putInt(export.flows().size());
+    int sampleSequence = export.sequence();
+    for (Flow flow : export.flows()) {
+      sampleSequence++;
+      out.putInt(1).putInt(72).putInt(sampleSequence).putInt(0).putInt(1).putInt(sampleSequence);
+      out.putInt(0).putInt(flow.ingress()).putInt(flow.egress()).putInt(1);
+      out.putInt(3).putInt(32).putInt(1_500).putInt(TCP);
+      out.putInt(Fabric.getHostAddress(flow.source()))
+          .putInt(Fabric.getHostAddress(flow.destination()));
+      out.putInt(flow.sourcePort()).putInt(flow.port()).putInt(TCP_FLAGS).putInt(0);
     }
     return out.array();
   }

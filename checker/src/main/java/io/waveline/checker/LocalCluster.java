@@ -69,11 +69,14 @@ final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     for (int node : nodes) {
       if (isRunning(node)) {
-        new ProcessBuilder("bash", "-c", "kill -" + signal + " " + processes.get(node).pid())
-            .start()
-            .waitFor();
+        signalProcess(signal, processes.get(node));
       }
     }
+  }
+
+  static void signalProcess(String signal, ProcessHandle process)
+      throws IOException, InterruptedException {
+    new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid()).start().waitFor();
   }
 
   @Override

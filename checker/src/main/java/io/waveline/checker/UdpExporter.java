@@ -67,13 +67,17 @@ final class UdpExporter implements AutoCloseable {
       int index = firstIndex + messageIndexes[position];
       if (!workload.isWithheld(windowMs, index)) {
         byte[] datagram = ExportEncoder.encodeDatagram(workload.generateExport(windowMs, index));
-        for (InetSocketAddress relay : relays) {
-          openChannel(workload.getRack(index)).send(ByteBuffer.wrap(datagram), relay);
-        }
+        sendDatagram(workload.getRack(index), datagram, relays);
         recordCount += workload.getRecordCount(index);
       }
     }
     return new SentSecond(timeMs, recordCount, System.currentTimeMillis() - timeMs);
+  }
+
+  void sendDatagram(int rack, byte[] datagram, List<InetSocketAddress> targets) throws IOException {
+    for (InetSocketAddress target : targets) {
+      openChannel(rack).send(ByteBuffer.wrap(datagram), target);
+    }
   }
 
   /** Returns the rack's socket, which stays open from the first call on. */

@@ -40,8 +40,8 @@ final class PipelineCluster {
   private static final RouteBatch ROUTES =
       RouteBatch.of(TestFabric.createRoutes(getWindowStartMs(-100)), getWindowStartMs(10_000_000));
 
-  final Simulation simulation = new Simulation(1);
-  final FailingSteps failingSteps = new FailingSteps(simulation);
+  final Simulation simulation;
+  final FailingSteps failingSteps;
 
   /** Applies to the nodes that are started afterwards. */
   boolean erasureCoding;
@@ -63,6 +63,17 @@ final class PipelineCluster {
 
   /** Creates a cluster without routes. */
   PipelineCluster(int nodeCount, int zoneCount, long maxBufferedBytes, Retention retention) {
+    this(new Simulation(1), nodeCount, zoneCount, maxBufferedBytes, retention);
+  }
+
+  PipelineCluster(
+      Simulation simulation,
+      int nodeCount,
+      int zoneCount,
+      long maxBufferedBytes,
+      Retention retention) {
+    this.simulation = simulation;
+    failingSteps = new FailingSteps(simulation);
     this.members =
         new ArrayList<>(
             IntStream.range(0, nodeCount).mapToObj(id -> createMember(id, zoneCount)).toList());
@@ -190,7 +201,10 @@ final class PipelineCluster {
   void waitUntil(BooleanSupplier condition) {
     long deadlineMs = simulation.getNowMs() + 60_000;
     while (!condition.getAsBoolean()) {
-      assertThat(simulation.getNowMs()).as("time without the condition").isLessThan(deadlineMs);
+      // bin/simulate-cluster runs this without an assertion library.
+      if (simulation.getNowMs() >= deadlineMs) {
+        throw new AssertionError("time without the condition reached 60 s");
+      }
       simulation.runFor(50);
     }
   }

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Assertions;
 
 final class TestBackups {
   private TestBackups() {}
@@ -20,7 +19,14 @@ final class TestBackups {
         leader.getState().encodeSnapshot(),
         hash -> {
           List<byte[]> blobs = new ArrayList<>();
-          leader.getBlobs().fetch(hash, blobs::add, Assertions::fail);
+          leader
+              .getBlobs()
+              .fetch(
+                  hash,
+                  blobs::add,
+                  failure -> {
+                    throw new AssertionError(failure);
+                  });
           cluster.waitUntil(() -> !blobs.isEmpty());
           return blobs.getFirst();
         },

@@ -55,11 +55,11 @@ public final class TestFabric {
     return writer.finish();
   }
 
-  private static IpAddress getExporter(int rack) {
+  static IpAddress getExporter(int rack) {
     return IpAddress.ofIpv4(0x0a01_0000 + rack);
   }
 
-  private static IpAddress getHost(int rack) {
+  static IpAddress getHost(int rack) {
     return IpAddress.ofIpv4(0x0a00_0001 + (rack << 8));
   }
 

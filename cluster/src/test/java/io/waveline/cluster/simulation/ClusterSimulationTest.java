@@ -3,6 +3,7 @@ package io.waveline.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.cluster.pipeline.RelayPairRun;
 import io.waveline.cluster.simulation.ClusterRun.Options;
 import io.waveline.cluster.simulation.ClusterRun.Result;
 import java.io.IOException;
@@ -21,6 +22,20 @@ class ClusterSimulationTest {
   void keepsPromisesUnderRandomFaults(long seed) {
     Result result = ClusterRun.runSeed(seed, Options.DEFAULT, _ -> {});
     assertThat(result.comparedWindowCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void countsWhatARelayPairIsAcknowledgedThroughAGapAndARestore(long seed) throws IOException {
+    RelayPairRun.Result result = RelayPairRun.runSeed(seed);
+    assertThat(
+            List.of(
+                result.gapWindowCount(),
+                result.delayedCopyCount(),
+                result.undecodedCopyCount(),
+                result.lateCount()))
+        .as("%s", result)
+        .doesNotContain(0L);
   }
 
   @Test

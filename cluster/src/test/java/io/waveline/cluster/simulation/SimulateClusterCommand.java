@@ -1,5 +1,7 @@
 package io.waveline.cluster.simulation;
 
+import io.waveline.cluster.pipeline.RelayPairRun;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,6 +46,12 @@ public final class SimulateClusterCommand implements Callable<Integer> {
       description = "Delay each connection by up to this much, and let its handshake take 5 ms.")
   private long connectionDelayMs;
 
+  @Option(
+      names = "--relay-pair",
+      description =
+          "Instead, send sFlow and IPFIX through two relays, with an idle gap and a restore.")
+  private boolean isRelayPair;
+
   @Option(names = "--threads", description = "Seeds to run at once. Default: one for each core.")
   private int threadCount = Runtime.getRuntime().availableProcessors();
 
@@ -51,6 +59,8 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   private int maxFailureCount = 20;
 
   private final List<ClusterRun.Result> results = Collections.synchronizedList(new ArrayList<>());
+  private final List<RelayPairRun.Result> pairResults =
+      Collections.synchronizedList(new ArrayList<>());
   private final AtomicInteger failureCount = new AtomicInteger();
 
   public static void main(String[] arguments) {
@@ -58,11 +68,14 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     ClusterRun.Options options =
         new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs);
     if (lastSeed == null) {
-      System.out.println(ClusterRun.runSeed(firstSeed, options, System.out::println));
+      System.out.println(
+          isRelayPair
+              ? RelayPairRun.runSeed(firstSeed)
+              : ClusterRun.runSeed(firstSeed, options, System.out::println));
       return 0;
     }
     long startNs = System.nanoTime();
@@ -81,8 +94,12 @@ public final class SimulateClusterCommand implements Callable<Integer> {
       return;
     }
     try {
-      results.add(ClusterRun.runSeed(seed, options, _ -> {}));
-    } catch (RuntimeException | AssertionError failure) {
+      if (isRelayPair) {
+        pairResults.add(RelayPairRun.runSeed(seed));
+      } else {
+        results.add(ClusterRun.runSeed(seed, options, _ -> {}));
+      }
+    } catch (IOException | RuntimeException | AssertionError failure) {
       failureCount.incrementAndGet();
       Throwable cause = failure.getCause() == null ? failure : failure.getCause();
       System.out.printf(
@@ -93,7 +110,11 @@ public final class SimulateClusterCommand implements Callable<Integer> {
 
   private void printSummary(double seconds) {
     System.out.printf(
-        "%d passed, %d failed in %.0f s%n", results.size(), failureCount.get(), seconds);
+        "%d passed, %d failed in %.0f s%n",
+        results.size() + pairResults.size(), failureCount.get(), seconds);
+    if (isRelayPair) {
+      return;
+    }
     Map<FaultKind, Integer> faultCounts = new EnumMap<>(FaultKind.class);
     results.forEach(
         result ->
