@@ -10,3 +10,4 @@ An independent model listed these after reading the manual. Each was examined an
 | cluster 19 | SIGKILL, power loss and a full spool lose datagrams | Nothing had acknowledged them, and no sync could save those in the socket. A pair of relays covers all three |
 | cluster 19 | A switch that numbers or packs separately for each relay counts twice | Its messages differ, and are each counted once. Records have no identity, so equal ones can be two flows or samples. Such a switch needs a replicator. The clock of an sFlow relay is now checked (future-sflow.md) |
 | cluster 10 | A step that fails four times loses its window, and later the checkpoint | The step is deterministic, so the alternative is never to publish again. Nothing of the window is acknowledged, the line has `failure`, and every node agrees. Kills no longer count (w14-kills-during-a-step.md) |
+| relay clock | `clock_error_ms` is 0 if the clock was wrong from the start | It is defined as the part of a step that is not followed. An offset that costs IPFIX or NetFlow messages is reported with their refusal |

@@ -43,6 +43,11 @@ public final class Relay implements Closeable {
   private static final String PLACEMENT_FILE = "placement";
   private static final String EXPORTERS_FILE = "exporters";
   private static final String SENDER_ID_FILE = "sender-id";
+
+  /** Has a checksum, unlike a chunk's version. Its own format must never change. */
+  private static final String SPOOL_VERSION_FILE = "spool-version";
+
+  private static final byte[] SPOOL_VERSION = {SpoolChunk.VERSION};
   private static final String STATUS_FILE = "status.json";
   private static final long MAINTENANCE_INTERVAL_MS = 1_000;
   private static final long LATE_WARNING_INTERVAL_US = 600_000_000;
@@ -105,6 +110,7 @@ public final class Relay implements Closeable {
   private final ProgressTimers progress = new ProgressTimers(System.nanoTime() / 1_000_000);
   private long savedSenderId;
   private byte @Nullable [] savedTemplates;
+  private boolean isSpoolVersionSaved;
   private boolean isMaintenanceFailing;
 
   /**
@@ -141,7 +147,10 @@ public final class Relay implements Closeable {
       throws IOException {
     this.disk = disk;
     this.lockFile = lockFile;
-    spool = new Spool(disk, config.resolveSpoolBytes());
+    byte[] spoolVersion = StateFiles.read(disk, SPOOL_VERSION_FILE);
+    isSpoolVersionSaved = Arrays.equals(spoolVersion, SPOOL_VERSION);
+    boolean isDiskCorrupt = spoolVersion == null && disk.exists(SPOOL_VERSION_FILE);
+    spool = new Spool(disk, config.resolveSpoolBytes(), !isSpoolVersionSaved && !isDiskCorrupt);
     intake =
         new Intake(
             config.resolveAdmissionSettings(),
@@ -358,6 +367,10 @@ public final class Relay implements Closeable {
   }
 
   private void saveState() throws IOException {
+    if (!isSpoolVersionSaved) {
+      StateFiles.write(disk, SPOOL_VERSION_FILE, SPOOL_VERSION);
+      isSpoolVersionSaved = true;
+    }
     // Until this sender has reached the cluster, the previous one is still the one to replace.
     BlockingSender sender = forwarder.getSender();
     long senderId = sender.getSender().getSenderId();

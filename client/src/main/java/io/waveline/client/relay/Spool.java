@@ -2,6 +2,7 @@ package io.waveline.client.relay;
 
 import io.waveline.client.protocol.Frame;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.Windows;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -9,6 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +68,9 @@ final class Spool {
   /** Precede {@link #memoryChunks}; retained until they are resolved or written. */
   private final Deque<SpoolChunk> readMemoryChunks = new ArrayDeque<>();
 
+  /** By the window of their last message: read chunks that only the sender still has. */
+  private final NavigableMap<Long, Long> evictedBytesByWindow = new TreeMap<>();
+
   private final List<Disk.File> sealedHandles = new ArrayList<>();
   private @Nullable OpenFile output;
   private long nextFileNumber;
@@ -77,12 +83,19 @@ final class Spool {
   private boolean isReaderStopped;
 
   Spool(Disk disk, long maxBytes) throws IOException {
+    this(disk, maxBytes, true);
+  }
+
+  /** Unless {@code mayBeNewer}, a file of an unknown version is skipped as damaged. */
+  Spool(Disk disk, long maxBytes, boolean mayBeNewer) throws IOException {
     this.disk = disk;
     this.maxBytes = maxBytes;
     for (String name : disk.list(DIRECTORY)) {
       if (FILE_NAME.matcher(name).matches()) {
         String path = DIRECTORY + "/" + name;
-        requireKnownVersion(path);
+        if (mayBeNewer) {
+          requireKnownVersion(path);
+        }
         unreadFiles.add(new SpoolFile(path, disk.getSize(path)));
         diskBytes += unreadFiles.getLast().size;
         nextFileNumber = Long.parseLong(name) + 1;
@@ -97,7 +110,8 @@ final class Spool {
     writeMemoryChunks();
     while (memoryBytes > MAX_MEMORY_BYTES) {
       if (!readMemoryChunks.isEmpty()) {
-        releaseChunk(readMemoryChunks.removeFirst());
+        SpoolChunk oldest = readMemoryChunks.removeFirst();
+        recordEviction(oldest.getLastExportTimeMs(), releaseChunk(oldest));
       } else if (isWriteTimedOut && awaitReaderOrDisk()) {
         writeMemoryChunks();
       } else {
@@ -187,6 +201,7 @@ final class Spool {
 
   /** Deletes the files that were read and hold only messages from before {@code resolvedMs}. */
   synchronized void deleteResolvedFiles(long resolvedMs) throws IOException {
+    evictedBytesByWindow.headMap(resolvedMs).clear();
     while (!readMemoryChunks.isEmpty()
         && readMemoryChunks.getFirst().getLastExportTimeMs() < resolvedMs) {
       releaseChunk(readMemoryChunks.removeFirst());
@@ -231,6 +246,12 @@ final class Spool {
       writeMemoryChunks();
       while (isWriteTimedOut && memoryBytes > 0 && awaitReaderOrDisk()) {
         writeMemoryChunks();
+      }
+      long evictedBytes = evictedBytesByWindow.values().stream().mapToLong(Long::longValue).sum();
+      evictedBytesByWindow.clear();
+      if (evictedBytes > 0) {
+        LOGGER.warn("dropping {} unacknowledged bytes that exceeded the spool", evictedBytes);
+        droppedBytes += evictedBytes;
       }
       if (memoryBytes > 0) {
         LOGGER.warn("dropping {} bytes that the spool's disk does not accept", memoryBytes);
@@ -283,7 +304,10 @@ final class Spool {
         sealOutput();
       }
       while (diskBytes + length > maxBytes && diskBytes > 0) {
-        deleteOldestFile(readFiles.isEmpty() ? unreadFiles : readFiles);
+        Deque<SpoolFile> files = readFiles.isEmpty() ? unreadFiles : readFiles;
+        SpoolFile oldest = files.getFirst();
+        deleteOldestFile(files);
+        recordEviction(oldest.lastExportTimeMs, oldest.readPosition);
       }
       OpenFile target = output != null ? output : openOutput();
       long position = target.file().size;
@@ -307,6 +331,12 @@ final class Spool {
       }
     }
     return !isWriteFailing;
+  }
+
+  private void recordEviction(long lastExportTimeMs, long byteCount) {
+    if (lastExportTimeMs != Frame.NO_TIME) {
+      evictedBytesByWindow.merge(Windows.getStartMs(lastExportTimeMs), byteCount, Long::sum);
+    }
   }
 
   private OpenFile openOutput() throws IOException {

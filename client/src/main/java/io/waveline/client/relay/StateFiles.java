@@ -24,13 +24,16 @@ final class StateFiles {
     disk.writeAtomically(path, header.toByteArray(), content);
   }
 
-  /** Returns null if the file is absent or corrupt, and refuses an unknown version. */
+  /**
+   * Returns null if the file is absent or corrupt. No hash covers the version byte, so any other is
+   * damage.
+   */
   static byte @Nullable [] read(Disk disk, String path) throws IOException {
     if (!disk.exists(path)) {
       return null;
     }
     byte[] data = disk.readAll(path);
-    if (data.length >= HEADER_BYTES && data[0] != 0) {
+    if (data.length >= HEADER_BYTES && data[0] == VERSION) {
       ContentHash expected =
           ContentHash.readFrom(new BinaryReader(data).requireVersion(path, VERSION));
       byte[] content = Arrays.copyOfRange(data, HEADER_BYTES, data.length);

@@ -26,10 +26,12 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -237,6 +239,21 @@ class RelayTest {
 
     assertThat(clusterRuntime.call(() -> cluster.receivedBatchCount > 0))
         .isEqualTo(expectsDelivery);
+  }
+
+  @Test
+  void startsAlthoughTheBeginningOfEveryFileIsCorrupt() throws Exception {
+    spoolRecords();
+    try (Stream<Path> paths = Files.walk(directory.resolve("relay"))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        Files.writeString(file, "x".repeat(512), StandardOpenOption.WRITE);
+      }
+    }
+
+    try (Relay relay = startRelay("relay")) {
+      waitUntil(() -> relay.getStatus().droppedSpoolBytes() > 0);
+      assertThat(relay.getStatus().droppedSpoolBytes()).isGreaterThanOrEqualTo(512);
+    }
   }
 
   @Test

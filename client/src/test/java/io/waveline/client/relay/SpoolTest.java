@@ -16,6 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpoolTest {
   private static final int CHUNK_BYTES = 1_000;
@@ -75,6 +77,23 @@ class SpoolTest {
         .isBetween(MAX_BYTES * 9L / 10, (long) MAX_BYTES);
     assertThat(readWatermarks(spool))
         .isEqualTo(listRange(spool.getDroppedBytes() / CHUNK_BYTES, 300));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsForwardedChunksBeyondItsBoundAsDroppedIfUnresolvedAtClose(boolean isResolved)
+      throws IOException {
+    Spool spool = new Spool(disk, MAX_BYTES);
+    for (int timeMs = 0; timeMs < 300; timeMs++) {
+      appendChunks(spool, timeMs, timeMs + 1);
+      assertThat(readWatermarks(spool)).hasSize(1);
+    }
+    spool.deleteResolvedFiles(isResolved ? 300 : 0);
+
+    spool.close();
+
+    assertThat(spool.getDroppedBytes())
+        .isEqualTo(isResolved ? 0 : 300 * CHUNK_BYTES - spool.getSizeBytes());
   }
 
   @Test

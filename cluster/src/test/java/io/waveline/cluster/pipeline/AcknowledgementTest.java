@@ -11,6 +11,7 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import java.util.List;
@@ -124,10 +125,31 @@ class AcknowledgementTest {
                 .equals(firstExporters));
     IntStream.range(0, 3).forEach(id -> large.getMachine(id).kill());
 
+    large.simulation.getNetwork().resetConnections("relay");
+    large.simulation.runFor(15_000);
     large.simulation.getNetwork().heal();
     large.waitUntil(sender::isResolved);
 
     assertThat(sender.getOutcomeCounts()).isEqualTo(Map.of(ACKED, 2 * TestFabric.RACK_COUNT));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "regrouped-batch", message = "outcomes of regrouped repeats")
+  void acknowledgesRegroupedRepeatsWithoutAnyIndex() {
+    PipelineCluster large = new PipelineCluster(7);
+    TestSender sender = large.startSender();
+    sender.sendWindows(0, 1);
+    large.waitUntil(sender::isResolved);
+    IntStream.range(0, 3).forEach(id -> large.getMachine(id).kill());
+
+    IntStream.range(0, TestFabric.RACK_COUNT / 2)
+        .forEach(index -> sender.addMessage(2 * index, 0, 4));
+    sender.advanceWatermark(1);
+    large.simulation.runFor(30_000);
+
+    assertThat(sender.getOutcomeCounts())
+        .as("outcomes of regrouped repeats")
+        .isEqualTo(Map.of(ACKED, TestFabric.RACK_COUNT * 3 / 2));
   }
 
   @Test

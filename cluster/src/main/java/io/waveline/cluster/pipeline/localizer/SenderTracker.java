@@ -52,6 +52,7 @@ public final class SenderTracker {
     List<Integer> unreachableNodeIndexes = List.of();
     int nearestNodeIndex = Frame.NO_NODE;
     boolean drained;
+    boolean isIdle;
     boolean expired;
     boolean left;
     long silenceMs;
@@ -153,6 +154,7 @@ public final class SenderTracker {
       sender.firstWindowMs = Windows.getStartMs(heartbeat.firstWindowMs());
     }
     sender.watermarkMs = Math.max(sender.watermarkMs, heartbeat.watermarkMs());
+    sender.isIdle = sender.drained && sender.watermarkMs <= openWindowMs;
     if (sender.watermarkMs > sender.highestWatermarkMs) {
       // Just after its expiry, a sender that is far behind is still near the open window.
       long marginMs = sender.expired && isFarBehind(sender) ? STALL_TIMEOUT_MS : 0;
@@ -229,7 +231,8 @@ public final class SenderTracker {
 
   /** Records {@code elapsedMs} in which the cluster could accept data. */
   void advanceGracePeriods(long elapsedMs) {
-    if (senders.values().stream().anyMatch(Sender::isLive)) {
+    // A drained sender that is not past the open window waits for nobody.
+    if (senders.values().stream().anyMatch(sender -> sender.isLive() && !sender.isIdle)) {
       senders.values().forEach(sender -> sender.usedGraceMs += elapsedMs);
     }
   }

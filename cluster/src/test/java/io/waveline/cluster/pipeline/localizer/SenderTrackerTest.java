@@ -54,6 +54,29 @@ class SenderTrackerTest {
   }
 
   @Test
+  void idleSenderUsesNoGracePeriodOfSendersThatAreCutOffTogether() {
+    for (int second = 0; second < 44; second++) {
+      sendHeartbeat(3, 0, SenderState.DRAINED);
+      if (second >= 40) {
+        sendHeartbeat(1, 35_000, SenderState.ACTIVE);
+      }
+      passSecond();
+    }
+
+    assertThat(tracker.listRegisteredIds()).contains("2");
+  }
+
+  @Test
+  void expiresSilentSenderThatHoldsBackTheWindowsOfADrainedOne() {
+    for (long elapsedMs = 0; elapsedMs < SenderTracker.GRACE_PERIOD_MS; elapsedMs += 1_000) {
+      sendHeartbeat(1, 5_000, SenderState.DRAINED);
+      passSecond();
+    }
+
+    assertThat(tracker.listRegisteredIds()).containsExactly("1");
+  }
+
+  @Test
   void expiresStalledSenderAcrossAttemptsUntilItsWatermarkAdvances() {
     for (long elapsedMs = 0; elapsedMs < SenderTracker.STALL_TIMEOUT_MS; elapsedMs += 1_000) {
       sendHeartbeat(1, 10_000, SenderState.ACTIVE);
