@@ -239,6 +239,7 @@ public final class Detector {
                   model,
                   state.baselines(),
                   state.peers(),
+                  countQuery.hostOffsets(),
                   countQuery.maskedLinks(),
                   countQuery.watchedLinks(),
                   localCoverage,
@@ -346,8 +347,13 @@ public final class Detector {
     }
     if (state.rates().getAge() > 0 || scoredCount > 0 || window.histograms.isEmpty()) {
       LearnedWindow learned = inference.describeLearning(state.hosts());
-      learned.frozenLinks().or(lifecycle.getAdvisedLinks());
+      lifecycle.getAdvisedLinks().stream()
+          .filter(lifecycle::keepsBaseline)
+          .forEach(learned.frozenLinks()::set);
       learnLinks(observation, learned);
+      state
+          .watchlist()
+          .retainSlowHosts(state.references(), state.baselines(), lifecycle.getAdvisedLinks());
       if (isHealthy) {
         if (isWarmingUp()
             || healthyShare
@@ -382,6 +388,7 @@ public final class Detector {
     }
     BitSet restoredLinks = state.references().advanceWindow(context.topology(), learned);
     state.watchlist().restartCandidates(restoredLinks);
+    learned.offsetFalls().keySet().forEach(state.watchlist()::discardEvidence);
     frozenLinks.or(restoredLinks);
     state
         .hosts()

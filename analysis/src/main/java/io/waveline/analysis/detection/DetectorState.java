@@ -12,6 +12,7 @@ import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.RecentTraffic;
 import io.waveline.analysis.detection.baseline.ReferenceBaselines;
 import io.waveline.analysis.detection.baseline.RemovedBaselines;
+import io.waveline.analysis.detection.inference.SlowHosts;
 import io.waveline.analysis.detection.inference.SwitchEvidence;
 import io.waveline.analysis.detection.inference.Watchlist;
 import io.waveline.analysis.detection.lifecycle.Advisories;
@@ -42,10 +43,11 @@ record DetectorState(
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
   private static final Section RATES = new Section("fabric_rates", 1);
   private static final Section EXPORTS = new Section("export_profile", 2);
-  private static final Section WATCHLIST = new Section("watchlist", 2);
+  private static final Section WATCHLIST = new Section("watchlist", 3);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 1);
+  private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 1);
 
@@ -96,6 +98,8 @@ record DetectorState(
                 .orElseGet(() -> new StoppedLinks(new BitSet())));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
+    state.watchlist.slowHosts =
+        checkpoint.readSection(SLOW_HOSTS, SlowHosts::readFrom).orElseGet(SlowHosts::new);
     state.watchlist.advisories =
         checkpoint.readSection(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
     return previous.getContentHash().equals(topology.getContentHash())
@@ -111,6 +115,7 @@ record DetectorState(
 
     checkpoint.writeSection(OpenAlarms.SECTION, watchlist.listOpenAlarms()::writeTo);
     checkpoint.writeSection(ADVISORIES, watchlist.advisories::writeTo);
+    checkpoint.writeSection(SLOW_HOSTS, watchlist.slowHosts::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);

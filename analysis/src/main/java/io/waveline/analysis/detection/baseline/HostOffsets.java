@@ -40,6 +40,19 @@ public final class HostOffsets {
   /** By directed host link. */
   private final short[] offsets;
 
+  /**
+   * The offsets with which a host's sent and received flows are scored, in {@link LogThroughput}'s
+   * units.
+   */
+  public record Pair(int up, int down) {
+    /** Reads them from {@link CountQuery#hostOffsets}. */
+    public static Pair decodeOffsets(byte[] quantized, int link) {
+      return new Pair(
+          CountQuery.OFFSET_STEP * quantized[2 * link],
+          CountQuery.OFFSET_STEP * quantized[2 * link + 1]);
+    }
+  }
+
   public HostOffsets(int hostCount) {
     offsets = new short[2 * hostCount];
   }
@@ -169,6 +182,19 @@ public final class HostOffsets {
           (short)
               Math.max(offsets[index], other.offsets[index] - (int) (maxFall * UNITS_PER_OCTAVE));
     }
+  }
+
+  void lowerOffsets(int link, Pair fall) {
+    lowerOffset(2 * link, fall.up);
+    lowerOffset(2 * link + 1, fall.down);
+  }
+
+  private void lowerOffset(int directedLink, int fall) {
+    offsets[directedLink] =
+        (short)
+            Math.max(
+                MIN_OFFSET,
+                offsets[directedLink] - fall * UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE);
   }
 
   HostOffsets copyOffsets() {

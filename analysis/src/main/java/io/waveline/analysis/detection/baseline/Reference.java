@@ -113,7 +113,12 @@ final class Reference {
     double departure = computeDeparture(link, isBusy ? Severity.SEVERE : Severity.MILD, window);
     double offsetFall = window.hosts().computeFall(link, referenceOffsets);
     spreadingWindowCount = Math.max(0, spreadingWindowCount - 1);
-    if (detectEnd(link, window) && (departure >= MIN_RATE_LIMIT || offsetFall >= OFFSET_SLACK)) {
+    boolean hasEnded = detectEnd(link, window);
+    boolean hasDeparted = departure >= MIN_RATE_LIMIT || offsetFall >= OFFSET_SLACK;
+    // Only flows that fit the reference can end an advisory, so any doubt restores it.
+    if (window.hasLearnedAdvisory().test(link)
+        ? hasEnded || (settlingWindowCount == 0 && !hasDeparted)
+        : hasEnded && hasDeparted) {
       rateLimit = MIN_RATE_LIMIT;
       offsetLimit = MIN_OFFSET_LIMIT;
       restoreBaseline(link, window, referenceOffsets, 0);

@@ -51,6 +51,9 @@ public final class ReferenceBaselines {
             restoredLinks.set(link, reference.advanceWindow(link, window, offsets));
           }
         });
+    // While an offset crept down, the baseline would learn that most flows are outliers.
+    window.offsetFalls().forEach(window.hosts()::lowerOffsets);
+
     // The other links of the slow flows have learned them too, and would explain them.
     references.forEach(
         (link, reference) -> {
@@ -59,11 +62,27 @@ public final class ReferenceBaselines {
           }
         });
     departedLinks.or(window.frozenLinks());
+    references.keySet().stream()
+        .filter(window.hasLearnedAdvisory()::test)
+        .forEach(departedLinks::set);
     references
         .entrySet()
         .removeIf(
             entry -> !departedLinks.get(entry.getKey()) && entry.getValue().countIdleWindow());
     return restoredLinks;
+  }
+
+  /**
+   * Returns whether {@code link} has departed from an earlier baseline, or is too new to have one.
+   */
+  public boolean mayHaveDeparted(int link, LinkBaselines baselines) {
+    return references.containsKey(link) || baselines.getAge(link) <= REFERENCE_AGE;
+  }
+
+  /** Returns whether the baseline of {@code link} has, or is learning, an accepted change. */
+  public boolean hasAcceptedChange(int link) {
+    Reference reference = references.get(link);
+    return reference != null && reference.isAccepted();
   }
 
   /** Also lets the reference offsets follow hosts that are new or have become faster. */

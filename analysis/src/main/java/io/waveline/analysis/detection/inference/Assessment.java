@@ -6,13 +6,7 @@ import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
-import io.waveline.analysis.detection.attribution.causes.RepairEvidence;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
-import io.waveline.analysis.detection.attribution.model.Fit;
-import io.waveline.analysis.detection.attribution.model.FlowSelection;
-import io.waveline.analysis.detection.attribution.model.Harm;
-import io.waveline.analysis.detection.attribution.model.HostFactor;
-import io.waveline.analysis.detection.baseline.FabricRates;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.LocalCoverage;
@@ -29,13 +23,15 @@ import java.util.Optional;
  * @param isThinned whether only a part of the sample was fitted, or none of it
  * @param isCovered whether enough records of the exporters below the link were counted
  * @param revision the conclusion from packet deficits or port counters, which takes precedence
+ * @param slowdown of the host or its services, if that explains the flows better than a fault
  */
 record Assessment(
     WindowEvidence evidence,
     Optional<Attribution> attribution,
     boolean isThinned,
     boolean isCovered,
-    Optional<Conclusion> revision) {
+    Optional<Conclusion> revision,
+    Optional<HostSlowdown> slowdown) {
 
   /** In an episode's first windows, a cause wins only for want of evidence against it. */
   private static final int UNSETTLED_WINDOWS = 2;
@@ -56,7 +52,12 @@ record Assessment(
         attribution,
         isThinned,
         episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE,
+        Optional.empty(),
         Optional.empty());
+  }
+
+  Assessment withSlowdown(Optional<HostSlowdown> fitted) {
+    return new Assessment(evidence, attribution, isThinned, isCovered, revision, fitted);
   }
 
   Assessment addSwitchEvidence(SwitchEvidence switches, Observation observation) {
@@ -65,7 +66,8 @@ record Assessment(
         attribution,
         isThinned,
         isCovered,
-        SwitchAttribution.reviseConclusion(this, switches, observation));
+        SwitchAttribution.reviseConclusion(this, switches, observation),
+        slowdown);
   }
 
   Candidate getCandidate() {
@@ -81,23 +83,6 @@ record Assessment(
 
   boolean hasObjection(Category category) {
     return findObjection().filter(other -> other.comparison().category() == category).isPresent();
-  }
-
-  /**
-   * Returns whether a slow service wins, and the other ports refute {@code harm}. A slow host or a
-   * queue leaves no flows that could.
-   */
-  boolean refutesHarm(Harm harm) {
-    if (!isCovered || !hasObjection(Category.SERVICE)) {
-      return false;
-    }
-    Alternative service = findObjection().orElseThrow();
-    FlowSelection flows = attribution.orElseThrow().fault().flows();
-    return service.computeLogOdds() < 0
-        && RepairEvidence.isRepaired(
-            FlowSelection.selectAll(flows.model())
-                .filterFlows(flow -> flow.servicePort() != service.comparison().subject()),
-            harm);
   }
 
   /**
@@ -139,31 +124,18 @@ record Assessment(
         });
   }
 
-  /** Keeps the factor of a lasting uniform slowdown, if that fits better than any fault. */
-  void learnHostFactor() {
-    Episode episode = getCandidate().episode;
-    if (episode.hostFactor != null
-        || episode.windowCount < FabricRates.MEMORY_WINDOWS
-        || isThinned
-        || !hasObjection(Category.UNIFORM_SLOWDOWN)) {
-      return;
-    }
-    LinkFault fault = attribution.orElseThrow().fault();
-    Fit fit = fault.flows().fitMechanism(HostFactor.MECHANISM);
-    if (fit.computeLogPosterior() > fault.fit().computeLogPosterior()) {
-      episode.hostFactor = new HostFactor(fit.harm());
-    }
-  }
-
   private boolean isDisputed() {
     return findObjection().isEmpty() && getCandidate().episode.objectionCount > 0;
   }
 
+  /** A disputed delay of a host link can stay so for minutes, and gets an advisory meanwhile. */
   Conclusion createConclusion() {
     if (revision.isPresent()) {
       return revision.get();
     }
-    if (attribution.isEmpty() || !isCovered || isDisputed()) {
+    if (attribution.isEmpty()
+        || !isCovered
+        || (isDisputed() && !attribution.get().mayBeHostQueue())) {
       return Conclusion.UNDECIDED;
     }
     Conclusion.Kind kind =
@@ -180,7 +152,7 @@ record Assessment(
                       case CONGESTION, SERVICE, HOST -> Conclusion.Kind.OTHER_CAUSE;
                       case UNSPECIFIC -> Conclusion.Kind.UNDECIDED;
                     })
-            .orElse(Conclusion.Kind.LINK_FAULT);
+            .orElse(isDisputed() ? Conclusion.Kind.HOST_OR_LINK : Conclusion.Kind.LINK_FAULT);
     return new Conclusion(
         kind,
         hasObjection(Category.SILENT_HOST)

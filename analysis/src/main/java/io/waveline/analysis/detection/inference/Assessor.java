@@ -1,13 +1,18 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.attribution.Attribution;
+import io.waveline.analysis.detection.attribution.RepairEvidence;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.model.FlowModel;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.baseline.HostOffsets;
 import io.waveline.analysis.detection.inference.FitBudget.Prospect;
+import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.WindowEvidence;
+import io.waveline.analysis.detection.observation.LocalCoverage;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.Windows;
@@ -82,6 +87,7 @@ final class Assessor {
                 assessSuspect(
                     sampled,
                     Objects.requireNonNull(flowCounts.get(sampled.evidence.candidate.link)),
+                    watchlist.slowHosts,
                     observation))
         .forEach(assessment -> assessments.put(assessment.getCandidate().link, assessment));
     return evidences.stream()
@@ -95,14 +101,14 @@ final class Assessor {
         .toList();
   }
 
-  /** Attributes the slow flows of the open alarms whose turn it is in this window. */
-  static List<Assessment> reviewAlarms(
+  /** Tests the open alarms whose turn it is in this window for a repair behind another cause. */
+  static void reviewAlarms(
       List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
     long windowIndex = observation.context().startMs() / Windows.LENGTH_MS;
     NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
-    return observation
+    observation
         .parallelism()
-        .mapElements(
+        .forEachElement(
             evidences.stream()
                 .filter(
                     evidence ->
@@ -111,10 +117,21 @@ final class Assessor {
                             && (windowIndex + evidence.candidate.link) % REVIEW_INTERVAL_WINDOWS
                                 == 0)
                 .toList(),
-            evidence -> {
-              SampledSuspect sampled = sampleSuspect(evidence, queues, watchlist, observation);
-              return assessSuspect(sampled, sampled.flows.size(), observation);
-            });
+            evidence ->
+                reviewAlarm(sampleSuspect(evidence, queues, watchlist, observation), observation));
+  }
+
+  private static void reviewAlarm(SampledSuspect sampled, Observation observation) {
+    OpenAlarm alarm = Objects.requireNonNull(sampled.evidence.candidate.alarm);
+    FlowSelection flows = selectFlows(sampled.flows, sampled, observation);
+    Harm harm = alarm.getHarm();
+    if (harm == null) {
+      alarm.setHarmIfAbsent(Attribution.attributeCause(sampled.suspect, flows));
+    } else {
+      alarm.addReview(
+          sampled.evidence.candidate.episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE
+              && RepairEvidence.isRepaired(sampled.suspect, flows, harm));
+    }
   }
 
   private static SampledSuspect sampleSuspect(
@@ -134,7 +151,7 @@ final class Assessor {
   }
 
   private static Assessment assessSuspect(
-      SampledSuspect sampled, int flowCount, Observation observation) {
+      SampledSuspect sampled, int flowCount, SlowHosts slowHosts, Observation observation) {
     if (flowCount == 0 && !sampled.flows.isEmpty()) {
       return Assessment.create(sampled.evidence, Optional.empty(), true);
     }
@@ -143,29 +160,20 @@ final class Assessor {
             .mapToObj(
                 index -> sampled.flows.get((int) ((long) index * sampled.flows.size() / flowCount)))
             .toList();
-    Attribution attribution =
-        Attribution.attributeCause(sampled.suspect, selectFlows(flows, sampled, observation));
+    FlowSelection selection = selectFlows(flows, sampled, observation);
+    int link = sampled.evidence.candidate.link;
+    HostSlowdown.Result result =
+        sampled.suspect.isHostLink()
+            ? HostSlowdown.attributeCause(
+                sampled.suspect,
+                selection,
+                HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
+                slowHosts.findSlowdown(link))
+            : new HostSlowdown.Result(
+                Attribution.attributeCause(sampled.suspect, selection), Optional.empty());
     return Assessment.create(
-        sampled.evidence,
-        Optional.of(
-            attribution.isLinkFault()
-                ? attribution
-                : findFaultBesideSlowHost(flows, sampled, observation).orElse(attribution)),
-        flowCount < sampled.flows.size());
-  }
-
-  private static Optional<Attribution> findFaultBesideSlowHost(
-      List<LinkFlow> flows, SampledSuspect sampled, Observation observation) {
-    return Optional.ofNullable(sampled.evidence.candidate.episode.hostFactor)
-        .map(
-            factor ->
-                flows.stream()
-                    .map(flow -> factor.correctFlow(flow, observation.peers()::findDistribution))
-                    .toList())
-        .map(corrected -> selectFlows(corrected, sampled, observation))
-        .filter(FlowSelection::hasExcessOutliers)
-        .map(selection -> Attribution.attributeCause(sampled.suspect, selection))
-        .filter(Attribution::isLinkFault);
+            sampled.evidence, Optional.of(result.attribution()), flowCount < sampled.flows.size())
+        .withSlowdown(result.slowdown());
   }
 
   private static FlowSelection selectFlows(

@@ -4,14 +4,12 @@ import static io.waveline.analysis.detection.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.attribution.model.Harm;
-import io.waveline.analysis.detection.attribution.model.HostFactor;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A candidate's counts since its evidence began, by channel and severity band. */
 public final class Episode {
@@ -63,9 +61,6 @@ public final class Episode {
 
   /** Whether another cause fitted the flows' durations better in the latest attribution. */
   boolean isObjected;
-
-  /** Set once a uniform slowdown has lasted as long as a baseline can otherwise be frozen. */
-  @Nullable HostFactor hostFactor;
 
   /** The start of the latest window that lacked records which could show the link's load. */
   long lastUncoveredMs = NO_TIME;
@@ -161,10 +156,6 @@ public final class Episode {
     loads.forEach(load -> Codecs.writeFloats(writer, load.sums));
 
     Codecs.writeFloats(writer, counts);
-    writer.writeBoolean(hostFactor != null);
-    if (hostFactor != null) {
-      hostFactor.harm().writeTo(writer);
-    }
   }
 
   static Episode readFrom(BinaryReader reader, int version) {
@@ -184,8 +175,9 @@ public final class Episode {
     episode.loads.forEach(load -> Codecs.readFloats(reader, load.sums));
 
     Codecs.readFloats(reader, episode.counts);
-    if (version > 1 && reader.readBoolean()) {
-      episode.hostFactor = new HostFactor(Harm.readFrom(reader));
+    if (version == 2 && reader.readBoolean()) {
+      // The factor of a slow host, which is fitted again.
+      Harm.readFrom(reader);
     }
     return episode;
   }

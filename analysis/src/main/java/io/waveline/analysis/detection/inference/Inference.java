@@ -1,15 +1,16 @@
 package io.waveline.analysis.detection.inference;
 
-import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.baseline.FabricRates;
 import io.waveline.analysis.detection.baseline.HostOffsets;
 import io.waveline.analysis.detection.baseline.LearnedWindow;
 import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.Screen;
+import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.lifecycle.Lifecycle;
-import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.Explainer;
 import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
@@ -18,12 +19,13 @@ import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
+import io.waveline.analysis.detection.scoring.LogThroughput;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +53,9 @@ public final class Inference {
   /** A score that is still below the threshold after this many frozen windows is model error. */
   private static final int MAX_UNDECIDED_WINDOWS = 30;
 
+  /** An accepted slowdown of less than half an octave is learned at the usual rate. */
+  private static final int MIN_OFFSET_FALL = LogThroughput.UNITS_PER_OCTAVE / 2;
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Siblings siblings;
@@ -61,6 +66,7 @@ public final class Inference {
   private final BitSet changedLinks = new BitSet();
   private final BitSet acceptedLinks = new BitSet();
   private final BitSet tiedLinks = new BitSet();
+  private final Map<Integer, HostOffsets.Pair> offsetFalls = new HashMap<>();
 
   public Inference(
       Watchlist watchlist,
@@ -91,13 +97,14 @@ public final class Inference {
     observation.parallelism().forEachElement(evidences, this::accumulateEvidence);
     evidences.forEach(this::advanceLifecycle);
     SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation);
-    Assessor.reviewAlarms(evidences, watchlist, observation).forEach(Inference::applyReview);
+    Assessor.reviewAlarms(evidences, watchlist, observation);
     assessments = Assessor.assessCandidates(evidences, watchlist, observation);
 
     assessments.forEach(this::applyAssessment);
     evidences.forEach(this::freezeCrossedLinks);
     evidences.forEach(this::markTiedLinks);
     evidences.forEach(this::retainOrDismiss);
+    assessments.forEach(this::acceptSlowHost);
   }
 
   /** Returns what the baselines and the offsets of {@code hosts} may learn from this window. */
@@ -115,7 +122,9 @@ public final class Inference {
         frozenLinks,
         changedLinks,
         acceptedLinks,
-        lifecycle::isImpaired,
+        offsetFalls,
+        lifecycle::keepsBaseline,
+        watchlist.slowHosts::hasLearnedAdvisory,
         this::isBusy,
         link ->
             Stream.ofNullable(evidenceByLink.get(link))
@@ -156,15 +165,6 @@ public final class Inference {
     if (isObsolete || isNewHost || detectEndOfLoad(candidate)) {
       candidate.resetEvidence();
     }
-  }
-
-  private static void applyReview(Assessment review) {
-    OpenAlarm alarm = Objects.requireNonNull(review.getCandidate().alarm);
-    review
-        .attribution()
-        .filter(Attribution::isLinkFault)
-        .ifPresent(result -> alarm.setHarmIfAbsent(result.fault().fit().harm()));
-    alarm.addReview(review::refutesHarm);
   }
 
   /**
@@ -216,11 +216,13 @@ public final class Inference {
                         && observation.getHigherUtilization(candidate.link)
                             >= Incasts.FLOOD_UTILIZATION));
     assessment.trackObjections();
-    assessment.learnHostFactor();
+    assessment
+        .slowdown()
+        .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.link, slowdown));
     boolean hadAlarm = candidate.alarm != null;
     lifecycle.applyConclusion(assessment.evidence(), assessment.createConclusion());
     if (!hadAlarm && candidate.alarm != null) {
-      applyReview(assessment);
+      assessment.attribution().ifPresent(candidate.alarm::setHarmIfAbsent);
       candidate.alarmReason = assessment.describeConclusion();
       candidate.alarmAlternatives = assessment.describeAlternatives();
       if (new BaselineChange(candidate, observation).isStartUpFault()) {
@@ -323,13 +325,42 @@ public final class Inference {
     return candidate.frozenWindowCount <= MAX_FROZEN_WINDOWS;
   }
 
+  /** A slow host with an advisory is learned like any other change, but keeps the advisory. */
+  private void acceptSlowHost(Assessment assessment) {
+    Candidate candidate = assessment.getCandidate();
+    if (candidate.alarm == null
+        && lifecycle.keepsBaseline(candidate.link)
+        && ++candidate.frozenWindowCount > MAX_FROZEN_WINDOWS
+        && observation.coverage().isComplete()
+        && assessment.slowdown().isPresent()
+        && assessment.createConclusion().kind() == Conclusion.Kind.HOST_OR_LINK) {
+      acceptedLinks.set(candidate.link);
+      watchlist.slowHosts.learnAdvisory(candidate.link);
+    }
+    if (acceptedLinks.get(candidate.link) && assessment.slowdown().isPresent()) {
+      FlowSelection flows = assessment.attribution().orElseThrow().fault().flows();
+      HostOffsets.Pair fall =
+          new HostOffsets.Pair(
+              flows.filterFlows(flow -> flow.hasTrait(LinkFlow.DATA_UP)).findOffsetFall(),
+              flows.filterFlows(flow -> flow.hasTrait(LinkFlow.DATA_DOWN)).findOffsetFall());
+      if (Math.max(fall.up(), fall.down()) >= MIN_OFFSET_FALL) {
+        offsetFalls.put(candidate.link, fall);
+        frozenLinks.set(candidate.link);
+      }
+    }
+  }
+
   private void retainOrDismiss(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
-    if (lifecycle.isImpaired(candidate.link)) {
+    if (lifecycle.keepsBaseline(candidate.link)) {
       // The flows of an alarmed link are masked, so peer groups do not learn them anyway.
       candidate.isChanging = candidate.alarm == null;
       frozenLinks.set(candidate.link);
       return;
+    }
+    if (candidate.getScore() == 0 && candidate.frozenWindowCount > MAX_FROZEN_WINDOWS) {
+      // The accepted change is learned, so a further one gets its own time.
+      candidate.frozenWindowCount = 0;
     }
     BaselineChange change = new BaselineChange(candidate, observation);
     int age = observation.baselines().getAge(candidate.link);

@@ -5,7 +5,9 @@ import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.checkpoint.OpenAlarms;
 import io.waveline.analysis.detection.attribution.causes.QueueDepths;
+import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.NullModel;
+import io.waveline.analysis.detection.baseline.ReferenceBaselines;
 import io.waveline.analysis.detection.baseline.Screen;
 import io.waveline.analysis.detection.lifecycle.Advisories;
 import io.waveline.analysis.detection.lifecycle.OpenAlarm;
@@ -28,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The bounded set of links whose outlier flows are fetched and explained, open alarms included. */
@@ -75,6 +78,9 @@ public final class Watchlist {
 
   /** It has its own sections of the checkpoint. */
   public SwitchEvidence switches = new SwitchEvidence();
+
+  /** Stored in its own section of the checkpoint. */
+  public SlowHosts slowHosts = new SlowHosts();
 
   public PortProfile ports = new PortProfile();
 
@@ -291,6 +297,7 @@ public final class Watchlist {
     Topology current = change.current();
     boolean keepsPaths = !change.hasCorrectedPaths();
     switches = switches.changeTopology(change, keepsPaths);
+    slowHosts.changeTopology(change);
     ports.renumberSwitches(device -> keepsPaths ? change.mapSwitch(device) : Topology.NONE);
     List<Candidate> oldCandidates = List.copyOf(candidates.values());
     candidates.clear();
@@ -326,6 +333,19 @@ public final class Watchlist {
               candidate.resetEvidence();
               candidate.frozenWindowCount = 0;
             });
+  }
+
+  /** Discards the evidence of a candidate whose host's offsets have changed. */
+  public void discardEvidence(int link) {
+    Optional.ofNullable(candidates.get(link)).ifPresent(Candidate::resetEvidence);
+  }
+
+  /** Call this after {@code references} have taken in the window. */
+  public void retainSlowHosts(
+      ReferenceBaselines references, LinkBaselines baselines, BitSet advisedLinks) {
+    slowHosts.retainLinks(
+        link -> candidates.containsKey(link) || references.mayHaveDeparted(link, baselines),
+        link -> advisedLinks.get(link) && references.hasAcceptedChange(link));
   }
 
   public boolean hasOpenAlarm(int link) {

@@ -116,13 +116,19 @@ final class Advisory {
    *
    * @param evidence of the leading link, or null if no link of the subject is a candidate
    * @param hasOtherCause whether that link's slow flows were attributed to another cause
+   * @param isLearned whether that link's baseline includes the impairment, and so cannot show its
+   *     end
    */
   @Nullable AdvisoryReason advanceWindow(
-      @Nullable WindowEvidence evidence, boolean hasOtherCause, Observation observation) {
+      @Nullable WindowEvidence evidence,
+      boolean hasOtherCause,
+      boolean isLearned,
+      Observation observation) {
     AlarmReason reason =
-        evidence == null
+        (evidence == null || isLearned)
             ? null
             : recovery.advanceWindow(evidence, /* isUnobserved= */ false, observation);
+    unsupportedWindowCount = isLearned ? 1 : unsupportedWindowCount;
     if (unsupportedWindowCount++ == 0) {
       return null;
     }

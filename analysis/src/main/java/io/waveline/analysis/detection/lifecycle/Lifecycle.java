@@ -113,6 +113,12 @@ public final class Lifecycle {
   }
 
   /** Returns whether {@code link} must stay a candidate and keep its baseline unchanged. */
+  public boolean keepsBaseline(int link) {
+    return watchlist.hasOpenAlarm(link)
+        || (advisedLinks.get(link) && !watchlist.slowHosts.hasLearnedAdvisory(link));
+  }
+
+  /** Returns whether {@code link} has an open alarm or advisory. */
   public boolean isImpaired(int link) {
     return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
   }
@@ -139,6 +145,8 @@ public final class Lifecycle {
               : advisory.advanceWindow(
                   evidence,
                   evidence != null && otherCauseLinks.get(evidence.candidate.link),
+                  evidence != null
+                      && watchlist.slowHosts.hasLearnedAdvisory(evidence.candidate.link),
                   observation);
       if (reason != null) {
         watchlist.advisories.entries.remove(advisory);

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.lifecycle;
 
+import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.localization.WindowEvidence;
@@ -12,7 +13,6 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,13 +57,19 @@ public final class OpenAlarm {
   }
 
   /** Keeps only the first harm, since a later fit can include the flows of another cause. */
-  public void setHarmIfAbsent(Harm fittedHarm) {
-    harm = harm == null ? fittedHarm : harm;
+  public void setHarmIfAbsent(Attribution attribution) {
+    if (harm == null && attribution.isLinkFault()) {
+      harm = attribution.fault().fit().harm();
+    }
   }
 
-  /** Takes in a new attribution of the link's slow flows, which may refute the fault's harm. */
-  public void addReview(Predicate<Harm> isRefuted) {
-    lostReviewCount = harm != null && isRefuted.test(harm) ? lostReviewCount + 1 : 0;
+  public @Nullable Harm getHarm() {
+    return harm;
+  }
+
+  /** Takes in whether the link's latest flows refute the fault's harm. */
+  public void addReview(boolean isRefuted) {
+    lostReviewCount = isRefuted ? lostReviewCount + 1 : 0;
   }
 
   /** Takes in one complete window and returns the reason to supersede the alarm, if any. */

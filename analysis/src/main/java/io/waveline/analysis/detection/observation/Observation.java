@@ -15,6 +15,7 @@ import java.util.BitSet;
 /**
  * What inference knows about a complete window after the count round.
  *
+ * @param hostOffsets those of the count query
  * @param watchedLinks the host links all of whose records the workers have retained
  * @param isWarmingUp whether too few windows have been learned to raise an alarm
  */
@@ -24,6 +25,7 @@ public record Observation(
     NullModel model,
     LinkBaselines baselines,
     PeerModel peers,
+    byte[] hostOffsets,
     BitSet maskedLinks,
     BitSet watchedLinks,
     LocalCoverage coverage,

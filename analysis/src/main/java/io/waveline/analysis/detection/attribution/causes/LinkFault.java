@@ -60,7 +60,7 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
   }
 
   /** Returns whether the harm fits the flows better than a healthy link does. */
-  boolean isEvident() {
+  public boolean isEvident() {
     return fit.computeLogPosterior() > 0;
   }
 

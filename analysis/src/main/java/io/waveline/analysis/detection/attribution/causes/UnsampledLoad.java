@@ -145,7 +145,7 @@ public final class UnsampledLoad implements Cause {
     double lineMs = suspect.getMsPerMegabyte();
     double smallMegabytes =
         1e-6 * fault.flows().listFlows().stream().mapToDouble(LinkFlow::dataOctets).min().orElse(0);
-    boolean showsQueue = showsDelayOrCeiling(fault);
+    double maxShaperDelayMs = findMaxShaperDelayMs(fault);
     return PathHarms.compareWithQueue(
         fault,
         fault.flows(),
@@ -156,10 +156,8 @@ public final class UnsampledLoad implements Cause {
                 fault.pathFit().harm().getValue(Parameter.ARBITRARY_SHARE))
             .withPrior(
                 harm -> {
-                  // Long flows cannot refute a short delay, which would excuse any timeouts.
-                  if (!showsQueue
-                      && harm.scope() == Scope.BOTH_DIRECTIONS
-                      && harm.getValue(DELAY_MS) > MAX_UNOBSERVED_DELAY_MS) {
+                  if (harm.scope() == Scope.BOTH_DIRECTIONS
+                      && harm.getValue(DELAY_MS) > maxShaperDelayMs) {
                     return Double.NEGATIVE_INFINITY;
                   }
                   if ((!mayMissFlows || harm.scope() == Scope.BOTH_DIRECTIONS)
@@ -184,6 +182,20 @@ public final class UnsampledLoad implements Cause {
                   return (isShaper ? -SHAPER_EVIDENCE : 0)
                       - TIMEOUT_EXPONENT * FastLog.log(Math.max(1, timeoutExcess));
                 }));
+  }
+
+  /**
+   * Neither long flows nor those of a slow host refute a short delay, which would excuse any
+   * timeouts.
+   */
+  private static double findMaxShaperDelayMs(LinkFault fault) {
+    if (!showsDelayOrCeiling(fault)) {
+      return MAX_UNOBSERVED_DELAY_MS;
+    }
+    double factor = fault.flows().model().findMedianHostFactor();
+    double certainDelayMs =
+        fault.pathFit().harm().getValue(DELAY_MS) - (factor - 1) * PathHarms.MIN_NOTABLE_DELAY_MS;
+    return factor > 1 ? Math.max(MAX_UNOBSERVED_DELAY_MS, certainDelayMs) : Double.MAX_VALUE;
   }
 
   /** A fitted ceiling far above the flows' throughput only trims the fastest of their peers. */

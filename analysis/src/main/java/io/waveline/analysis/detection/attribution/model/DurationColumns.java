@@ -87,7 +87,7 @@ final class DurationColumns {
               pacedShare > 0 && flows[flow].hasTrait(LinkFlow.SLICE) ? 0 : 1 - pacedShare;
           float share = durations[flow].getShareWithin(durationMs / factor);
           if (isNarrow) {
-            share = share * share / (share * share + (1 - share) * (1 - share));
+            share = HealthyDuration.narrowShare(share);
           }
           return Math.min(share, slowedShare)
               + Math.max(0, durations[flow].getShareWithin(durationMs) - slowedShare);

@@ -8,12 +8,15 @@ import static io.waveline.analysis.detection.attribution.model.DurationColumns.T
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,7 @@ public final class FlowModel {
   private static final int REACHES_ACKS = 2;
 
   private final List<LinkFlow> flows;
+  private final LongFunction<ThroughputDistribution> distributions;
   private final DurationColumns columns;
   private final DelayColumns delays;
   private final TimeoutColumns timeouts;
@@ -85,11 +89,20 @@ public final class FlowModel {
       List<LinkFlow> flows,
       LongFunction<ThroughputDistribution> distributions,
       double unansweredRate) {
+    this(flows, distributions, unansweredRate, _ -> 1);
+  }
+
+  private FlowModel(
+      List<LinkFlow> flows,
+      LongFunction<ThroughputDistribution> distributions,
+      double unansweredRate,
+      ToDoubleFunction<LinkFlow> factors) {
     this.flows = flows;
+    this.distributions = distributions;
     this.unansweredRate = (float) unansweredRate;
     columns =
         new DurationColumns(
-            flows, flows.stream().map(flow -> new HealthyDuration(flow, distributions)).toList());
+            flows, flows.stream().map(flow -> createDuration(flow, factors)).toList());
     delays = new DelayColumns(columns);
     timeouts = new TimeoutColumns(columns);
     slowedColumns.put(Harm.NONE, columns.healthy);
@@ -120,6 +133,62 @@ public final class FlowModel {
               / conditionOnSampling(
                   index, healthyProbabilities[index], 1 - healthy[POINT_COUNT * index + TAIL]);
     }
+  }
+
+  private HealthyDuration createDuration(LinkFlow flow, ToDoubleFunction<LinkFlow> factors) {
+    return new HealthyDuration(flow, distributions, (float) factors.applyAsDouble(flow));
+  }
+
+  /** See {@link FlowSelection#rescoreFlows}. */
+  FlowModel rescoreFlows(
+      List<LinkFlow> selected, ToIntFunction<LinkFlow> shifts, ToDoubleFunction<LinkFlow> factors) {
+    List<LinkFlow> rescored = new ArrayList<>();
+    float tailCount = 0.5f;
+    for (LinkFlow flow : selected) {
+      if (flow.normalShare() < 1 && isInTail(flow, _ -> 1)) {
+        tailCount += flow.normalShare();
+        if (tailCount < 1) {
+          continue;
+        }
+        tailCount--;
+      }
+      int correction = flow.correction() + shifts.applyAsInt(flow);
+      LinkFlow normal = flow.withScore(correction, flow.traits() & ~LinkFlow.OUTLIER);
+      rescored.add(
+          isInTail(normal, factors)
+              ? flow.withScore(correction, flow.traits() | LinkFlow.OUTLIER)
+              : normal);
+    }
+    return new FlowModel(rescored, distributions, unansweredRate, factors);
+  }
+
+  private boolean isInTail(LinkFlow flow, ToDoubleFunction<LinkFlow> factors) {
+    return flow.hasTrait(LinkFlow.UNANSWERED)
+        || flow.durationMs() >= createDuration(flow, factors).findTailMs();
+  }
+
+  /** Returns the median factor by which the healthy durations include a slowdown of the host. */
+  public double findMedianHostFactor() {
+    return Arrays.stream(columns.durations)
+        .mapToDouble(duration -> duration.factor)
+        .sorted()
+        .skip(flows.size() / 2)
+        .findFirst()
+        .orElse(1);
+  }
+
+  /** Returns the log-likelihood of all flows on a healthy link. */
+  public double computeHealthyLogLikelihood() {
+    double sum = 0;
+    for (float inverse : healthyInverses) {
+      sum -= FastLog.log(inverse);
+    }
+    return sum;
+  }
+
+  /** See {@link HealthyDuration#computeDepth}. */
+  int computeDepth(int flow) {
+    return columns.durations[flow].computeDepth(flows.get(flow).durationMs());
   }
 
   public List<LinkFlow> getFlows() {

@@ -1,12 +1,14 @@
 package io.waveline.analysis.detection.attribution.model;
 
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.scoring.Severity;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -67,6 +69,16 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
     return new FlowSelection(model, indexes, scaled);
   }
 
+  /**
+   * Returns these flows in a model of their own, with {@code shifts} added to their corrections and
+   * healthy durations that are {@code factors} times their peers'. That moves the slow tail, so its
+   * flows are thinned to the sampling rate of the others.
+   */
+  public FlowSelection rescoreFlows(
+      ToIntFunction<LinkFlow> shifts, ToDoubleFunction<LinkFlow> factors) {
+    return selectAll(model.rescoreFlows(listFlows(), shifts, factors));
+  }
+
   public Fit fitMechanism(Mechanism mechanism) {
     Harm harm = new HarmSearch(mechanism, this).findHarm();
     return createFit(harm, mechanism.computeLogPrior(harm));
@@ -99,6 +111,17 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
       expectedCount += MAX_HEALTHY_OUTLIER_SHARE * flow.getSampleWeight();
     }
     return flows.stream().filter(flow -> flow.hasTrait(LinkFlow.OUTLIER)).count() > expectedCount;
+  }
+
+  /** Returns the fall of a host's offset that leaves these flows the usual share of outliers. */
+  public int findOffsetFall() {
+    FlowModel uniform =
+        filterFlows(flow -> !flow.hasTrait(LinkFlow.UNANSWERED)).rescoreFlows(_ -> 0, _ -> 1).model;
+    int[] depths =
+        IntStream.range(0, uniform.getFlows().size()).map(uniform::computeDepth).sorted().toArray();
+    return depths.length == 0
+        ? 0
+        : Math.max(0, depths[(int) ((1 - Severity.getTailProbability(1)) * (depths.length - 1))]);
   }
 
   private Fit createFit(Harm harm, double logPrior) {

@@ -57,6 +57,12 @@ public record Harm(Scope scope, IntList indexes) {
     return new Harm(scope, IntList.of(changed));
   }
 
+  /** Returns this harm with the value of {@code parameter} that is nearest to {@code value}. */
+  public Harm withValue(Parameter parameter, double value) {
+    return withIndex(
+        parameter, parameter.findNearestIndex(parameter.findIndexes(0, Double.MAX_VALUE), value));
+  }
+
   Harm withScope(Scope newScope) {
     return new Harm(newScope, indexes);
   }
@@ -84,11 +90,7 @@ public record Harm(Scope scope, IntList indexes) {
     Harm harm = NONE.withScope(Scope.valueOf(reader.readString()));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       Parameter parameter = Parameter.valueOf(reader.readString());
-      harm =
-          harm.withIndex(
-              parameter,
-              parameter.findNearestIndex(
-                  parameter.findIndexes(0, Double.MAX_VALUE), reader.readFloat()));
+      harm = harm.withValue(parameter, reader.readFloat());
     }
     return harm;
   }

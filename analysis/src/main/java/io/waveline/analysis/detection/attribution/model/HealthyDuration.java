@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.attribution.model;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.GroupKey;
 import io.waveline.analysis.detection.scoring.LogThroughput;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,22 @@ public final class HealthyDuration {
   private final int correction;
   private final boolean isStream;
 
+  /** The factor by which the host is known to slow the flow. */
+  final float factor;
+
   /** Null unless the flow is packet-sampled. */
   final @Nullable SampledSpan span;
+
+  public HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions) {
+    this(flow, distributions, 1);
+  }
 
   /**
    * In its size class, a long record is ranked by its duration alone. Where such durations are
    * usual, a slice belongs to a stream, and is ranked by its throughput among other slices.
    */
-  public HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions) {
+  HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions, float factor) {
+    this.factor = factor;
     ThroughputDistribution sizeClass = distributions.apply(flow.groupKey());
     float classOctets = Math.scalb(2f, GroupKey.getSizeClass(flow.groupKey()));
     boolean hasThroughput =
@@ -87,19 +96,38 @@ public final class HealthyDuration {
     return findDurationMs(TAIL_SHARE);
   }
 
+  /**
+   * Returns the log throughput by which {@code durationMs} is below the threshold of mild outliers.
+   */
+  int computeDepth(float durationMs) {
+    return distribution.findQuantile((float) Severity.getTailProbability(1))
+        - LogThroughput.encode(octetsPerSecondMs / (durationMs + resolutionMs))
+        - correction;
+  }
+
   /** Returns the probability that the flow takes at most {@code durationMs}. */
   float getShareWithin(float durationMs) {
     if (durationMs <= 0) {
       return 0;
     }
-    float resolvedMs = Math.max(durationMs, resolutionMs / 2);
+    float peerMs = durationMs / factor;
+    float resolvedMs = Math.max(peerMs, resolutionMs / 2);
     int value = LogThroughput.encode(octetsPerSecondMs / (resolvedMs + resolutionMs)) + correction;
-    return (1 - distribution.getShareBelow(value)) * (durationMs / resolvedMs);
+    float share = (1 - distribution.getShareBelow(value)) * (peerMs / resolvedMs);
+    // Rounded times make some peers seem to take no time, whose absence would pass for a delay.
+    return (factor > 1 && share < 0.5f)
+        ? share / factor + (1 - 1 / factor) * narrowShare(share)
+        : share;
+  }
+
+  /** Maps a value of a distribution function to that of one with half of the spread. */
+  static float narrowShare(float share) {
+    return share * share / (share * share + (1 - share) * (1 - share));
   }
 
   /** Returns the duration that {@code slowerShare} of the healthy flows exceed. */
   float findDurationMs(float slowerShare) {
     float throughput = LogThroughput.decode(distribution.findQuantile(slowerShare) - correction);
-    return Math.max(octetsPerSecondMs / throughput - resolutionMs, resolutionMs / 4);
+    return factor * Math.max(octetsPerSecondMs / throughput - resolutionMs, resolutionMs / 4);
   }
 }

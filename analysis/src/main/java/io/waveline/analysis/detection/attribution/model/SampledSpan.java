@@ -56,6 +56,7 @@ final class SampledSpan {
             GroupKey.getSizePool(GroupKey.withSizeClass(flow.groupKey(), preciseClass)));
     float fullMs =
         1000
+            * healthy.factor
             * flow.rankedOctets()
             / LogThroughput.decode(path.findQuantile(0.6f) - flow.correction());
     float unpacedShare = healthy.getShareWithin(MAX_UNPACED_FACTOR * fullMs + flow.resolutionMs());

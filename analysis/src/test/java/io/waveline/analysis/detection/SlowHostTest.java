@@ -1,0 +1,122 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.AdvisoryTest.listAdvisoryChanges;
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.delayFlows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.analysis.verdict.Findings;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host or one of its services is slow for good, before or after its link fails. */
+class SlowHostTest {
+  private static final int HOST = 20;
+  private static final String ALARM = "host20 raised";
+  private static final String ADVISORY = "HOST_OR_LINK [host20]";
+  private static final Consumer<Flow> SLOW_HOST = slowHost(6);
+
+  private final TestFabric fabric = new TestFabric();
+
+  SlowHostTest() {
+    // The cost of attribution grows with the host's flows.
+    fabric.isGenerated = flow -> flow.key.sourcePort() % 3 == 0;
+    fabric.runWindows(30, HEALTHY);
+  }
+
+  private static Consumer<Flow> slowHost(double factor) {
+    return flow -> flow.durationMs *= flow.hasHost(HOST) ? factor : 1;
+  }
+
+  /** One packet in 500 causes a timeout of 200 ms. */
+  private static Consumer<Flow> createLoss() {
+    Random random = new Random(1);
+    return flow -> {
+      for (int packet = 0; flow.hasHost(HOST) && packet < flow.octets / 1450; packet++) {
+        flow.durationMs += random.nextDouble() < 0.002 ? 200 : 0;
+      }
+    };
+  }
+
+  static Stream<Named<Consumer<Flow>>> listFaults() {
+    return Stream.of(
+        Named.of("loss", createLoss()),
+        Named.of("latency", delayFlows(flow -> flow.hasHost(HOST))),
+        Named.of(
+            "a partial blackhole",
+            flow -> flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 5 == 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 125})
+  void raisesAnAlarmForLossBesideASlowHost(int slowWindowCount) {
+    assertThat(fabric.runWindows(slowWindowCount, SLOW_HOST).listAlarmChanges()).isEmpty();
+    assertThat(fabric.runWindows(12, SLOW_HOST.andThen(createLoss())).listAlarmChanges())
+        .containsExactly(ALARM);
+  }
+
+  @Test
+  void raisesAnAlarmForLossAfterTheHostHasSlowedAgain() {
+    fabric.runWindows(12, SLOW_HOST).runWindows(30, slowHost(15));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.runWindows(16, slowHost(15).andThen(createLoss())).listAlarmChanges())
+        .containsExactly(ALARM);
+  }
+
+  @Test
+  void raisesAnAlarmForLossBesideTwoSlowServices() {
+    Consumer<Flow> slowServices =
+        flow ->
+            slowHost(
+                    switch (flow.key.destinationPort()) {
+                      case 80 -> 20;
+                      case 2049 -> 8;
+                      default -> 1;
+                    })
+                .accept(flow);
+    assertThat(fabric.runWindows(20, slowServices).listAlarmChanges()).isEmpty();
+    assertThat(fabric.runWindows(12, slowServices.andThen(createLoss())).listAlarmChanges())
+        .containsExactly(ALARM);
+  }
+
+  @Test
+  void keepsTheAdvisoryOfALearnedHostUntilItIsFastAgain() {
+    fabric.runWindows(180, SLOW_HOST);
+    assertThat(fabric.verdicts.subList(150, 210))
+        .allMatch(verdict -> verdict.window().findings().equals(Findings.NONE));
+    assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
+    fabric.idleHostCount = 1;
+    assertThat(listAdvisoryChanges(fabric.runWindows(280, SLOW_HOST))).hasSize(1);
+    assertThat(listAdvisoryChanges(fabric.runWindows(36, HEALTHY)))
+        .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFaults")
+  void endsAnAlarmBesideASlowHostOnlyAfterTheRepair(Consumer<Flow> fault) {
+    fabric.runWindows(16, fault).runWindows(50, SLOW_HOST.andThen(fault));
+    assertThat(fabric.listAlarmChanges()).containsExactly(ALARM);
+    assertThat(fabric.runWindows(60, SLOW_HOST).listAlarmChanges())
+        .containsExactly(ALARM, "host20 RELOCALIZED");
+    assertThat(listAdvisoryChanges(fabric)).endsWith(ADVISORY + " raised");
+  }
+
+  @Test
+  void keepsTheAlarmOfAFaultThatASlowHostHides() {
+    Consumer<Flow> latency = delayFlows(2, flow -> flow.hasHost(HOST));
+    fabric.runWindows(20, latency);
+    for (int factor : List.of(3, 10, 50)) {
+      assertThat(fabric.runWindows(50, slowHost(factor).andThen(latency)).listAlarmChanges())
+          .containsExactly(ALARM);
+    }
+  }
+}
