@@ -23,7 +23,7 @@ class GoldenDigestTest {
           4,
           "de0bcc32d126cbdb257a67a0f2c2d0ad",
           5,
-          "b8369ff91e359cac6dc4b3d1ef7de6cd");
+          "edf0a5f2c3d6b2862431035158be7480");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
