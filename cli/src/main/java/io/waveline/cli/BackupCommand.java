@@ -27,6 +27,8 @@ import picocli.CommandLine.Spec;
     description =
         "Saves a running cluster's feeds, history, baselines, routes, topology and settings in one file.")
 final class BackupCommand implements Callable<Integer> {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
 
@@ -48,13 +50,8 @@ final class BackupCommand implements Callable<Integer> {
     // Runs can overlap, so each writes a file of its own.
     Path partialFile = Path.of(file + "." + UUID.randomUUID() + ".partial");
     partialFile.toFile().deleteOnExit();
-    try (ClusterClient client = cluster.openClient(Permission.READ);
-        OutputStream output = new BufferedOutputStream(Files.newOutputStream(partialFile))) {
-      ClusterState state =
-          Backup.writeArchive(
-              client.get("/api/v1/backup/state"),
-              hash -> client.get("/api/v1/backup/blobs/" + hash),
-              output);
+    try (ClusterClient client = cluster.openClient(Permission.READ)) {
+      ClusterState state = writeArchive(client, partialFile);
       if (Files.exists(file) && Backup.hasOtherHistory(Files.newInputStream(file), state)) {
         throw new InvalidInputException(
             file
@@ -68,6 +65,21 @@ final class BackupCommand implements Callable<Integer> {
       Files.deleteIfExists(partialFile);
     }
     return ExitCode.OK;
+  }
+
+  /** Starts again with a newer state if the cluster has deleted a blob in the meantime. */
+  private static ClusterState writeArchive(ClusterClient client, Path archive) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      byte[] snapshot = client.get("/api/v1/backup/state");
+      try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(archive))) {
+        return Backup.writeArchive(
+            snapshot, hash -> client.get("/api/v1/backup/blobs/" + hash), output);
+      } catch (InvalidInputException refusal) {
+        if (attempt == MAX_ATTEMPT_COUNT) {
+          throw refusal;
+        }
+      }
+    }
   }
 
   private static void syncPath(Path path) throws IOException {

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,11 +84,15 @@ class OnCallCommandsTest {
     }
   }
 
-  /** Runs a whole backup while a proxy holds the first request of another to the same file. */
+  /**
+   * Runs a whole backup while a proxy holds the first request of another to the same file, and
+   * refuses its first blob.
+   */
   private static void runOverlappingBackups(Path directory, Path backup) throws IOException {
     HttpServer proxy =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     try (ClusterClient client = ClusterClient.open(directory.toString(), null)) {
+      AtomicBoolean hasRefused = new AtomicBoolean();
       proxy.setExecutor(Thread::startVirtualThread);
       proxy.createContext(
           "/",
@@ -96,6 +101,9 @@ class OnCallCommandsTest {
               String path = exchange.getRequestURI().getPath();
               if (path.endsWith("/state")) {
                 runCommand(0, "backup", backup, "--cluster", directory);
+              } else if (path.contains("/blobs/") && !hasRefused.getAndSet(true)) {
+                exchange.sendResponseHeaders(404, -1);
+                return;
               }
               exchange.sendResponseHeaders(200, 0);
               exchange.getResponseBody().write(client.get(path));
