@@ -240,6 +240,25 @@ class SwitchAttributionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void repeatedOutagesOfAServerRaiseAnAlarmOnlyIfItsPortGoesDown(boolean isPortDown) {
+    fabric.isGenerated = flow -> flow.source != HOST;
+    Consumer<Flow> outages =
+        flow -> {
+          long startMs = flow.endMs - (long) flow.durationMs;
+          flow.isStalled = flow.destination == HOST && startMs % 5000 < 1500;
+          flow.endMs = flow.isStalled ? startMs + 3000 : flow.endMs;
+        };
+    runPolledWindows(12, HEALTHY);
+    runPolledWindows(8, outages);
+    assertThat(listAdvisoryChanges(fabric)).hasSize(1);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+
+    status = isPortDown ? 1 : InterfaceCounters.UP;
+    assertThat(runPolledWindows(2, outages).listAlarmChanges()).hasSize(isPortDown ? 1 : 0);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 1000})
   void lowerSpeedRaisesAnAlarmWithoutSlowFlowsIfTheLinkKeepsItsTraffic(int inventoryUnitFactor) {
     fabric.speedFactor = inventoryUnitFactor;

@@ -11,10 +11,12 @@ import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.causes.CpuQuota;
 import io.waveline.analysis.detection.attribution.causes.FailingServers;
+import io.waveline.analysis.detection.attribution.causes.IncastCollapse;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.NetworkStack;
 import io.waveline.analysis.detection.attribution.causes.OppositeQueue;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
+import io.waveline.analysis.detection.attribution.causes.RepeatedPauses;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
@@ -51,6 +53,7 @@ public record Attribution(
               Stream.of(
                   new Congestion(),
                   new UnexportedLoad(),
+                  new IncastCollapse(),
                   new UnsampledLoad(),
                   new CollidingFlows(),
                   new WideService(),
@@ -61,6 +64,7 @@ public record Attribution(
                   new AddressFilter(),
                   new ConnectionOverhead(),
                   new PausingProcess(),
+                  new RepeatedPauses(),
                   new NetworkStack(),
                   new FailingServers(),
                   new SelectiveHarm(),
@@ -241,6 +245,7 @@ public record Attribution(
   public Alternative findLeadingAlternative() {
     return findPossible(Category.CONGESTION)
         .or(() -> findPossible(Category.SWITCH))
+        .or(() -> findPossible(Category.PAUSED_HOST).filter(this::isOnlyObjection))
         .or(() -> extent)
         .or(this::findAmbiguousCause)
         .orElseGet(this::findOtherCause);
@@ -253,6 +258,10 @@ public record Attribution(
     return isImpairmentCertain()
         ? findPossible(Category.SILENT_HOST).or(this::findUnsettledCeiling)
         : Optional.empty();
+  }
+
+  private boolean isOnlyObjection(Alternative objection) {
+    return findFirst(other -> !other.isRuledOut() && !other.equals(objection)).isEmpty();
   }
 
   boolean isImpairmentCertain() {

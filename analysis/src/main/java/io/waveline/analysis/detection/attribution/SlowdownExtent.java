@@ -30,7 +30,7 @@ final class SlowdownExtent {
       return Optional.empty();
     }
     Category category = attribution.findLeadingAlternative().comparison().category();
-    if (category == Category.CONGESTION) {
+    if (category == Category.CONGESTION || category == Category.PAUSED_HOST) {
       return Optional.empty();
     }
     Optional<Alternative> port =

@@ -147,7 +147,7 @@ record Assessment(
                           isSwitchFault(attribution.get())
                               ? Conclusion.Kind.SWITCH
                               : Conclusion.Kind.UNDECIDED;
-                      case SILENT_HOST, HOST_CEILING, UNIFORM_SLOWDOWN ->
+                      case SILENT_HOST, PAUSED_HOST, HOST_CEILING, UNIFORM_SLOWDOWN ->
                           Conclusion.Kind.HOST_OR_LINK;
                       case CONGESTION, SERVICE, HOST -> Conclusion.Kind.OTHER_CAUSE;
                       case UNSPECIFIC -> Conclusion.Kind.UNDECIDED;

@@ -212,6 +212,12 @@ final class SwitchAttribution {
     if (flowConclusion.kind() != Kind.HOST_OR_LINK && (!isFault || hasSymptom(Symptom.BLACKHOLE))) {
       return Optional.empty();
     }
+    if (ports.isDown() && assessment.hasObjection(Category.PAUSED_HOST)) {
+      return Optional.of(
+          replaceCause(
+              Kind.LINK_FAULT,
+              "flows stall and resume again and again, and the port goes down, unlike that of a paused host"));
+    }
     if (ports.isDown() && !isFault) {
       return Optional.of(replaceCause(Kind.OTHER_CAUSE, "the port is down"));
     }

@@ -12,9 +12,9 @@ import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.FailingServers;
 import io.waveline.analysis.detection.attribution.causes.NetworkStack;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
+import io.waveline.analysis.detection.attribution.causes.RepeatedPauses;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.verdict.Symptom;
-import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +86,7 @@ class BlockingCausesTest {
 
   @Test
   void findsFlappingByTheFlowsThatTheHostDidNotSend() {
+    link.impairFlows(flow -> !flow.isServed, BlockingCausesTest::retransmitUntilLinkReturns);
     silenceHostRepeatedly();
 
     assertFault(Symptom.FLAPPING);
@@ -93,15 +94,85 @@ class BlockingCausesTest {
         .isGreaterThan(Math.log(Cause.MIN_ODDS));
   }
 
-  /** A frozen host sends nothing, and its clients retry, exactly as behind a flapping link. */
+  /** Its clients retry as behind a flapping link, but a paused host has nothing to retransmit. */
   @Test
-  @ExpectedFailure(bug = "W68", message = "link fault for repeated pauses of a host")
   void raisesNoAlarmForRepeatedPausesOfTheHost() {
     silenceHostRepeatedly();
 
     assertThat(link.attributeCause().isLinkFault())
         .as("link fault for repeated pauses of a host")
         .isFalse();
+  }
+
+  @Test
+  void cannotTellFlappingFromPausesIfTheHostOpensNoConnections() {
+    silenceHostRepeatedly();
+    link.impairFlows(flow -> !flow.isServed, flow -> flow.isExported = false);
+
+    assertOnlyCause(RepeatedPauses.class);
+    assertThat(link.attributeCause().findLeadingAlternative().comparison().category().isAmbiguous())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void findsFlappingWhoseOutagesHaveRecordsOfTheHost(boolean isAlsoClient) {
+    link.impairFlows(flow -> flow.isExported = flow.isServed || isAlsoClient);
+    link.impairFlows(
+        flow -> getRemainingPauseMs(flow) > 0,
+        flow -> flow.durationMs += getRemainingPauseMs(flow) > 1000 ? 3000 : 1000);
+
+    assertFault(Symptom.FLAPPING);
+  }
+
+  @Test
+  void attributesUnansweredAttemptsInATunnelToAFilterOnItsHiddenPorts() {
+    tunnelFlows();
+    link.impairFlows(flow -> isAttempt(flow) && flow.drawFraction() < 0.5, Flow::blockPackets);
+
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
+
+  @Test
+  void findsAPartialBlackholeInATunnelByItsOpenConnections() {
+    tunnelFlows();
+    link.impairFlows(
+        flow -> flow.isServed && flow.drawFraction() < 0.3,
+        flow -> {
+          flow.isUnanswered = flow.isNew;
+          flow.durationMs += 2000 + 8000 * flow.drawFraction();
+        });
+
+    assertFault(Symptom.BLACKHOLE);
+  }
+
+  @Test
+  void attributesAttemptsThatTheHostAnswersLateToAFilterWithoutTcpFlags() {
+    link.impairFlows(flow -> flow.hasTcpFlags = false);
+    link.impairFlows(
+        flow -> isAttempt(flow) && flow.drawFraction() < 0.7,
+        flow -> {
+          flow.durationMs += flow.drawFraction() < 0.3 ? 1000 : 3000;
+          flow.isUnanswered = flow.durationMs > 3000 && flow.drawFraction() < 0.7;
+          flow.isAnsweredLate = !flow.isUnanswered;
+        });
+
+    assertCause(ConnectionFilter.class);
+  }
+
+  private void tunnelFlows() {
+    link.impairFlows(
+        flow -> {
+          flow.port = 4789;
+          flow.hasTcpFlags = false;
+        });
+  }
+
+  /** No switch sees a flow of the host before its first retransmission after the outage. */
+  private static void retransmitUntilLinkReturns(Flow flow) {
+    for (long timeoutMs = flow.isNew ? 1000 : 200; getRemainingPauseMs(flow) > 0; timeoutMs *= 2) {
+      flow.startMs += timeoutMs;
+    }
   }
 
   private void silenceHostRepeatedly() {

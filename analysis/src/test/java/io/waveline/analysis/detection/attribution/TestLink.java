@@ -10,6 +10,7 @@ import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
 import io.waveline.analysis.detection.scoring.LogThroughput;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -56,17 +57,18 @@ final class TestLink {
 
   /** A flow that a test can impair. Its size is a power of two, which is also its peer group. */
   final class Flow {
-    final long startMs;
+    long startMs;
     final int sizeClass = random.nextInt(10, 25);
     final double octets = Math.scalb(1.0, sizeClass);
     final double packets = Math.ceil(octets / SEGMENT_OCTETS);
-    final int port = PORTS[random.nextInt(PORTS.length)];
+    int port = PORTS[random.nextInt(PORTS.length)];
     final int peer = random.nextInt(40);
     final boolean isUpward = random.nextBoolean();
     final boolean isServed = random.nextBoolean();
     final boolean isNew = random.nextBoolean();
     double durationMs = getMedianMs(sizeClass) * Math.exp(HEALTHY_SIGMA * random.nextGaussian());
     boolean isUnanswered;
+    boolean isAnsweredLate;
     boolean isExported = true;
     boolean hasTcpFlags = true;
 
@@ -114,6 +116,7 @@ final class TestLink {
               | (isHostLink ? hostTraits : 0)
               | (hasTcpFlags ? connectionTrait : 0)
               | (isUnanswered ? LinkFlow.UNANSWERED : 0)
+              | (isAnsweredLate ? LinkFlow.SENT_BY_HOST | LinkFlow.ANSWERED_LATE : 0)
               | (isOutlier ? LinkFlow.OUTLIER : 0);
       return new LinkFlow(
           startMs,
@@ -170,7 +173,11 @@ final class TestLink {
   FlowSelection selectFlows() {
     return FlowSelection.selectAll(
         new FlowModel(
-            flows.stream().filter(flow -> flow.isExported).map(Flow::describeFlow).toList(),
+            flows.stream()
+                .filter(flow -> flow.isExported)
+                .map(Flow::describeFlow)
+                .sorted(Comparator.comparingLong(LinkFlow::getExposureMs))
+                .toList(),
             this::createDistribution,
             1e-4));
   }

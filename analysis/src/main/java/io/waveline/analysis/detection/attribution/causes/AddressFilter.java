@@ -41,6 +41,9 @@ public final class AddressFilter implements Cause {
    */
   private static final List<Double> NEW_SHARES = List.of(0.1, 0.3, 0.6, 1 - EXCEPTION_SHARE);
 
+  /** A lower share of the stalled flows may be open connections that are slow for other reasons. */
+  private static final double MIN_OPEN_SHARE = 0.25;
+
   private static final Mechanism INBOUND_RULE =
       Outage.createMechanism(Scope.HOST_AS_SERVER).withRange(RESUMED_SHARE, 0, 0.5);
 
@@ -105,12 +108,28 @@ public final class AddressFilter implements Cause {
   }
 
   private static double compareGroups(List<LinkFlow> flows) {
+    List<Double> newShares =
+        stallsOpenConnections(flows) ? List.of(1 - EXCEPTION_SHARE) : NEW_SHARES;
     return Math.min(
         SUBNET_EVIDENCE
             + Math.min(
-                computeMixingEvidence(flows, LinkFlow::endpointGroup, NEW_SHARES),
+                computeMixingEvidence(flows, LinkFlow::endpointGroup, newShares),
                 computeMixingEvidence(flows, LinkFlow::servicePort, List.of(1 - EXCEPTION_SHARE))),
-        PEER_EVIDENCE + computeMixingEvidence(flows, LinkFlow::peer, NEW_SHARES));
+        PEER_EVIDENCE + computeMixingEvidence(flows, LinkFlow::peer, newShares));
+  }
+
+  /** A filter that stalls open connections is not stateful, and spares no flows of its groups. */
+  private static boolean stallsOpenConnections(List<LinkFlow> flows) {
+    long openCount =
+        flows.stream()
+            .filter(
+                flow ->
+                    flow.isTunneled()
+                        && Stalls.isStalledAfterHandshake(flow)
+                        && !flow.hasTrait(LinkFlow.SLICE))
+            .count();
+    return (double) openCount
+        > 2 + MIN_OPEN_SHARE * (double) flows.stream().filter(Stalls::isStalled).count();
   }
 
   /** Returns the flows that may be connection attempts, from the time of the stalls. */

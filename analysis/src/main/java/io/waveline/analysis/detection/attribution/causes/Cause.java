@@ -19,13 +19,17 @@ public interface Cause {
     SWITCH,
 
     SILENT_HOST,
+    PAUSED_HOST,
     HOST_CEILING,
     UNIFORM_SLOWDOWN,
     UNSPECIFIC;
 
     /** Returns whether flow records cannot tell the cause from a fault of the host's link. */
     public boolean isAmbiguous() {
-      return this == SILENT_HOST || this == HOST_CEILING || this == UNIFORM_SLOWDOWN;
+      return this == SILENT_HOST
+          || this == PAUSED_HOST
+          || this == HOST_CEILING
+          || this == UNIFORM_SLOWDOWN;
     }
   }
 

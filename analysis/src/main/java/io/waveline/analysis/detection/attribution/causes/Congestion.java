@@ -2,6 +2,8 @@ package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.causes.Suspect.Direction;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.Collections;
@@ -26,13 +28,16 @@ public final class Congestion implements Cause {
   private static final double FULL_UTILIZATION = 0.75;
 
   /** The share of the spare capacity from which a rise is beyond a link's everyday fluctuation. */
-  private static final double NOTABLE_SHARE = 0.2;
+  static final double NOTABLE_SHARE = 0.2;
 
   /** Synchronized senders can fill the link into a host for as little as this share of the time. */
   private static final double MIN_INCAST_SHARE = 0.002;
 
   /** The log odds against congestion of a link whose load shows no rise at all. */
   private static final double NO_RISE_EVIDENCE = 24;
+
+  /** The grid of {@link Parameter#SHARE} errs by up to this factor. */
+  private static final double SHARE_TOLERANCE = 1.5;
 
   private static final double FULL_LINK_DISCOUNT = 2;
 
@@ -131,6 +136,9 @@ public final class Congestion implements Cause {
           && estimateUtilization(suspect, fault, busier) >= FULL_UTILIZATION) {
         harmEvidence = Math.min(0, harmEvidence);
       }
+      if (suspect.isHostLink() && fitsBursts(fault, meanShare, isIncast)) {
+        harmEvidence = Math.min(0, harmEvidence);
+      }
       // A full link's flows also meet the queues next to it, which the model leaves out.
       evidence +=
           Math.min(harmEvidence, harmEvidence / (1 + FULL_LINK_DISCOUNT * loadShare * loadShare));
@@ -142,8 +150,20 @@ public final class Congestion implements Cause {
             describeLoad(suspect, fault, busier)));
   }
 
+  /**
+   * Returns whether the harm hits no more flows than bursts of the load can. The sampled load of
+   * single seconds does not show which flows met a burst, and its errors would count for the fault.
+   */
+  private static boolean fitsBursts(LinkFault fault, double fullShare, boolean isIncast) {
+    Harm harm = fault.fit().harm();
+    return !fault.blocksFlows()
+        && (harm.isIntermittent()
+            ? isIncast
+            : fault.sparesFlows() && harm.getValue(Parameter.SHARE) <= SHARE_TOLERANCE * fullShare);
+  }
+
   /** Returns the share of the time around {@code timeMs} in which the direction can be full. */
-  private static double estimateFullShare(Suspect suspect, Direction direction, long timeMs) {
+  static double estimateFullShare(Suspect suspect, Direction direction, long timeMs) {
     double usual = Math.min(direction.usualUtilization(), FULL_UTILIZATION);
     double utilization =
         direction.timeline().estimateUtilization(timeMs, suspect.load().sliceLatencyMs());

@@ -36,6 +36,9 @@ public final class ConnectionFilter implements Cause {
 
   private static final double SHARE_TOLERANCE = 1.2;
 
+  /** More of the stalled attempts than this share are not answered late by coincidence. */
+  private static final double MIN_RESUMED_SHARE = 0.15;
+
   /** The log odds against all of a host's processes exiting without a reset. */
   private static final double EXIT_EVIDENCE = 4;
 
@@ -46,6 +49,12 @@ public final class ConnectionFilter implements Cause {
   private static final double BURST_EVIDENCE = 4;
 
   static final Mechanism LISTENERS = createMechanism(Scope.HOST_AS_SERVER);
+
+  /** The filters without a prior against resembling a hash. */
+  private static final Mechanism ANY_LISTENERS =
+      Outage.createMechanism(Scope.HOST_AS_SERVER)
+          .withRange(BLOCKING, 1, 1)
+          .withRange(SWITCHES_PER_SECOND, 0, 0.01);
 
   private static final Mechanism INBOUND =
       Outage.createMechanism(Scope.HOST_AS_SERVER)
@@ -108,8 +117,39 @@ public final class ConnectionFilter implements Cause {
             .addLogPrior(-LOST_STATE_EVIDENCE);
     return Fit.selectBest(
         Stream.concat(
-            MECHANISMS.stream().map(mechanism -> flows.refineFit(mechanism, similar)),
+            Stream.concat(
+                    MECHANISMS.stream(),
+                    Stream.of(ANY_LISTENERS).filter(_ -> hasResumedAttempts(flows)))
+                .map(mechanism -> flows.refineFit(mechanism, similar)),
             Stream.of(scan, lostState)));
+  }
+
+  /** A hash blocks all retransmissions of an attempt, so the host answers none of them late. */
+  private static boolean hasResumedAttempts(FlowSelection flows) {
+    List<LinkFlow> attempts =
+        flows.listFlows().stream()
+            .filter(flow -> Stalls.isStalled(flow) && flow.mayContainHandshake())
+            .toList();
+    long resumedCount =
+        attempts.stream()
+            .filter(
+                flow ->
+                    flow.hasTrait(LinkFlow.ANSWERED_LATE) && !Stalls.isStalledAfterHandshake(flow))
+            .count();
+    return (double) resumedCount > 1 + MIN_RESUMED_SHARE * attempts.size();
+  }
+
+  /**
+   * Returns the fit of a filter behind a tunnel, if {@code flows} have stalls in one. The tunnel
+   * hides the ports and addresses by which the filter selects.
+   */
+  static Optional<Fit> fitTunneledFlows(FlowSelection flows) {
+    return flows.listFlows().stream().anyMatch(flow -> flow.isTunneled() && Stalls.isStalled(flow))
+        ? Optional.of(
+            flows
+                .scaleExposures(flow -> Stalls.isStalledAfterHandshake(flow) ? 0 : 1)
+                .fitMechanism(ANY_LISTENERS))
+        : Optional.empty();
   }
 
   private static Mechanism createSteadyMechanism(Scope scope) {

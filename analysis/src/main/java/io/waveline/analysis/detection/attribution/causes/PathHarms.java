@@ -238,6 +238,16 @@ final class PathHarms {
         / getQueueTimeoutRate(harm);
   }
 
+  /** Returns the time that a flow of {@code megabytes} takes at the ceiling, or in timeouts. */
+  static double estimateTransferMs(Harm harm, double megabytes) {
+    double growth = harm.getValue(Parameter.SINGLE_TIMEOUT) > 0 ? 0 : harm.getValue(TIMEOUT_GROWTH);
+    return Math.max(
+        megabytes * harm.getCeilingMsPerMegabyte(),
+        harm.getValue(TIMEOUT_RATE)
+            * harm.getValue(TIMEOUT_MS)
+            * StrictMath.pow(TYPICAL_PACKET_COUNT * megabytes / TYPICAL_MEGABYTES, growth));
+  }
+
   private static double getQueueTimeoutRate(Harm harm) {
     double delayMs = harm.getValue(DELAY_MS);
     return USUAL_TIMEOUT_RATE + TIMEOUT_RATE_AT_ONE_MS * delayMs * delayMs;

@@ -117,9 +117,11 @@ public final class SlowServices implements Cause {
   private static Fit fitService(FlowSelection flows) {
     double waitLogWeight = flows.isPacketSampled() ? -SAMPLED_CONSTANT_WAIT_EVIDENCE : 0;
     return Fit.selectBest(
-        SlowHost.limitWaits(MECHANISMS, flows).stream()
-            .map(flows::fitMechanism)
-            .map(fit -> fit.addLogPrior(waitLogWeight * fit.harm().getValue(CONSTANT_WAIT))));
+        Stream.concat(
+            ConnectionFilter.fitTunneledFlows(flows).stream(),
+            SlowHost.limitWaits(MECHANISMS, flows).stream()
+                .map(flows::fitMechanism)
+                .map(fit -> fit.addLogPrior(waitLogWeight * fit.harm().getValue(CONSTANT_WAIT)))));
   }
 
   /** Gives each service the best of no harm, the harm of {@code shared}, and a harm of its own. */

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.attribution.sample;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * One sampled record of a connection that crosses a suspected link, slow or not.
@@ -75,6 +76,9 @@ public record LinkFlow(
   /** On a host link: the host's own record covers less than half of the time of its peer's. */
   public static final int ANSWERED_LATE = 1 << 13;
 
+  /** The UDP ports of the overlays that hide a connection's ports and flags: VXLAN and Geneve. */
+  private static final IntSet OVERLAY_PORTS = IntSet.of(4789, 4790, 6081, 8472);
+
   /** Returns whether the flow has any of the bits of {@code mask}. */
   public boolean hasTrait(int mask) {
     return (traits & mask) != 0;
@@ -97,6 +101,30 @@ public record LinkFlow(
 
   public boolean mayContainHandshake() {
     return !hasTrait(REUSED_CONNECTION | PACKET_SAMPLED) || hasTrait(UNANSWERED);
+  }
+
+  public boolean isTunneled() {
+    return OVERLAY_PORTS.contains(servicePort) && !hasTrait(NEW_CONNECTION | REUSED_CONNECTION);
+  }
+
+  LinkFlow addTraits(int addedTraits) {
+    return new LinkFlow(
+        startMs,
+        durationMs,
+        resolutionMs,
+        rankedOctets,
+        dataPackets,
+        dataOctets,
+        groupKey,
+        correction,
+        traits | addedTraits,
+        servicePort,
+        peer,
+        endpointGroup,
+        sampledPacketCount,
+        crossingProbability,
+        otherCauseProbability,
+        normalShare);
   }
 
   public long getEndMs() {

@@ -33,8 +33,7 @@ public final class LinkSample {
 
   /** Returns the flows in order of {@link LinkFlow#getExposureMs}. */
   public List<LinkFlow> listFlows() {
-    return windows.stream()
-        .flatMap(List::stream)
+    return ReverseRecords.joinRecords(windows.stream().flatMap(List::stream).toList()).stream()
         .sorted(Comparator.comparingLong(LinkFlow::getExposureMs))
         .toList();
   }

@@ -10,6 +10,9 @@ public final class Stalls {
   /** A queue also causes timeouts, but few of them in a handshake, whose timeout is 1 s. */
   private static final float MIN_BLOCKED_MS = 900;
 
+  /** Most flows end within this time after the retransmission of their SYN is due. */
+  private static final double MAX_RESUMED_SECONDS = 0.3;
+
   private Stalls() {}
 
   public static boolean isStalled(LinkFlow flow) {
@@ -21,6 +24,18 @@ public final class Stalls {
   static boolean isBlocked(LinkFlow flow) {
     return flow.hasTrait(LinkFlow.UNANSWERED)
         || (isStalled(flow) && flow.durationMs() >= MIN_BLOCKED_MS);
+  }
+
+  /**
+   * Returns whether a stalled flow without TCP flags cannot have waited for its handshake, which
+   * resumes after 1, 3 or 7 s.
+   */
+  public static boolean isStalledAfterHandshake(LinkFlow flow) {
+    double seconds = (flow.durationMs() + 1000 - MIN_BLOCKED_MS) / 1000;
+    double waitSeconds = Math.scalb(1.0, Math.getExponent(1 + seconds)) - 1;
+    return isStalled(flow)
+        && !flow.hasTrait(LinkFlow.UNANSWERED)
+        && (waitSeconds == 0 || seconds - waitSeconds > MAX_RESUMED_SECONDS);
   }
 
   static boolean isShort(LinkFlow flow) {
