@@ -17,6 +17,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.ClusterStateMachine;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.Compactor;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.History;
@@ -129,6 +130,12 @@ public final class Analyzer {
     }
     if (!blobs.isCaughtUp() || controlLog.areCopiesMissing()) {
       return Optional.of("this node is still fetching checkpoints and history from its peers");
+    }
+    CommittedWindow lastWindow = state.getLastWindow();
+    if (lastWindow != null && blobs.isLost(lastWindow.checkpointHash())) {
+      return Optional.of(
+          "the last checkpoint, blobs/%s, is missing or corrupt on every reachable node; start a node that has it, or restore a backup"
+              .formatted(lastWindow.checkpointHash()));
     }
     if (topologyConfigured && !state.hasTopology()) {
       return Optional.of("the first topology is not committed yet");

@@ -42,8 +42,14 @@ final class BlobFetcher {
   private static final long NEXT_PEER_DELAY_MS = 1_000;
   private static final long RESPONSE_TIMEOUT_MS = 20_000;
 
-  /** {@code unansweredCount} is the number of peers that were asked and failed to answer. */
-  record Result(Optional<byte[]> content, int unansweredCount) {}
+  /**
+   * The outcome of a fetch.
+   *
+   * @param unansweredCount the number of peers that were asked and failed to answer
+   * @param isLost whether neither this node nor a majority, or as many peers as are asked, has the
+   *     blob
+   */
+  record Result(Optional<byte[]> content, int unansweredCount, boolean isLost) {}
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
@@ -132,6 +138,7 @@ final class BlobFetcher {
     private int openRequestCount;
     private int requestCount;
     private int unansweredCount;
+    private int answeredCount;
     private boolean decoding;
     private boolean finished;
 
@@ -166,6 +173,7 @@ final class BlobFetcher {
     }
 
     private void handleResponse(PeerMessage response) {
+      answeredCount++;
       openRequestCount--;
       BinaryReader reader = response.createReader();
       if (reader.readBoolean()) {
@@ -219,7 +227,10 @@ final class BlobFetcher {
       finished = true;
       nextPeerTimer.cancel();
       fetches.remove(hash);
-      callbacks.forEach(callback -> callback.accept(new Result(content, unansweredCount)));
+      boolean isLost =
+          content.isEmpty()
+              && answeredCount >= Math.min(MAX_PEER_COUNT, membership.getMembers().size() / 2);
+      callbacks.forEach(callback -> callback.accept(new Result(content, unansweredCount, isLost)));
     }
   }
 }

@@ -49,5 +49,8 @@ public interface BlobStore {
   /** Returns whether this node held every retained blob at the last poll. */
   boolean isComplete();
 
+  /** Returns whether repair has found no intact copy of a retained blob, here or on a majority. */
+  boolean isLost(ContentHash hash);
+
   long getStoredBytes();
 }

@@ -13,6 +13,7 @@ import io.waveline.runtime.EventLoop;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,9 +22,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The blob store on local files and a tree of peers, with repair and garbage collection. */
 public final class ReplicatedBlobStore implements BlobStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedBlobStore.class);
   private static final long MAINTENANCE_PERIOD_MS = 3_000;
   private static final int MAX_CONCURRENT_REPAIRS = 4;
 
@@ -33,6 +37,7 @@ public final class ReplicatedBlobStore implements BlobStore {
   private final BlobTree tree;
   private final BlobDisperser disperser;
   private final BlobFetcher fetcher;
+  private final Set<ContentHash> lostHashes = new HashSet<>();
   private @Nullable Supplier<? extends Collection<ContentHash>> retainedBlobs;
   private Iterator<ContentHash> remainingRepairs = Collections.emptyIterator();
   private Set<ContentHash> previouslyMissing = Set.of();
@@ -122,6 +127,11 @@ public final class ReplicatedBlobStore implements BlobStore {
   }
 
   @Override
+  public boolean isLost(ContentHash hash) {
+    return lostHashes.contains(hash) && !localBlobs.isValid(hash);
+  }
+
+  @Override
   public boolean isCaughtUp() {
     return caughtUp;
   }
@@ -203,6 +213,7 @@ public final class ReplicatedBlobStore implements BlobStore {
             .toList()
             .iterator();
     previouslyMissing = Set.copyOf(missing);
+    lostHashes.retainAll(previouslyMissing);
     startRepairs();
   }
 
@@ -214,9 +225,14 @@ public final class ReplicatedBlobStore implements BlobStore {
   private void startRepairs() {
     while (activeRepairCount < MAX_CONCURRENT_REPAIRS && remainingRepairs.hasNext()) {
       activeRepairCount++;
+      ContentHash hash = remainingRepairs.next();
       fetcher.fetch(
-          remainingRepairs.next(),
-          _ -> {
+          hash,
+          result -> {
+            if (result.isLost() && lostHashes.add(hash)) {
+              LOGGER.error(
+                  "blobs/{} is missing or corrupt, and no reachable node has a copy", hash);
+            }
             activeRepairCount--;
             startRepairs();
           });

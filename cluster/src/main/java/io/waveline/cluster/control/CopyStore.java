@@ -9,4 +9,9 @@ public interface CopyStore {
    * onFinished} if all that the cluster still has are synced here.
    */
   void fetchMissingCopies(Consumer<Boolean> onFinished);
+
+  /** Returns how many members with complete stores it takes to read the data. */
+  default int getMinSourceCount() {
+    return 1;
+  }
 }

@@ -17,6 +17,7 @@ final class CopyTracker {
   private final DurableStore store;
   private final List<Progress> copyStores = new ArrayList<>();
   private long lossCount;
+  private long requestedPassIndex;
 
   CopyTracker(EventLoop loop, DurableStore store) {
     this.loop = loop;
@@ -28,11 +29,27 @@ final class CopyTracker {
   }
 
   /**
-   * Returns the log index of the latest group for which all stores were complete, or {@link
-   * #INCOMPLETE}.
+   * Returns the log index of the latest group or requested pass for which all stores were complete,
+   * or {@link #INCOMPLETE}.
    */
   long getCompleteGroupIndex() {
     return copyStores.stream().mapToLong(progress -> progress.groupIndex).min().orElse(INCOMPLETE);
+  }
+
+  /** Requests a pass that starts after the committed entry at {@code index} is applied. */
+  void requestPass(long index) {
+    requestedPassIndex = Math.max(requestedPassIndex, index);
+  }
+
+  long getRequestedPassIndex() {
+    return requestedPassIndex;
+  }
+
+  int getMinSourceCount() {
+    return copyStores.stream()
+        .mapToInt(progress -> progress.copyStore.getMinSourceCount())
+        .max()
+        .orElse(1);
   }
 
   void recordLoss() {
@@ -43,7 +60,7 @@ final class CopyTracker {
 
   /** Requires that this node is ready, and has applied the group at {@code groupIndex}. */
   void fetchMissingCopies(long groupIndex) {
-    copyStores.forEach(progress -> progress.startIfDue(groupIndex));
+    copyStores.forEach(progress -> progress.startIfDue(Math.max(groupIndex, requestedPassIndex)));
   }
 
   private final class Progress {

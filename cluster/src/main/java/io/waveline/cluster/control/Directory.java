@@ -61,7 +61,7 @@ final class Directory {
   /** Learns addresses from an entry that may be uncommitted: committing it may need them. */
   void learnAddresses(Batch batch) {
     for (Proposal proposal : batch.proposals()) {
-      if (proposal.kind() == Proposal.PUT_MEMBER) {
+      if (proposal.kind() == Proposal.PUT_MEMBER || proposal.kind() == Proposal.UPDATE_PROPOSER) {
         learnAddress(Member.readFrom(proposal.createPayloadReader()));
       }
     }
@@ -90,7 +90,9 @@ final class Directory {
       return Optional.of("member id " + member.id() + " was removed and cannot be reused");
     }
     for (Member other : members) {
-      if (other.id() != member.id() && other.peerAddress().equals(member.peerAddress())) {
+      if (other.id() != member.id()
+          && other.peerAddress().equals(member.peerAddress())
+          && !members.contains(member)) {
         return Optional.of(
             "peer address " + member.peerAddress() + " belongs to member " + other.id());
       }
@@ -112,6 +114,17 @@ final class Directory {
     membersById.remove(memberId);
     removedIds.set(memberId);
     members = List.copyOf(membersById.values());
+    return Optional.empty();
+  }
+
+  /**
+   * Accepts an address that another member's entry still has, as after an exchange of addresses.
+   */
+  Optional<String> updateMember(Member member) {
+    if (!membersById.containsKey(member.id())) {
+      return Optional.of("no member has id " + member.id());
+    }
+    putAll(List.of(member));
     return Optional.empty();
   }
 

@@ -13,6 +13,7 @@ import io.waveline.common.BinaryWriter;
  * @param lastIndex the end of the sender's log
  * @param witnessedIndex the index that the sender knows the receiver to have synced
  * @param completeGroupIndex the sender's {@link CopyTracker#getCompleteGroupIndex}
+ * @param requestedPassIndex the sender's {@link CopyTracker#getRequestedPassIndex}
  */
 record Envelope(
     Stamp stamp,
@@ -23,7 +24,8 @@ record Envelope(
     boolean ready,
     long lastIndex,
     long witnessedIndex,
-    long completeGroupIndex) {
+    long completeGroupIndex,
+    long requestedPassIndex) {
   /** A process and a reading of its monotonic clock. */
   record Stamp(long incarnation, long timeMs) {
     static final Stamp NONE = new Stamp(0, 0);
@@ -47,7 +49,8 @@ record Envelope(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readSignedVarLong());
+        reader.readSignedVarLong(),
+        reader.readVarLong());
   }
 
   void writeTo(BinaryWriter writer) {
@@ -60,6 +63,7 @@ record Envelope(
         .writeBoolean(ready)
         .writeVarLong(lastIndex)
         .writeVarLong(witnessedIndex)
-        .writeSignedVarLong(completeGroupIndex);
+        .writeSignedVarLong(completeGroupIndex)
+        .writeVarLong(requestedPassIndex);
   }
 }

@@ -6,6 +6,7 @@ import io.microraft.impl.state.RaftState;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,9 +30,19 @@ final class GroupReconciler {
   private final Directory directory;
   private final FollowerTracker followers;
   private final Queue<QueuedChange> changes = new ArrayDeque<>();
+  private final CopyTracker copies;
   private long lastChangeIndex;
 
-  GroupReconciler(EventLoop loop, RaftHost raft, Directory directory, FollowerTracker followers) {
+  /** The members that were silent when this leader last requested a pass over the copies. */
+  private BitSet silentIdsAtPass = new BitSet();
+
+  GroupReconciler(
+      EventLoop loop,
+      RaftHost raft,
+      Directory directory,
+      FollowerTracker followers,
+      CopyTracker copies) {
+    this.copies = copies;
     this.loop = loop;
     this.raft = raft;
     this.state = raft.getState();
@@ -118,7 +129,14 @@ final class GroupReconciler {
       return Optional.of(
           proposal.toRefusal(
               "without member " + memberId + ", no majority of the voters would be reachable"));
+    } else if (!suppliesCopies(memberId)) {
+      return Optional.of(proposal);
+    } else if (countReachableMembers() <= copies.getMinSourceCount()) {
+      obstacle =
+          "erasure-coded records need member %d until the unreachable members %s return or are removed"
+              .formatted(memberId, followers.getSilentIds());
     } else {
+      requestPassIfMembersFailed();
       List<Integer> copyingIds = listMembersThatNeedCopiesOf(memberId);
       if (copyingIds.isEmpty()) {
         return Optional.of(proposal);
@@ -131,11 +149,27 @@ final class GroupReconciler {
   }
 
   /** An unreachable member can supply no copies, and a learner was never counted as one. */
-  private List<Integer> listMembersThatNeedCopiesOf(int memberId) {
-    if (followers.getSilentIds().get(memberId) || !state.isVotingMember(new NodeId(memberId))) {
-      return List.of();
+  private boolean suppliesCopies(int memberId) {
+    return !followers.getSilentIds().get(memberId) && state.isVotingMember(new NodeId(memberId));
+  }
+
+  private long countReachableMembers() {
+    return directory.getMembers().stream()
+        .filter(member -> !followers.getSilentIds().get(member.id()))
+        .count();
+  }
+
+  /** An earlier pass has counted on the copies of members that are now silent. */
+  private void requestPassIfMembersFailed() {
+    if (!followers.getSilentIds().equals(silentIdsAtPass)) {
+      silentIdsAtPass = followers.getSilentIds();
+      copies.requestPass(state.commitIndex());
     }
-    long groupIndex = state.committedGroupMembers().getLogIndex();
+  }
+
+  private List<Integer> listMembersThatNeedCopiesOf(int memberId) {
+    long groupIndex =
+        Math.max(state.committedGroupMembers().getLogIndex(), copies.getRequestedPassIndex());
     return directory.getMembers().stream()
         .map(Member::id)
         .filter(

@@ -44,7 +44,7 @@ final class Leadership {
     this.store = store;
 
     this.followers = new FollowerTracker(loop, raft, directory, copies, leader);
-    this.reconciler = new GroupReconciler(loop, raft, directory, followers);
+    this.reconciler = new GroupReconciler(loop, raft, directory, followers, copies);
     this.term = state.term();
     this.lastBatchMs = loop.getMonotonicMs();
   }

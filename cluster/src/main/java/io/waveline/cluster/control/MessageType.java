@@ -25,5 +25,11 @@ final class MessageType {
    */
   static final int GROUP_QUERY = 6;
 
+  /** Tells the receiver that the sender gets its requests, but cannot connect to it. */
+  static final int PROBE_FAILURE = 7;
+
+  /** Asks the receiver to test whether it can connect to the sender. */
+  static final int PROBE_REQUEST = 8;
+
   private MessageType() {}
 }

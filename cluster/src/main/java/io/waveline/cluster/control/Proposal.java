@@ -24,6 +24,9 @@ record Proposal(int kind, long incarnation, long sequence, Lease lease, byte[] p
   /** The payload is 8 random bytes. The first one that is applied sets the history id. */
   static final int HISTORY_ID = 5;
 
+  /** The payload is the {@link Member} that proposes it, which therefore has its addresses. */
+  static final int UPDATE_PROPOSER = 6;
+
   Proposal toRefusal(String reason) {
     return new Proposal(
         REFUSAL, incarnation, sequence, lease, reason.getBytes(StandardCharsets.UTF_8));

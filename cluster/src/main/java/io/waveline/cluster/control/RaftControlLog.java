@@ -63,6 +63,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final DiskFence fence;
   private final PairAdmission pairAdmission;
   private final CopyTracker copies;
+  private final ReachabilityFilter reachability;
   private final PendingRemovals pendingRemovals;
   private @Nullable Leadership leadership;
   private View view;
@@ -110,6 +111,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             refusal::complete);
     pairAdmission = new PairAdmission(messenger, store, raft, directory);
     copies = new CopyTracker(loop, store);
+    reachability = new ReachabilityFilter(loop, messenger);
     pendingRemovals = new PendingRemovals(loop, messenger, raft, directory);
     view = createView();
   }
@@ -320,15 +322,23 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       case MessageType.GROUP_QUERY -> pairAdmission.handleQuery(message, reader);
       case MessageType.HANDOVER -> raft.succeedLeader(reader.readVarInt());
       case MessageType.ADMISSION -> handleAdmissionRequest(message);
+      case MessageType.PROBE_REQUEST -> reachability.scheduleProbe(message.senderId());
+      case MessageType.PROBE_FAILURE -> {
+        if (leadership != null) {
+          reachability.requestProbes(getMembers());
+        }
+      }
       default -> throw new InvalidInputException("unknown control message type " + type);
     }
   }
 
   private void handleRaftMessage(Envelope envelope, RaftMessage message) {
-    if (!fence.filterMessage(message, envelope)) {
+    int senderId = NodeId.getMemberId(message.getSender());
+    if (!fence.filterMessage(message, envelope)
+        || (RaftTransport.isRequest(message) && !reachability.filterRequest(senderId))) {
       return;
     }
-    int senderId = NodeId.getMemberId(message.getSender());
+    copies.requestPass(envelope.requestedPassIndex());
     switch (message) {
       case PreVoteRequest request -> elections.onPreVoteRequest(request);
       case AppendEntriesRequest request
@@ -411,7 +421,13 @@ public final class RaftControlLog<R> implements ControlLog<R> {
         && isReady()
         && !findMember(localMember.id()).equals(Optional.of(localMember))) {
       updatingLocalMember = true;
-      addMember(localMember, () -> updatingLocalMember = false, _ -> updatingLocalMember = false);
+      BinaryWriter writer = new BinaryWriter();
+      localMember.writeTo(writer);
+      proposeInternal(
+          Proposal.UPDATE_PROPOSER,
+          writer,
+          () -> updatingLocalMember = false,
+          _ -> updatingLocalMember = false);
     }
   }
 
@@ -494,7 +510,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       forwardProposals();
       long groupIndex = raft.getState().committedGroupMembers().getLogIndex();
       store.recordCommittedGroup(groupIndex);
-      if (isReady()) {
+      if (isReady() && getAppliedIndex() >= copies.getRequestedPassIndex()) {
         copies.fetchMissingCopies(groupIndex);
       }
       pendingRemovals.finishRemovals();
@@ -515,7 +531,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
               raft.isLeader() ? isLeader() : isReady(),
               raft.getLastEntry().getIndex(),
               witnesses.getIndex(receiverId),
-              copies.getCompleteGroupIndex());
+              copies.getCompleteGroupIndex(),
+              copies.getRequestedPassIndex());
       transport.sendMessage(receiverId, envelope, message);
     }
   }

@@ -147,6 +147,8 @@ final class ReplicatedState<R>
     return switch (proposal.kind()) {
       case Proposal.PUT_MEMBER ->
           directory.putMember(Member.readFrom(proposal.createPayloadReader()));
+      case Proposal.UPDATE_PROPOSER ->
+          directory.updateMember(Member.readFrom(proposal.createPayloadReader()));
       case Proposal.REMOVE_MEMBER ->
           directory.removeMember(proposal.createPayloadReader().readVarInt());
       case Proposal.REFUSAL -> Optional.of(new String(proposal.payload(), StandardCharsets.UTF_8));

@@ -8,7 +8,9 @@ public enum Channel {
   SEGMENT(256 << 20),
   /** Indexes, which a commit waits for, apart from the segments, which it does not. */
   INDEX(64 << 20),
-  CLOCK(1 << 20);
+  CLOCK(1 << 20),
+  /** Carries one request, which tests whether a new connection works. */
+  PROBE(1 << 10);
 
   private final int maxQueuedBytes;
 

@@ -7,8 +7,10 @@ import io.waveline.runtime.Environment;
 import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class PeerMessenger {
 
   private static final long TIMEOUT_CHECK_PERIOD_MS = 1_000;
   private static final long SUSPICION_MS = 10_000;
+  private static final long PROBE_TIMEOUT_MS = 10_000;
   private static final long INBOUND_IDLE_TIMEOUT_MS = 90_000;
 
   private static final int MEMBERS_PER_TIMEOUT_FACTOR = 300;
@@ -45,6 +48,7 @@ public final class PeerMessenger {
   private final Map<Channel, IntConsumer> failureListeners = new EnumMap<>(Channel.class);
   private final Map<Integer, Endpoint> addresses = new HashMap<>();
   private final Map<Integer, Long> lastFailureMs = new HashMap<>();
+  private final Set<LinkKey> failedLinks = new HashSet<>();
   private final Map<LinkKey, OutboundLink> outboundLinks = new LinkedHashMap<>();
   private final Set<InboundLink> inboundLinks = new LinkedHashSet<>();
   private final Map<LinkKey, InboundLink> currentInboundLinks = new HashMap<>();
@@ -65,6 +69,7 @@ public final class PeerMessenger {
     this.clusterId = clusterId;
     this.localId = localId;
     this.localAddress = localAddress;
+    handlers.put(Channel.PROBE, PeerMessage::respond);
     environment.network().listen(listenAddress, Permission.NODE, this::acceptConnection);
     loop.scheduleRepeating(TIMEOUT_CHECK_PERIOD_MS, this::checkTimeouts);
   }
@@ -154,6 +159,33 @@ public final class PeerMessenger {
     return failureMs != null && loop.getMonotonicMs() - failureMs < SUSPICION_MS;
   }
 
+  /**
+   * Returns whether a connection to the peer failed, with no answer on its channel or to a probe
+   * since.
+   */
+  public boolean hasFailedConnection(int peerId) {
+    return !failedLinks.isEmpty()
+        && Arrays.stream(Channel.values())
+            .anyMatch(channel -> failedLinks.contains(new LinkKey(peerId, channel)));
+  }
+
+  /** Passes whether the peer answers on a new connection to {@code onResult}. */
+  public void probeConnection(int peerId, Consumer<Boolean> onResult) {
+    sendRequest(
+        peerId,
+        Channel.PROBE,
+        scaleTimeout(PROBE_TIMEOUT_MS),
+        _ -> {
+          failedLinks.removeIf(key -> key.peerId() == peerId);
+          OutboundLink link = outboundLinks.get(new LinkKey(peerId, Channel.PROBE));
+          if (link != null) {
+            link.close(false);
+          }
+          onResult.accept(true);
+        },
+        () -> onResult.accept(false));
+  }
+
   public long getQueuedBytes(int peerId, Channel channel) {
     OutboundLink link = outboundLinks.get(new LinkKey(peerId, channel));
     return link == null ? 0 : link.getQueuedBytes();
@@ -216,6 +248,7 @@ public final class PeerMessenger {
       @Override
       public void onAnswer() {
         lastFailureMs.remove(key.peerId());
+        failedLinks.remove(key);
       }
 
       @Override
@@ -229,6 +262,7 @@ public final class PeerMessenger {
         outboundLinks.remove(key);
         if (failed) {
           lastFailureMs.put(key.peerId(), loop.getMonotonicMs());
+          failedLinks.add(key);
           failureListeners.getOrDefault(key.channel(), _ -> {}).accept(key.peerId());
         }
       }

@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
 
 /** Reads the fragments of one segment from all members that may hold one, and decodes it. */
 final class FragmentReader {
+  /** Exceeds the rank of a holder, and is coprime to the number of spare indexes. */
+  private static final int INDEX_STRIDE = 31;
+
   private final EventLoop loop;
   private final SegmentId id;
   private final NavigableMap<Integer, byte[]> contentByIndex = new TreeMap<>();
@@ -32,13 +35,13 @@ final class FragmentReader {
   }
 
   /**
-   * Returns an index that no source had. The search starts at {@code memberId}, since others may
-   * repair at the same time.
+   * Returns an index that no source had. Each {@code holderRank} has its own sequence of
+   * candidates, since others may repair at the same time.
    */
-  int selectUnusedIndex(int memberId) {
+  int selectUnusedIndex(int holderRank) {
     int spareCount = ErasureCode.MAX_FRAGMENT_COUNT - SegmentFragment.HOLDER_COUNT;
     return IntStream.range(0, spareCount)
-        .map(step -> SegmentFragment.HOLDER_COUNT + (memberId + step) % spareCount)
+        .map(step -> SegmentFragment.HOLDER_COUNT + (holderRank + step * INDEX_STRIDE) % spareCount)
         .filter(index -> !contentByIndex.containsKey(index))
         .findFirst()
         .orElseThrow();

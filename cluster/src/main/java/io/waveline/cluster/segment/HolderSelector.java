@@ -103,6 +103,16 @@ final class HolderSelector {
     return getRing().selectHolders(originId, isEligible, limit);
   }
 
+  /**
+   * Returns this node's position among all members, live or not, in the origin's order of holders.
+   */
+  int getLocalRank(int originId) {
+    return Math.max(
+        0,
+        selectHolders(originId, _ -> true, Integer.MAX_VALUE)
+            .indexOf(membership.getLocalMember().id()));
+  }
+
   List<Integer> listAliveNeighbours() {
     return getRing().listNeighbours(membership.getLocalMember().id(), membership::isProbablyAlive);
   }

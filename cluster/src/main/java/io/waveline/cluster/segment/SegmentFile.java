@@ -124,6 +124,19 @@ record SegmentFile(Disk disk, String directory, long number) {
     throw new IOException("%s: corrupt segment at offset %d".formatted(getPath(), entry.offset()));
   }
 
+  /** Returns those of {@code entries} for which {@link #readContent} fails. */
+  List<Entry> findUnreadableEntries(List<Entry> entries) {
+    List<Entry> unreadable = new ArrayList<>();
+    for (Entry entry : entries) {
+      try {
+        var _ = readContent(entry);
+      } catch (IOException _) {
+        unreadable.add(entry);
+      }
+    }
+    return unreadable;
+  }
+
   private static long computeChecksum(byte[] header) {
     return ContentHash.of(header, 0, CHECKED_BYTES).low();
   }

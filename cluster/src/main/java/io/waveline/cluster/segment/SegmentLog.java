@@ -129,12 +129,50 @@ final class SegmentLog {
           onResult.accept(content);
         },
         failure -> {
-          if (entry.equals(entries.get(id)) && unreadableIds.add(id)) {
+          if (isCurrent(entry) && unreadableIds.add(id)) {
             LOG.warn(
                 "cannot read a segment of window {}: {}", id.windowStartMs(), failure.toString());
           }
           onResult.accept(Optional.empty());
         });
+  }
+
+  List<SegmentFile> listFiles() {
+    return files.stream().map(state -> state.file).toList();
+  }
+
+  /**
+   * Reads the segments of {@code file}, with the effect of {@link #read}. Passes whether one has
+   * become unreadable to {@code onResult}.
+   */
+  void verifyFile(SegmentFile file, Consumer<Boolean> onResult) {
+    List<Entry> verified =
+        files.stream()
+            .filter(state -> state.file.equals(file))
+            .flatMap(state -> state.entries.stream())
+            .filter(this::isCurrent)
+            .toList();
+    loop.offloadIo(
+        () -> Set.copyOf(file.findUnreadableEntries(verified)),
+        unreadable -> {
+          int addedCount = 0;
+          for (Entry entry : verified.stream().filter(this::isCurrent).toList()) {
+            if (!unreadable.contains(entry)) {
+              unreadableIds.remove(entry.id());
+            } else if (unreadableIds.add(entry.id())) {
+              addedCount++;
+            }
+          }
+          if (addedCount > 0) {
+            LOG.warn("{} has {} torn, corrupt or unreadable segments", file.getPath(), addedCount);
+          }
+          onResult.accept(addedCount > 0);
+        },
+        _ -> onResult.accept(false));
+  }
+
+  private boolean isCurrent(Entry entry) {
+    return entry.equals(entries.get(entry.id()));
   }
 
   /** Returns the bytes that were appended since the last call. */

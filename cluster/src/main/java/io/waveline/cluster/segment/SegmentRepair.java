@@ -165,7 +165,9 @@ final class SegmentRepair {
     sourceIds.add(peerId);
     Function<byte[], List<byte[]>> encoder =
         segment ->
-            SegmentFragment.encodeFragments(List.of(segment), reader.selectUnusedIndex(localId))
+            SegmentFragment.encodeFragments(
+                    List.of(segment),
+                    reader.selectUnusedIndex(selector.getLocalRank(id.originId())))
                 .getFirst()
                 .parts();
     SegmentId repairedId = selector.selectRepairedId(id);

@@ -57,22 +57,30 @@ public final class SegmentStore {
     dataLog = new SegmentLog(environment, SegmentKind.DATA, retention, nextWindowMs);
     indexLog = new SegmentLog(environment, SegmentKind.INDEX, retention, nextWindowMs);
     selector = new HolderSelector(loop, membership);
-    transport = new SegmentTransport(loop, messenger, this::getLog, selector::recordWorkBacklog);
+    transport =
+        new SegmentTransport(
+            loop, messenger, membership, this::getLog, selector::recordWorkBacklog);
     repair = new SegmentRepair(loop, localId, transport, selector, this::getLog);
     transport.start(repair::acceptOffer);
     Map<Integer, Long> failureStartTimesMs = new HashMap<>();
-    membership.addCopyStore(
-        onFinished -> {
-          if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
-            onFinished.accept(true);
-          } else {
-            reportLostFiles(
-                membership,
+    SegmentCopies copies =
+        new SegmentCopies(
+            loop,
+            membership,
+            dataLog,
+            indexLog,
+            selector,
+            repair::getCatchUpDelayMs,
+            onFinished -> {
+              if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
+                onFinished.accept(true);
+              } else {
                 new SegmentCatchUp(
                         loop, localId, transport, selector, repair, failureStartTimesMs, onFinished)
-                    ::start);
-          }
-        });
+                    .start();
+              }
+            });
+    membership.addCopyStore(copies);
     loop.scheduleRepeating(
         RETENTION_PERIOD_MS,
         () -> {
@@ -81,7 +89,7 @@ public final class SegmentStore {
           }
           dataLog.refreshFreeBytes();
           indexLog.refreshFreeBytes();
-          reportLostFiles(membership, () -> {});
+          copies.runMaintenance();
         });
     loop.scheduleRepeating(
         REPAIR_PERIOD_MS,
@@ -225,18 +233,6 @@ public final class SegmentStore {
           ids.forEach(id -> holderIds.computeIfAbsent(id, _ -> new ArrayList<>()).add(memberId));
           listFromNext(windowStartMs, memberIds, holderIds, onResult);
         });
-  }
-
-  private void reportLostFiles(Membership membership, Runnable onFinished) {
-    dataLog.detectLostFiles(
-        dataLost ->
-            indexLog.detectLostFiles(
-                indexesLost -> {
-                  if (dataLost || indexesLost) {
-                    membership.reportLostCopies();
-                  }
-                  onFinished.run();
-                }));
   }
 
   private SegmentLog getLog(SegmentKind kind) {

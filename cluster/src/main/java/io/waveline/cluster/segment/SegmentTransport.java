@@ -1,5 +1,6 @@
 package io.waveline.cluster.segment;
 
+import io.waveline.cluster.control.Membership;
 import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.peer.PeerMessage;
 import io.waveline.cluster.peer.PeerMessenger;
@@ -24,6 +25,7 @@ final class SegmentTransport {
   private static final int OFFER = 3;
   private static final int LIST = 4;
   private static final int LIST_ALL = 5;
+  private static final int FORWARD = 6;
   private static final long WRITE_TIMEOUT_MS = 20_000;
   private static final long READ_TIMEOUT_MS = 10_000;
   private static final byte[] SUCCESS = {1};
@@ -31,6 +33,7 @@ final class SegmentTransport {
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
+  private final Membership membership;
   private final Function<SegmentKind, SegmentLog> logs;
   private final BiConsumer<Integer, Long> onWorkBacklog;
   private long workBacklogMs;
@@ -41,11 +44,13 @@ final class SegmentTransport {
   SegmentTransport(
       EventLoop loop,
       PeerMessenger messenger,
+      Membership membership,
       Function<SegmentKind, SegmentLog> logs,
       BiConsumer<Integer, Long> onWorkBacklog) {
     this.onWorkBacklog = onWorkBacklog;
     this.loop = loop;
     this.messenger = messenger;
+    this.membership = membership;
     this.logs = logs;
   }
 
@@ -84,10 +89,8 @@ final class SegmentTransport {
 
   /** Reads the copy of {@code holderId}; the result is {@code Expired} if it has none. */
   void readCopy(int holderId, SegmentId id, Consumer<FetchResult> onResult) {
-    messenger.sendRequest(
+    sendQuery(
         holderId,
-        Channel.SEGMENT,
-        READ_TIMEOUT_MS,
         response -> loop.offload(() -> decodeCopy(id, response), onResult),
         () -> onResult.accept(new FetchResult.Unavailable()),
         id.writeTo(createHeader(READ)).toByteArray());
@@ -109,13 +112,64 @@ final class SegmentTransport {
 
   private void requestList(
       int peerId, BinaryWriter request, Consumer<List<SegmentId>> onResult, Runnable onFailure) {
+    sendQuery(
+        peerId,
+        response -> onResult.accept(response.createReader().readList(SegmentId::readFrom)),
+        onFailure,
+        request.toByteArray());
+  }
+
+  /** Sends a request to {@code peerId}, through the leader if only that can reach the peer. */
+  private void sendQuery(
+      int peerId, Consumer<PeerMessage> onResponse, Runnable onFailure, byte[] query) {
+    Consumer<Runnable> sendDirectly =
+        fallback ->
+            messenger.sendRequest(
+                peerId, Channel.SEGMENT, READ_TIMEOUT_MS, onResponse, fallback, query);
+    if (messenger.isSuspected(peerId)) {
+      sendThroughLeader(peerId, onResponse, () -> sendDirectly.accept(onFailure), query);
+    } else {
+      sendDirectly.accept(() -> sendThroughLeader(peerId, onResponse, onFailure, query));
+    }
+  }
+
+  private void sendThroughLeader(
+      int peerId, Consumer<PeerMessage> onResponse, Runnable onFailure, byte[] query) {
+    int leaderId = membership.getLeaderId().orElse(peerId);
+    if (leaderId == peerId
+        || leaderId == messenger.getLocalId()
+        || !messenger.hasFailedConnection(peerId)
+        || !membership.isProbablyAlive(peerId)) {
+      onFailure.run();
+      return;
+    }
+    messenger.sendRequest(
+        leaderId,
+        Channel.SEGMENT,
+        READ_TIMEOUT_MS,
+        response -> {
+          if (response.createReader().readBoolean()) {
+            onResponse.accept(
+                new PeerMessage(peerId, response.frame(), response.offset() + 1, _ -> {}));
+          } else {
+            onFailure.run();
+          }
+        },
+        onFailure,
+        createHeader(FORWARD).writeVarLong(peerId).writeBytes(query).toByteArray());
+  }
+
+  private void handleForward(PeerMessage message, int peerId, byte[] query) {
     messenger.sendRequest(
         peerId,
         Channel.SEGMENT,
         READ_TIMEOUT_MS,
-        response -> onResult.accept(response.createReader().readList(SegmentId::readFrom)),
-        onFailure,
-        request.toByteArray());
+        response ->
+            message.respond(
+                SUCCESS,
+                Arrays.copyOfRange(response.frame(), response.offset(), response.frame().length)),
+        () -> message.respond(FAILURE),
+        query);
   }
 
   void offerCopies(int peerId, List<SegmentId> ids) {
@@ -133,6 +187,7 @@ final class SegmentTransport {
       case READ -> handleRead(message, SegmentId.readFrom(reader));
       case OFFER -> onOffer.accept(message.senderId(), reader.readList(SegmentId::readFrom));
       case LIST -> handleList(message, reader.readLong());
+      case FORWARD -> handleForward(message, reader.readVarInt(), reader.readBytes());
       case LIST_ALL ->
           respondWithList(
               message,

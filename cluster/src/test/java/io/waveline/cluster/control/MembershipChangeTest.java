@@ -200,6 +200,28 @@ class MembershipChangeTest {
     }
   }
 
+  @Test
+  void logsTheAddressesThatTwoMembersHaveExchanged() {
+    ControlCluster cluster = ControlCluster.startReady(10, 3);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).kill());
+    var files = cluster.getMachine(1).getDisk().copyFiles();
+    cluster.getMachine(1).getDisk().restore(cluster.getMachine(2).getDisk().copyFiles());
+    cluster.getMachine(2).getDisk().restore(files);
+    List<Member> members = List.of(moveMember(0, 0), moveMember(1, 2), moveMember(2, 1));
+
+    List.of(1, 2)
+        .forEach(id -> cluster.startNode(new ControlConfig("test", members.get(id), members)));
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.getNode(0).log().getMembers()).isEqualTo(members);
+  }
+
+  private static Member moveMember(int id, int machineId) {
+    Member machine = ControlCluster.createMember(machineId);
+    return new Member(
+        id, machine.zone(), machine.peerAddress(), machine.ingestAddress(), machine.httpAddress());
+  }
+
   private static void removeAndStop(ControlCluster cluster, int proposerId, int removedId) {
     cluster
         .getNode(proposerId)

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.control.ControlCluster;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyRecoveryTest {
   private static final int WINDOW_COUNT = 30;
@@ -54,7 +59,7 @@ class CopyRecoveryTest {
   }
 
   @Test
-  void staysUnreadyWhileBothOtherHoldersMayBeUnreachable() {
+  void fetchesThroughTheLeaderWhileBothOtherHoldersAreUnreachable() {
     PipelineCluster cluster = new PipelineCluster(5);
     publishWindows(cluster);
     assertThat(cluster.getLeaderId()).isZero();
@@ -65,11 +70,14 @@ class CopyRecoveryTest {
             List.of(ControlCluster.getHost(1)),
             List.of(ControlCluster.getHost(2), ControlCluster.getHost(3)));
 
+    long storedBytes = cluster.getStatistics(1).storedSegmentBytes();
+
     replaceDisk(cluster, 1);
 
-    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(1)::isReady, 40_000)).isFalse();
-    cluster.simulation.getNetwork().heal();
-    cluster.waitUntil(cluster.getAnalyzer(1)::isReady);
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(1)::isReady, 40_000)).isTrue();
+    assertThat(cluster.getStatistics(1).storedSegmentBytes()).isGreaterThanOrEqualTo(storedBytes);
+    List.of(2, 3).forEach(id -> cluster.getMachine(id).cutPower());
+    assertWindowsVerify(cluster, 0);
   }
 
   @Test
@@ -107,13 +115,7 @@ class CopyRecoveryTest {
   @Test
   void keepsErasureCodedSegmentsWhenSixMembersShrinkToTwo() {
     PipelineCluster cluster = new PipelineCluster(6);
-    cluster.erasureCoding = true;
-    for (int id = 0; id < 6; id++) {
-      cluster.getMachine(id).kill();
-      cluster.startNode(id);
-    }
-    cluster.simulation.runFor(20_000);
-    publishWindows(cluster);
+    publishErasureCodedWindows(cluster);
     List.of(5, 4, 3, 2)
         .forEach(
             id -> {
@@ -121,6 +123,126 @@ class CopyRecoveryTest {
               cluster.simulation.runFor(5_000);
             });
     assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void refusesToRemoveOneOfTheLastFourFragmentHolders() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    publishErasureCodedWindows(cluster);
+    List.of(4, 5).forEach(id -> cluster.getMachine(id).cutPower());
+    cluster.simulation.runFor(10_000);
+
+    assertThat(removeMember(cluster, 0, 3).getFirst()).contains("unreachable members {4, 5}");
+    List.of(5, 4, 3).forEach(id -> removeAndStop(cluster, 0, id));
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void copiesSegmentsBeforeTheirLastLiveHolderIsRemoved() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    publishWindows(cluster);
+    List.of(4, 5).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(1_000);
+
+    removeAndStop(cluster, 0, 3);
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void repairsDifferentFragmentsOnMembersWhoseIdsDifferByAThousand() {
+    PipelineCluster cluster = new PipelineCluster(5);
+    cluster.addMember(1_001);
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).getControlLog().isVoter(1_001));
+    publishErasureCodedWindows(cluster);
+
+    for (List<Integer> ids : List.of(List.of(1, 1_001), List.of(2, 3))) {
+      cluster.simulation.getNetwork().setLatencyMs(50, 50);
+      ids.forEach(id -> replaceDisk(cluster, id));
+      ids.forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+    }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesCorruptSegmentsAfterAStart(boolean isLogIntact) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+
+    for (int id : List.of(0, 1, 2)) {
+      cluster.getMachine(id).kill();
+      corruptSegments(cluster, id);
+      if (!isLogIntact) {
+        cluster.getMachine(id).getDisk().delete("control/log");
+      }
+      cluster.startNode(id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+      cluster.simulation.runFor(isLogIntact ? 3_000 : 0);
+    }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void replacesSegmentsThatBecomeCorruptWhileTheirNodeRuns() {
+    PipelineCluster cluster = new PipelineCluster(2);
+    publishWindows(cluster);
+
+    for (int id : List.of(0, 1)) {
+      corruptSegments(cluster, id);
+      cluster.simulation.runFor(70_000);
+    }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void isUnreadyUntilANodeWithTheLastCheckpointReturns() throws Exception {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    cluster.simulation.runFor(1_000);
+    String path = "blobs/" + cluster.getAnalyzer(0).getState().getLastWindow().checkpointHash();
+    List.of(0, 1, 2).forEach(id -> cluster.getMachine(id).kill());
+
+    for (int id : List.of(0, 1)) {
+      cluster.getMachine(id).getDisk().corrupt(path);
+      cluster.startNode(id);
+    }
+    cluster.simulation.runFor(15_000);
+
+    assertThat(cluster.getAnalyzer(0).findUnreadyReason().orElse("ready")).contains(path);
+    cluster.startNode(2);
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+  }
+
+  /** Flips a bit in the content of each segment, and leaves the headers intact. */
+  private static void corruptSegments(PipelineCluster cluster, int id) {
+    int headerBytes = 49;
+    int lengthOffset = 37;
+    Map<String, byte[]> files = cluster.getMachine(id).getDisk().copyFiles();
+    files.forEach(
+        (path, bytes) -> {
+          ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+          for (int offset = 1;
+              path.endsWith(".seg") && offset + headerBytes < bytes.length;
+              offset += headerBytes + buffer.getInt(offset + lengthOffset)) {
+            bytes[offset + headerBytes] ^= 1;
+          }
+        });
+    cluster.getMachine(id).getDisk().restore(files);
+  }
+
+  private static void publishErasureCodedWindows(PipelineCluster cluster) {
+    cluster.erasureCoding = true;
+    for (int id : cluster.listRunningIds()) {
+      cluster.getMachine(id).kill();
+      cluster.startNode(id);
+    }
+    cluster.simulation.runFor(20_000);
+    publishWindows(cluster);
   }
 
   private static void replaceDisk(PipelineCluster cluster, int id) {
@@ -136,13 +258,17 @@ class CopyRecoveryTest {
   }
 
   private static void removeAndStop(PipelineCluster cluster, int proposerId, int removedId) {
+    assertThat(removeMember(cluster, proposerId, removedId)).containsExactly("removed");
+    cluster.getMachine(removedId).cutPower();
+  }
+
+  private static List<String> removeMember(PipelineCluster cluster, int proposerId, int removedId) {
     ControlLog<?> log = cluster.getAnalyzer(proposerId).getControlLog();
     List<String> outcomes = new ArrayList<>();
     log.removeMember(
         removedId, () -> outcomes.add("removed"), failure -> outcomes.add(failure.reason()));
     cluster.waitUntil(() -> !outcomes.isEmpty());
-    assertThat(outcomes).containsExactly("removed");
-    cluster.getMachine(removedId).cutPower();
+    return outcomes;
   }
 
   private static void assertWindowsVerify(PipelineCluster cluster, int id) {

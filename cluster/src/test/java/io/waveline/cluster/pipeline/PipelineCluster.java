@@ -110,7 +110,11 @@ final class PipelineCluster {
 
   /** Starts a node with the next id, and asks node 0 to add it. */
   void addMember() {
-    Member member = createMember(members.size(), 3);
+    addMember(members.size());
+  }
+
+  void addMember(int id) {
+    Member member = createMember(id, 3);
     members.add(member);
     startNode(member.id());
     getAnalyzer(0).getControlLog().addMember(member, () -> {}, _ -> {});
@@ -121,7 +125,7 @@ final class PipelineCluster {
   }
 
   void startNode(int id, int analysisVersion) {
-    Member member = members.get(id);
+    Member member = members.stream().filter(other -> other.id() == id).findFirst().orElseThrow();
     Analyzer.Config config =
         new Analyzer.Config(
             new ControlConfig("test", member, members, analysisVersion),

@@ -158,7 +158,7 @@ final class SimulatedConnection implements Connection {
       return;
     }
     SimulatedMachine machine = process.getMachine();
-    if (!network.isOpen(machine, remoteMachine) || !network.isOpen(remoteMachine, machine)) {
+    if (!network.canConnect(machine, remoteMachine)) {
       if (simulation.getNowMs() >= deadlineMs) {
         fail("connection timed out");
       } else {

@@ -17,6 +17,7 @@ public final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final Set<Direction> blockedDirections = new HashSet<>();
+  private final Set<String> inboundBlockedHosts = new HashSet<>();
   private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
   private final Map<String, Integer> siteByHost = new HashMap<>();
   private long siteDelayUs;
@@ -80,7 +81,13 @@ public final class SimulatedNetwork {
             .toList());
   }
 
+  /** Makes new connections to {@code host} time out. Those that it opens still work. */
+  public void blockInboundConnections(String host) {
+    inboundBlockedHosts.add(host);
+  }
+
   public void heal() {
+    inboundBlockedHosts.clear();
     blockedDirections.clear();
     retryStalledConnections();
   }
@@ -96,6 +103,12 @@ public final class SimulatedNetwork {
   public int getConnectionCount(String host) {
     SimulatedProcess process = simulation.getMachine(host).getProcess();
     return process == null ? 0 : process.getConnections().size();
+  }
+
+  boolean canConnect(SimulatedMachine client, SimulatedMachine server) {
+    return isOpen(client, server)
+        && isOpen(server, client)
+        && !inboundBlockedHosts.contains(server.getHost());
   }
 
   boolean isOpen(SimulatedMachine source, SimulatedMachine target) {

@@ -14,7 +14,6 @@ import io.waveline.server.monitoring.Monitoring;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The cluster's status and membership. */
 final class ClusterEndpoints {
@@ -55,10 +54,13 @@ final class ClusterEndpoints {
     }
     List<Member> members =
         node.query(analyzer -> List.copyOf(analyzer.getControlLog().getMembers()));
-    MemberConfig.requireDistinct(
-        Stream.concat(
-                members.stream().filter(other -> other.id() != member.id()), Stream.of(member))
-            .toList());
+    // Two logged members share an address if one has moved to that of another, which is down.
+    MemberConfig.requireDistinct(List.of(member));
+    if (!members.contains(member)) {
+      members.stream()
+          .filter(other -> other.id() != member.id())
+          .forEach(other -> MemberConfig.requireDistinct(List.of(other, member)));
+    }
     finishChange(
         context,
         node.await(
