@@ -39,7 +39,7 @@ final class CostMeter {
     advanceTime();
     long estimateMs =
         totalBytes > MIN_MEASURED_SHARE * (double) windowBytes
-            ? totalMs * windowBytes / totalBytes
+            ? Math.max(1, totalMs * windowBytes / totalBytes)
             : 0;
     byteCostMs = estimateMs == 0 ? byteCostMs : (double) totalMs / (double) totalBytes;
     totalBytes = 0;

@@ -22,4 +22,13 @@ class CostMeterTest {
     assertThat(meter.takeEstimateMs(2_000)).isEqualTo(50);
     assertThat(meter.takeEstimateMs(2_000)).isZero();
   }
+
+  @Test
+  void distinguishesWorkOfLessThanAMillisecondFromUnknownWork() {
+    CostMeter meter = new CostMeter(new Simulation(1).getMachine("owner").start().loop());
+    meter.startTask();
+    meter.finishTask(1_000);
+
+    assertThat(meter.takeEstimateMs(1_000)).isOne();
+  }
 }
