@@ -150,6 +150,22 @@ final class RouteDerivationTest {
   }
 
   @Test
+  void eventOutOfOrderCountsUnlessItsLinkHasANewerOne() throws IOException {
+    feed.convertEvents(
+        openEvents(
+            DOWN_EVENT
+                + DOWN_EVENT.replace("5000", "4999").replace("t1", "t2")
+                + DOWN_EVENT.replace("5000", "4998").replace("down", "up")));
+
+    RoutingHistory history = new RoutingHistory();
+    history.apply(openFeed(output.toString(UTF_8)).readThrough(6_000));
+    BitSet downLinks = new BitSet();
+    downLinks.set(leafSpine.findLink("t1-s2"));
+    downLinks.set(leafSpine.findLink("t2-s2"));
+    assertSameTablesAsFreshStart(history.getView(leafSpine, 5_002, 5_002), downLinks);
+  }
+
+  @Test
   void refusesUnknownLinkAndState() {
     assertThatThrownBy(() -> feed.convertEvents(openEvents(DOWN_EVENT.replace("s2", "s3"))))
         .hasMessage("events:1: unknown link 't1-s3'");

@@ -4,7 +4,9 @@ import io.waveline.fabric.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 
@@ -15,15 +17,20 @@ public final class LinkEventReader implements Closeable {
 
   private final TimedJsonLines lines;
   private final Topology topology;
+  private final Map<Integer, LinkEvent> latestByLink = new HashMap<>();
+  private long previousTimeMs;
   private @Nullable String linkId;
   private @Nullable String state;
 
   public LinkEventReader(String sourceName, InputStream input, Topology topology) {
-    this.lines = new TimedJsonLines(sourceName, input, /* maxDisorderMs= */ 0);
+    this.lines = new TimedJsonLines(sourceName, input);
     this.topology = topology;
   }
 
-  /** Returns null at the end of the input. */
+  /**
+   * Returns null at the end of the input. An event that is older than the previous one is dated 1
+   * ms after it, and does not change the state that a newer event gave its link.
+   */
   public @Nullable LinkEvent readEvent() throws IOException {
     linkId = null;
     state = null;
@@ -57,10 +64,18 @@ public final class LinkEventReader implements Closeable {
     if (link == Topology.NONE) {
       throw lines.createError("unknown link '" + linkId + "'");
     }
-    return switch (state.toLowerCase(Locale.ROOT)) {
-      case "up" -> new LinkEvent(lines.getTimeMs(), link, /* isUp= */ true);
-      case "down" -> new LinkEvent(lines.getTimeMs(), link, /* isUp= */ false);
-      default -> throw lines.createError("state is \"" + state + "\"; expected up or down");
-    };
+    boolean isUp =
+        switch (state.toLowerCase(Locale.ROOT)) {
+          case "up" -> true;
+          case "down" -> false;
+          default -> throw lines.createError("state is \"" + state + "\"; expected up or down");
+        };
+    LinkEvent latest =
+        latestByLink.merge(
+            link,
+            new LinkEvent(lines.getStatedTimeMs(), link, isUp),
+            (known, added) -> known.timeMs() > added.timeMs() ? known : added);
+    previousTimeMs = lines.getTimeMs() < previousTimeMs ? previousTimeMs + 1 : lines.getTimeMs();
+    return new LinkEvent(previousTimeMs, link, latest.isUp());
   }
 }

@@ -1,5 +1,7 @@
 package io.waveline.fabric.routes;
 
+import static io.waveline.fabric.routes.TimedJsonLines.MAX_DISORDER_MS;
+
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
@@ -31,9 +33,6 @@ import tools.jackson.core.JsonToken;
 public final class RouteFeedReader implements Closeable {
   private static final int MAX_CACHED_PREFIX_COUNT = 1 << 18;
   private static final int MAX_REQUEST_WATERMARK_COUNT = 100_000;
-
-  /** A collector merges the changes of many switches, which reach it with different delays. */
-  private static final long MAX_DISORDER_MS = 10_000;
 
   private static final String FABRIC_VRF = "default";
   private static final Pattern LONG_IPV6_PREFIX =
@@ -70,7 +69,7 @@ public final class RouteFeedReader implements Closeable {
   private boolean isLastBatchTerminated;
 
   public RouteFeedReader(String sourceName, InputStream input, @Nullable Topology topology) {
-    this.lines = new TimedJsonLines(sourceName, input, MAX_DISORDER_MS);
+    this.lines = new TimedJsonLines(sourceName, input);
     this.topology = topology;
   }
 

@@ -22,6 +22,9 @@ import tools.jackson.core.json.JsonFactory;
  * which are watermarks. Reading a line never blocks on the next one.
  */
 final class TimedJsonLines implements Closeable {
+  /** A collector merges the changes of many switches, which reach it with different delays. */
+  static final long MAX_DISORDER_MS = 10_000;
+
   /** The year 9999. A larger value is a time in microseconds or nanoseconds. */
   private static final long MAX_TIME_MS = 253_402_300_799_999L;
 
@@ -43,7 +46,6 @@ final class TimedJsonLines implements Closeable {
 
   private final String sourceName;
   private final InputStream input;
-  private final long maxDisorderMs;
   private @Nullable JsonParser parser;
   private int lineNumber = 1;
   private long statedTimeMs = Long.MIN_VALUE;
@@ -51,9 +53,7 @@ final class TimedJsonLines implements Closeable {
   private long watermarkMs = Long.MIN_VALUE;
   private boolean isWatermark;
 
-  /** A line may be up to {@code maxDisorderMs} older than the lines before it. */
-  TimedJsonLines(String sourceName, InputStream input, long maxDisorderMs) {
-    this.maxDisorderMs = maxDisorderMs;
+  TimedJsonLines(String sourceName, InputStream input) {
     this.sourceName = sourceName;
     this.input = input;
   }
@@ -173,14 +173,11 @@ final class TimedJsonLines implements Closeable {
     if (timeMs >= MIN_EPOCH_SECONDS && timeMs < 10 * MIN_EPOCH_SECONDS) {
       throw createError("time_ms " + timeMs + " is in seconds; expected Unix milliseconds");
     }
-    long previousTimeMs = isWatermark && maxDisorderMs > 0 ? watermarkMs : latestTimeMs;
-    if (timeMs + maxDisorderMs < previousTimeMs) {
+    long previousTimeMs = isWatermark ? watermarkMs : latestTimeMs;
+    if (timeMs + MAX_DISORDER_MS < previousTimeMs) {
       throw createError(
-          "time_ms %d is before an earlier line's %d; lines must be in time order%s"
-              .formatted(
-                  timeMs,
-                  previousTimeMs,
-                  maxDisorderMs > 0 ? ", within " + maxDisorderMs + " ms" : ""));
+          "time_ms %d is before an earlier line's %d; lines must be in time order, within %d ms"
+              .formatted(timeMs, previousTimeMs, MAX_DISORDER_MS));
     }
     statedTimeMs = timeMs;
     latestTimeMs = Math.max(latestTimeMs, timeMs);
