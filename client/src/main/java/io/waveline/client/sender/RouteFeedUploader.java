@@ -1,6 +1,7 @@
 package io.waveline.client.sender;
 
 import io.waveline.client.ClusterClient;
+import io.waveline.client.ClusterSeeds;
 import io.waveline.client.protocol.Frame;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.RouteBatch;
@@ -13,9 +14,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Streams a route feed through a {@link Sender}, which fails over between all members. */
 public final class RouteFeedUploader implements SenderListener {
+  private static final long DISCOVERY_DELAY_MS = 10_000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RouteFeedUploader.class);
+
   private final CompletableFuture<Long> result = new CompletableFuture<>();
 
   private RouteFeedUploader() {}
@@ -40,6 +46,11 @@ public final class RouteFeedUploader implements SenderListener {
               .uncaughtExceptionHandler(
                   (_, failure) -> uploader.result.completeExceptionally(failure))
               .start(() -> uploader.readFeed(reader, options, loop, sender));
+      Thread discoveryThread =
+          Thread.ofPlatform()
+              .daemon()
+              .name("route-discovery")
+              .start(() -> followMembers(cluster, loop, sender));
       try {
         return uploader.result.get();
       } catch (ExecutionException failure) {
@@ -48,6 +59,7 @@ public final class RouteFeedUploader implements SenderListener {
             : new IOException(failure.getCause());
       } finally {
         thread.interrupt();
+        discoveryThread.interrupt();
       }
     }
   }
@@ -69,6 +81,32 @@ public final class RouteFeedUploader implements SenderListener {
 
   @Override
   public void onBatchRefused(MessageBatch batch, String reason) {}
+
+  /** The sender learns new members from the known ones, so it needs this only if all have moved. */
+  private static void followMembers(ClusterClient cluster, EventLoop loop, Sender sender) {
+    Semaphore stalls = new Semaphore(0);
+    loop.execute(
+        () ->
+            loop.scheduleRepeating(
+                DISCOVERY_DELAY_MS / 2,
+                () -> {
+                  if (sender.getRouteWaitMs() >= DISCOVERY_DELAY_MS) {
+                    stalls.release();
+                  }
+                }));
+    while (true) {
+      try {
+        stalls.drainPermits();
+        stalls.acquire();
+        ClusterSeeds seeds = cluster.discoverSeeds();
+        loop.execute(() -> sender.setCluster(seeds));
+      } catch (IOException | InvalidInputException failure) {
+        LOGGER.warn("cannot list the cluster's nodes; retrying: {}", failure.getMessage());
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
 
   private void readFeed(
       RouteFeedReader reader, RouteFeedOptions options, EventLoop loop, Sender sender) {

@@ -50,6 +50,7 @@ final class RouteQueue {
   private Frame.@Nullable Routes request;
   private @Nullable NodeSession target;
   private int ticksUntilTimeout;
+  private long requestStartMs;
 
   RouteQueue(EventLoop loop, Backlog backlog, SessionPool sessions, Consumer<String> onRefused) {
     this.loop = loop;
@@ -70,6 +71,10 @@ final class RouteQueue {
 
   boolean isIdle() {
     return !busy;
+  }
+
+  long getWaitMs() {
+    return request == null ? 0 : loop.getMonotonicMs() - requestStartMs;
   }
 
   boolean isFull() {
@@ -218,6 +223,7 @@ final class RouteQueue {
               .formatted(content.length, MAX_CONTENT_BYTES));
       return;
     }
+    requestStartMs = loop.getMonotonicMs();
     request =
         new Frame.Routes(
             backlog.allocateRequestId(),

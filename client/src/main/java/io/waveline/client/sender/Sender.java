@@ -410,6 +410,11 @@ public final class Sender {
         : sessions.acquire(placement.getNodes().get(placement.getLocalizerIndex()));
   }
 
+  /** Returns how long the present route request has been unanswered, or 0 if there is none. */
+  long getRouteWaitMs() {
+    return routes.getWaitMs();
+  }
+
   private long getAttempt() {
     return placement == null ? 0 : placement.getAttempt();
   }
