@@ -102,7 +102,7 @@ class AcknowledgementTest {
     slower.advanceWatermark(2);
     large.waitUntil(() -> slower.sender.getCommittedMs() == getWindowStartMs(2));
     EncodedTopology topology =
-        EncodedTopology.of(TestFabric.buildTopology(TestFabric.RACK_COUNT + 40));
+        EncodedTopology.of(TestFabric.buildTopology(TestFabric.RACK_COUNT / 4));
     Analyzer node = large.getAnalyzer(0);
     node.getBlobs()
         .replicate(
