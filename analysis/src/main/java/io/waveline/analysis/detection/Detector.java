@@ -313,6 +313,7 @@ public final class Detector {
             () -> createDiagnostics(true, window),
             Map::entry);
     Inference inference = results.getKey();
+    inference.clearHostBaselines();
     Reports reports = inference.createReports();
     BitSet slowHostLinks = listSlowHostLinks();
     Findings allFindings = reports.createFindings(slowHostLinks);

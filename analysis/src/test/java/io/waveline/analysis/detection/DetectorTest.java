@@ -142,6 +142,16 @@ class DetectorTest {
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
+  /** Diagnostics are computed beside the inference, so they must not depend on its result. */
+  @Test
+  void anAlarmAtStartUpLeavesTheDiagnosticsOfItsWindow() {
+    while (fabric.listAlarmChanges().isEmpty() && fabric.verdicts.size() < 20) {
+      fabric.runWindows(1, slowLink(UPLINK));
+    }
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(getDiagnostics().uncoveredLinkCount()).isZero();
+  }
+
   @Test
   void atStartUpNamesACoreLinkButNotASlowHost() {
     fabric.runWindows(20, slowLink(UPLINK).andThen(slowFlows(flow -> flow.hasHost(HOST))));

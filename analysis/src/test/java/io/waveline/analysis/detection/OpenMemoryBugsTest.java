@@ -47,15 +47,7 @@ class OpenMemoryBugsTest {
   void namesAHostLinkThatIsDownForFiveSecondsInEverySeventy() {
     fabric.runWindows(24, HEALTHY);
     for (int flap = 0; flap < 4; flap++) {
-      fabric
-          .runWindows(
-              1,
-              flow -> {
-                flow.isStalled = flow.destination == HOST;
-                // A flow that ended long ago is not exported.
-                flow.endMs = flow.source == HOST ? 0 : flow.endMs;
-              })
-          .runWindows(13, HEALTHY);
+      RareOutagesTest.runPeriod(fabric, 14);
     }
     assertAlarm(HOST_LINK);
   }

@@ -35,6 +35,17 @@ class UniformSlowdownTest {
         Named.of(
             "a factor on 5% of the flows",
             slowFlows(flow -> flow.hasHost(HOST) && flow.key.sourcePort() % 20 == 0)),
+        Named.of(
+            "a different factor on each port",
+            flow ->
+                flow.durationMs *=
+                    flow.hasHost(HOST)
+                        ? switch (flow.key.destinationPort()) {
+                          case 80 -> 3;
+                          case 2049 -> 10;
+                          default -> 50;
+                        }
+                        : 1),
         Named.of("a wait of 600 ms", flow -> flow.durationMs += flow.hasHost(HOST) ? 600 : 0));
   }
 

@@ -264,7 +264,7 @@ public record Attribution(
     return findFirst(other -> !other.isRuledOut() && !other.equals(objection)).isEmpty();
   }
 
-  boolean isImpairmentCertain() {
+  public boolean isImpairmentCertain() {
     return findFirst(other -> other.cause instanceof CountCause && !other.isRuledOut()).isEmpty();
   }
 

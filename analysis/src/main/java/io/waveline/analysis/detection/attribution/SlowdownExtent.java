@@ -10,6 +10,7 @@ import io.waveline.analysis.detection.attribution.causes.SlowPort;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.UniformSlowdown;
+import io.waveline.analysis.detection.attribution.model.ServiceFactors;
 import java.util.Optional;
 
 /**
@@ -61,7 +62,10 @@ final class SlowdownExtent {
     return switch (other.cause()) {
       case AddressFilter _, ConnectionFilter _ ->
           isBlocked ? other.cause().computeLogOdds(evidence) < 0 : isDecisive;
-      case SlowServices _ -> isBlocked ? evidence < 0 : isDecisive;
+      case SlowServices _ ->
+          isBlocked
+              ? evidence < 0
+              : isDecisive && !ServiceFactors.areAllServicesSlow(attribution.fault().flows());
       case ConnectionOverhead _ -> isDecisive;
       default -> false;
     };

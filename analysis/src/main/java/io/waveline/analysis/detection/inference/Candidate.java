@@ -38,6 +38,7 @@ public final class Candidate {
 
   public final LocationEvidence location = new LocationEvidence();
 
+  public final OutageHistory outages = new OutageHistory();
   Episode episode = new Episode();
 
   /** Consecutive windows without evidence for a fault. */
@@ -214,6 +215,7 @@ public final class Candidate {
                 .writeVarLong(counts.outlierFlows())
                 .writeDouble(counts.expectedOutlierFlows()));
     Codecs.writeInts(writer, longSlowFlows.toIntArray());
+    outages.writeTo(writer);
   }
 
   static Candidate readFrom(BinaryReader reader, int version) {
@@ -244,6 +246,9 @@ public final class Candidate {
                     reader.readVarLong(),
                     reader.readDouble())));
     Arrays.stream(Codecs.readInts(reader)).forEach(candidate::addLongSlowFlow);
+    if (version > 2) {
+      candidate.outages.readFrom(reader);
+    }
     return candidate;
   }
 }

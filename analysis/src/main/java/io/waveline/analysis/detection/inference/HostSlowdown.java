@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
@@ -55,7 +56,10 @@ record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
       HostOffsets.Pair offsets,
       @Nullable HostSlowdown known) {
     Attribution attribution = Attribution.attributeCause(suspect, flows);
-    if (attribution.isLinkFault() || getCategory(attribution) == Category.CONGESTION) {
+    // Factors only approximate a time that is added to new connections, and the rest fits a fault.
+    if (attribution.isLinkFault()
+        || getCategory(attribution) == Category.CONGESTION
+        || attribution.alternatives().getFirst().cause() instanceof ConnectionOverhead) {
       return new Result(attribution, Optional.empty());
     }
     if (known != null) {

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
@@ -66,6 +67,7 @@ public final class Inference {
   private final BitSet changedLinks = new BitSet();
   private final BitSet acceptedLinks = new BitSet();
   private final BitSet tiedLinks = new BitSet();
+  private final BitSet startUpFaultLinks = new BitSet();
   private final Map<Integer, HostOffsets.Pair> offsetFalls = new HashMap<>();
 
   public Inference(
@@ -220,20 +222,48 @@ public final class Inference {
         .slowdown()
         .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.link, slowdown));
     boolean hadAlarm = candidate.alarm != null;
-    lifecycle.applyConclusion(assessment.evidence(), assessment.createConclusion());
+    lifecycle.applyConclusion(assessment.evidence(), concludeWithOutages(assessment));
     if (!hadAlarm && candidate.alarm != null) {
       assessment.attribution().ifPresent(candidate.alarm::setHarmIfAbsent);
       candidate.alarmReason = assessment.describeConclusion();
       candidate.alarmAlternatives = assessment.describeAlternatives();
       if (new BaselineChange(candidate, observation).isStartUpFault()) {
-        clearHostBaselines(Siblings.getEndDevice(observation.getTopology(), candidate.link, 0));
+        startUpFaultLinks.set(candidate.link);
       }
     }
   }
 
+  private Conclusion concludeWithOutages(Assessment assessment) {
+    Candidate candidate = assessment.getCandidate();
+    Conclusion conclusion = assessment.createConclusion();
+    if (!observation.getTopology().isHostLink(candidate.link)
+        || !assessment.isCovered()
+        || candidate.isFull()) {
+      return conclusion;
+    }
+    if (candidate.quietWindowCount > 0 && observation.hasUsualFlowsBothWays(candidate.link)) {
+      candidate.outages.addQuietWindow();
+    }
+    if (candidate.sample != null
+        && assessment.attribution().filter(Attribution::isImpairmentCertain).isPresent()) {
+      candidate.outages.addSample(candidate.sample.listFlows());
+    }
+    return conclusion.kind() == Conclusion.Kind.UNDECIDED
+            || conclusion.kind() == Conclusion.Kind.OTHER_CAUSE
+        ? candidate.outages.createConclusion(observation.context().getEndMs()).orElse(conclusion)
+        : conclusion;
+  }
+
   /**
    * The hosts below a link that was faulty from the start have learned its slow flows as their own.
+   * The constructor runs beside readers of the baselines, so call this after those have finished.
    */
+  public void clearHostBaselines() {
+    startUpFaultLinks.stream()
+        .map(link -> Siblings.getEndDevice(observation.getTopology(), link, 0))
+        .forEach(this::clearHostBaselines);
+  }
+
   private void clearHostBaselines(int device) {
     Topology topology = observation.getTopology();
     for (int port = 0; port < topology.getPortCount(device); port++) {
@@ -384,7 +414,8 @@ public final class Inference {
     if (isFrozen) {
       frozenLinks.set(candidate.link);
     }
-    if (candidate.hasSwitchEvidence) {
+    if (candidate.hasSwitchEvidence
+        || candidate.outages.isRecent(observation.context().getEndMs())) {
       return;
     }
     if (candidate.getScore() < Screen.computeEntryScore(observation.getTopology()) - RETENTION_SLACK

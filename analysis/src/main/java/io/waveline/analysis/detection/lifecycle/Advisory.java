@@ -116,19 +116,18 @@ final class Advisory {
    *
    * @param evidence of the leading link, or null if no link of the subject is a candidate
    * @param hasOtherCause whether that link's slow flows were attributed to another cause
-   * @param isLearned whether that link's baseline includes the impairment, and so cannot show its
-   *     end
+   * @param isHidden whether the impairment can last while that link has no slow flows
    */
   @Nullable AdvisoryReason advanceWindow(
       @Nullable WindowEvidence evidence,
       boolean hasOtherCause,
-      boolean isLearned,
+      boolean isHidden,
       Observation observation) {
     AlarmReason reason =
-        (evidence == null || isLearned)
+        (evidence == null || isHidden)
             ? null
             : recovery.advanceWindow(evidence, /* isUnobserved= */ false, observation);
-    unsupportedWindowCount = isLearned ? 1 : unsupportedWindowCount;
+    unsupportedWindowCount = isHidden ? 1 : unsupportedWindowCount;
     if (unsupportedWindowCount++ == 0) {
       return null;
     }

@@ -145,8 +145,7 @@ public final class Lifecycle {
               : advisory.advanceWindow(
                   evidence,
                   evidence != null && otherCauseLinks.get(evidence.candidate.link),
-                  evidence != null
-                      && watchlist.slowHosts.hasLearnedAdvisory(evidence.candidate.link),
+                  evidence != null && hidesImpairment(evidence.candidate),
                   observation);
       if (reason != null) {
         watchlist.advisories.entries.remove(advisory);
@@ -161,6 +160,12 @@ public final class Lifecycle {
       }
     }
     return changes;
+  }
+
+  /** Returns whether flows that fit the candidate's baseline are no sign of recovery. */
+  private boolean hidesImpairment(Candidate candidate) {
+    return watchlist.slowHosts.hasLearnedAdvisory(candidate.link)
+        || candidate.outages.isRecurring(observation.context().getEndMs());
   }
 
   /** An alarm on one link does not account for the other links of a switch. */

@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.detection.attribution.model.ServiceFactors;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
 import java.util.Arrays;
@@ -86,7 +87,8 @@ public final class UniformSlowdown implements Cause {
     long durationMs = flows.findLatestHarmMs(fit) - suspect.onsetMs();
     if (durationMs < MIN_DURATION_MS
         || !isRuledOut(flows.compareFits(fit, flows.createHealthyFit()))
-        || hasSparedClass(flows, fit)) {
+        || (hasSparedClass(flows, fit)
+            && (fault.blocksFlows() || !ServiceFactors.areAllServicesSlow(flows)))) {
       return Optional.empty();
     }
     return Optional.of(

@@ -5,8 +5,10 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +28,14 @@ public record ServiceFactors(float defaultFactor, Map<Integer, Float> factorsByC
 
   /** The log odds against a factor of a service's own, which one slow flow must not reach. */
   private static final double OWN_FACTOR_EVIDENCE = 4;
+
+  /** A service is slow from this factor on, and a port certainly so with this many outliers. */
+  private static final float MIN_SLOW_FACTOR = 1.5f;
+
+  private static final int MIN_PORT_OUTLIER_COUNT = 10;
+
+  /** Services with fewer flows than the rest of this share have no reliable factor. */
+  private static final double MIN_SLOW_SHARE = 0.95;
 
   /** Factors, and their log posterior against a healthy host. */
   public record Estimate(ServiceFactors factors, double logPosterior) {}
@@ -48,6 +58,35 @@ public record ServiceFactors(float defaultFactor, Map<Integer, Float> factorsByC
     }
     return new Estimate(
         new ServiceFactors((float) shared.harm().getValue(FACTOR), factors), logPosterior);
+  }
+
+  /**
+   * Returns whether a direction has several slow ports and hardly any flows of other services. A
+   * fault can slow each protocol by a different factor.
+   */
+  public static boolean areAllServicesSlow(FlowSelection flows) {
+    ServiceFactors factors = fitFlows(flows).factors;
+    return IntStream.of(LinkFlow.DATA_UP, LinkFlow.DATA_DOWN)
+        .mapToObj(direction -> flows.filterFlows(flow -> flow.hasTrait(direction)).listFlows())
+        .anyMatch(factors::slowsAllServices);
+  }
+
+  private boolean slowsAllServices(List<LinkFlow> flows) {
+    List<LinkFlow> slow =
+        flows.stream().filter(flow -> getFactor(flow) >= MIN_SLOW_FACTOR).toList();
+    long portCount =
+        slow.stream()
+            .filter(flow -> flow.hasTrait(LinkFlow.OUTLIER))
+            .collect(Collectors.groupingBy(LinkFlow::servicePort, Collectors.counting()))
+            .values()
+            .stream()
+            .filter(count -> count >= MIN_PORT_OUTLIER_COUNT)
+            .count();
+    return portCount > 1 && sumWeights(slow) >= MIN_SLOW_SHARE * sumWeights(flows);
+  }
+
+  private static double sumWeights(List<LinkFlow> flows) {
+    return flows.stream().mapToDouble(LinkFlow::getSampleWeight).reduce(0, Double::sum);
   }
 
   /** Returns the flows of each service and direction. */

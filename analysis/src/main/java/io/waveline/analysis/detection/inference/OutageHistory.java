@@ -1,0 +1,97 @@
+package io.waveline.analysis.detection.inference;
+
+import io.waveline.analysis.detection.attribution.sample.Interruption;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.lifecycle.Conclusion;
+import io.waveline.analysis.verdict.Symptom;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+import java.util.List;
+import java.util.Optional;
+
+/** The latest interruptions of a host, which can be too far apart to be in one sample. */
+public final class OutageHistory {
+  /** Hosts pause for less time as a matter of course. */
+  private static final long MIN_DURATION_MS = 1000;
+
+  /** A shorter interval leaves both interruptions in the sample, or divides a single one. */
+  private static final long MIN_INTERVAL_MS = 20_000;
+
+  /** The time within which a fault must be named. */
+  private static final long MAX_INTERVAL_MS = 120_000;
+
+  /** The records of an interruption arrive for about this long after its end. */
+  private static final long EXPORT_DELAY_MS = 30_000;
+
+  /** The start of the first interruption of a series, and the end of the latest. */
+  private long fromMs;
+
+  private long toMs;
+  private int outageCount;
+
+  /** Whether the link has had a window without slow flows since the latest interruption. */
+  private boolean hasRecovered;
+
+  void addQuietWindow() {
+    hasRecovered = true;
+  }
+
+  /** Takes in the sample of a window in which the link certainly has slow flows. */
+  void addSample(List<LinkFlow> flows) {
+    long minStartMs = hasRecovered ? toMs + MIN_INTERVAL_MS : toMs - MIN_DURATION_MS;
+    Interruption.findLongest(flows.stream().filter(flow -> flow.startMs() >= minStartMs).toList())
+        .filter(outage -> outage.toMs() - outage.fromMs() >= MIN_DURATION_MS)
+        .ifPresent(this::addOutage);
+  }
+
+  private void addOutage(Interruption outage) {
+    if (outage.fromMs() - toMs > MAX_INTERVAL_MS) {
+      fromMs = outage.fromMs();
+      outageCount = 1;
+    } else if (hasRecovered) {
+      outageCount++;
+    }
+    toMs = Math.max(toMs, outage.toMs());
+    hasRecovered = false;
+  }
+
+  /** Returns whether the host has stopped repeatedly, and the next time may still come. */
+  public boolean isRecurring(long nowMs) {
+    return outageCount > 1 && isRecent(nowMs);
+  }
+
+  /** Returns whether a further interruption would continue the series. */
+  boolean isRecent(long nowMs) {
+    return nowMs - toMs <= MAX_INTERVAL_MS + EXPORT_DELAY_MS;
+  }
+
+  /** Returns the advisory's conclusion if a repeated interruption has just been exported. */
+  Optional<Conclusion> createConclusion(long nowMs) {
+    return outageCount > 1 && nowMs - toMs <= EXPORT_DELAY_MS
+        ? Optional.of(
+            new Conclusion(
+                Conclusion.Kind.HOST_OR_LINK,
+                Symptom.FLAPPING,
+                fromMs,
+                Topology.NONE,
+                "could be a host that pauses: its flows have stopped %d times in %d s"
+                    .formatted(outageCount, (toMs - fromMs) / 1000)))
+        : Optional.empty();
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer
+        .writeVarLong(fromMs)
+        .writeVarLong(toMs)
+        .writeVarLong(outageCount)
+        .writeBoolean(hasRecovered);
+  }
+
+  void readFrom(BinaryReader reader) {
+    fromMs = reader.readVarLong();
+    toMs = reader.readVarLong();
+    outageCount = reader.readVarInt();
+    hasRecovered = reader.readBoolean();
+  }
+}
