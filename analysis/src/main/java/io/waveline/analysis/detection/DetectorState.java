@@ -46,7 +46,7 @@ record DetectorState(
   private static final Section WATCHLIST = new Section("watchlist", 3);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
-  private static final Section REFERENCES = new Section("reference_baselines", 1);
+  private static final Section REFERENCES = new Section("reference_baselines", 2);
   private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 1);
@@ -88,7 +88,7 @@ record DetectorState(
                 .readSection(BASELINES, LinkBaselines::readFrom)
                 .orElseGet(() -> new LinkBaselines(previous.getLinkCount())),
             checkpoint
-                .readSection(REFERENCES, ReferenceBaselines::readFrom)
+                .readAnyVersion(REFERENCES, ReferenceBaselines::readFrom)
                 .orElseGet(() -> ReferenceBaselines.create(hosts)),
             checkpoint
                 .readSection(REMOVED, RemovedBaselines::readFrom)

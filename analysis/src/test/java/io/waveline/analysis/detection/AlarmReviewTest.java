@@ -5,6 +5,7 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,30 @@ class AlarmReviewTest {
     fabric.runWindows(50, SLOW_SERVICE.andThen(AlarmReviewTest::blockSomeFlows));
 
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W63", message = "alarm changes beside an incast")
+  void endsTheAlarmOfARepairedLinkThatIsCongested() {
+    runIncast(HEALTHY);
+    assertThat(fabric.listAlarmChanges())
+        .as("alarm changes beside an incast")
+        .containsExactly("host20 raised", "host20 RELOCALIZED");
+  }
+
+  @Test
+  void keepsTheAlarmOfAFaultyLinkThatIsCongested() {
+    runIncast(AlarmReviewTest::blockSomeFlows);
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  private void runIncast(Consumer<Flow> fault) {
+    for (int window = 0; window < 40; window++) {
+      for (int sender = 0; sender < 200; sender++) {
+        fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));
+      }
+      fabric.runWindows(1, TestFabric.delayFlows(flow -> flow.destination == HOST).andThen(fault));
+    }
   }
 
   @Test

@@ -26,20 +26,28 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W52", message = NO_ALARM)
   void namesAGradualFaultWithinTwoMinutesOfTheSizeThatIsNamedAsAStep() {
-    double delayMs = 0.06;
+    assertRampIsNamedLikeStep(UPLINK, 0.06);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W52", message = NO_ALARM)
+  void namesAGradualFaultOfAHostLinkWithinTwoMinutesOfTheSizeThatIsNamedAsAStep() {
+    assertRampIsNamedLikeStep(HOST_LINK, 0.5);
+  }
+
+  private void assertRampIsNamedLikeStep(String link, double delayMs) {
     TestFabric stepped =
         new TestFabric()
             .runWindows(50, HEALTHY)
-            .runWindows(24, delayFlows(delayMs, flow -> flow.crosses(UPLINK)));
-    assertThat(stepped.listAlarmChanges()).containsExactly(UPLINK + " raised");
+            .runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
+    assertThat(stepped.listAlarmChanges()).containsExactly(link + " raised");
     fabric.runWindows(50, HEALTHY);
     for (int step = 1; step <= 20; step++) {
       fabric.runWindows(
-          step < 20 ? 12 : 24, delayFlows(delayMs * step / 20, flow -> flow.crosses(UPLINK)));
+          step < 20 ? 12 : 24, delayFlows(delayMs * step / 20, flow -> flow.crosses(link)));
     }
-    assertAlarm(UPLINK);
+    assertAlarm(link);
   }
 
   @Test

@@ -207,19 +207,14 @@ public final class LinkBaselines {
     return exposure > 0 ? getMeanOutlierCount(directedLink, band) / exposure : 0;
   }
 
-  /**
-   * Lowers the outlier rates of {@code link} to those of the only link of {@code reference}, or the
-   * fabric's.
-   */
-  void limitOutliers(int link, LinkBaselines reference, NullModel model) {
+  /** Lowers the outlier rates of {@code link} to {@code maxRates}, by direction and band. */
+  void limitOutliers(int link, double[][] maxRates) {
     for (int direction = 0; direction < 2; direction++) {
       for (int band = 0; band < BAND_COUNT; band++) {
-        double rate =
-            Math.max(reference.getOutlierRate(direction, band), model.getFabricRate(band));
         limitMean(
             2 * link + direction,
             OUTLIERS + band,
-            rate * getMeanExposure(2 * link + direction, band));
+            maxRates[direction][band] * getMeanExposure(2 * link + direction, band));
       }
     }
   }

@@ -7,8 +7,10 @@ import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * The baseline that a link had before it began to learn slow flows, and how far it may depart from
@@ -26,6 +28,15 @@ final class Reference {
 
   /** A healthy link's rates drift by this factor beyond the tolerance of the null model. */
   private static final double DRIFT_FACTOR = 1.25;
+
+  /** Parallel links differ by this factor, the least tolerance of the null model. */
+  private static final double PARALLEL_TOLERANCE = 1.07;
+
+  /**
+   * A baseline lags behind a growing fault, and peer groups and offsets absorb a part of it. It so
+   * has about a third of the excess that a step would give, and a tenth of the evidence.
+   */
+  private static final float MIN_PARALLEL_LIMIT = MIN_RATE_LIMIT / 10;
 
   /**
    * The learned windows in which a baseline and a host's offsets converge on an accepted change.
@@ -54,6 +65,7 @@ final class Reference {
   private final LinkBaselines baseline;
 
   private float rateLimit = MIN_RATE_LIMIT;
+  private float parallelLimit = MIN_PARALLEL_LIMIT;
   private float offsetLimit = MIN_OFFSET_LIMIT;
 
   /** Whether attribution has had its full time for the departure, and found another cause. */
@@ -98,7 +110,7 @@ final class Reference {
   /** Lets the baseline learn the link's present slow flows, and records the traffic before them. */
   void acceptChange(int link, LinkBaselines baselines, NullModel model) {
     if (!isAccepted) {
-      baselines.limitOutliers(link, baseline, model);
+      baselines.limitOutliers(link, listRates(model::getFabricRate));
       baseline.copyLink(baselines, link, 0, false);
     }
     isAccepted = true;
@@ -107,10 +119,17 @@ final class Reference {
   }
 
   /** Takes in one window, and returns whether it has restored the link's baseline. */
-  boolean advanceWindow(int link, LearnedWindow window, HostOffsets referenceOffsets) {
+  boolean advanceWindow(
+      Topology topology, int link, LearnedWindow window, HostOffsets referenceOffsets) {
     boolean isFrozen = window.frozenLinks().get(link);
     boolean isBusy = window.isBusyLink().test(link);
-    double departure = computeDeparture(link, isBusy ? Severity.SEVERE : Severity.MILD, window);
+    double departure =
+        computeDeparture(
+            link,
+            isBusy ? Severity.SEVERE : Severity.MILD,
+            listRates(band -> window.model().getBandRate(link, band)),
+            DRIFT_FACTOR,
+            window);
     double offsetFall = window.hosts().computeFall(link, referenceOffsets);
     spreadingWindowCount = Math.max(0, spreadingWindowCount - 1);
     boolean hasEnded = detectEnd(link, window);
@@ -120,6 +139,7 @@ final class Reference {
         ? hasEnded || (settlingWindowCount == 0 && !hasDeparted)
         : hasEnded && hasDeparted) {
       rateLimit = MIN_RATE_LIMIT;
+      parallelLimit = MIN_PARALLEL_LIMIT;
       offsetLimit = MIN_OFFSET_LIMIT;
       restoreBaseline(link, window, referenceOffsets, 0);
       return true;
@@ -141,11 +161,40 @@ final class Reference {
           link, window, referenceOffsets, isAccepted ? offsetLimit - MIN_OFFSET_LIMIT : 0);
       return true;
     }
-    return false;
+    return !isBusy
+        && !isAccepted
+        && !isFrozen
+        && ParallelBaselines.findRates(topology, link, baseline, window)
+            .map(rates -> restoreParallelRates(link, rates, window))
+            .orElse(false);
   }
 
   void restoreRates(int link, LearnedWindow window) {
-    window.baselines().limitOutliers(link, baseline, window.model());
+    window.baselines().limitOutliers(link, listRates(window.model()::getFabricRate));
+  }
+
+  /** Returns the outlier rates by direction and band, but at least the band's {@code minRates}. */
+  private double[][] listRates(IntToDoubleFunction minRates) {
+    double[][] rates = new double[2][BAND_COUNT];
+    for (int direction = 0; direction < 2; direction++) {
+      for (int band = 0; band < BAND_COUNT; band++) {
+        rates[direction][band] =
+            Math.max(baseline.getOutlierRate(direction, band), minRates.applyAsDouble(band));
+      }
+    }
+    return rates;
+  }
+
+  /** Returns whether the link has departed from its parallel links, and was given their rates. */
+  private boolean restoreParallelRates(int link, double[][] rates, LearnedWindow window) {
+    double departure = computeDeparture(link, Severity.MILD, rates, PARALLEL_TOLERANCE, window);
+    if (departure < parallelLimit) {
+      return false;
+    }
+    parallelLimit = (float) (2 * departure);
+    window.baselines().limitOutliers(link, rates);
+    retainedWindowCount = RETENTION_WINDOWS;
+    return true;
   }
 
   private void restoreBaseline(
@@ -163,19 +212,21 @@ final class Reference {
     clearRecentCounts();
   }
 
-  /** Returns the evidence against the reference that a window at the baseline's rates gives. */
-  private double computeDeparture(int link, int firstBand, LearnedWindow window) {
+  /**
+   * Returns the evidence against {@code tolerance} times {@code rates} that a window at the
+   * baseline's rates gives.
+   */
+  private static double computeDeparture(
+      int link, int firstBand, double[][] rates, double tolerance, LearnedWindow window) {
     double evidence = 0;
     for (int direction = 0; direction < 2; direction++) {
       for (int band = firstBand; band < BAND_COUNT; band++) {
-        double rate =
-            Math.max(
-                baseline.getOutlierRate(direction, band), window.model().getBandRate(link, band));
+
         double exposure = window.baselines().getMeanExposure(2 * link + direction, band);
         double count = window.baselines().getMeanOutlierCount(2 * link + direction, band);
         if (exposure > 0) {
           evidence +=
-              FastLog.computeExcessEvidence(count, DRIFT_FACTOR * rate * exposure)
+              FastLog.computeExcessEvidence(count, tolerance * rates[direction][band] * exposure)
                   / window.model().getDispersion(link, band);
         }
       }
@@ -234,9 +285,10 @@ final class Reference {
         .writeVarLong(spreadingWindowCount)
         .writeVarLong(retainedWindowCount);
     listRecentCounts().forEach(counts -> Codecs.writeFloats(writer, counts));
+    writer.writeFloat(parallelLimit);
   }
 
-  static Reference readFrom(BinaryReader reader) {
+  static Reference readFrom(BinaryReader reader, int version) {
     Reference reference = new Reference(LinkBaselines.readFrom(reader));
     reference.rateLimit = reader.readFloat();
     reference.offsetLimit = reader.readFloat();
@@ -245,6 +297,7 @@ final class Reference {
     reference.spreadingWindowCount = reader.readVarInt();
     reference.retainedWindowCount = reader.readVarInt();
     reference.listRecentCounts().forEach(counts -> Codecs.readFloats(reader, counts));
+    reference.parallelLimit = version == 1 ? MIN_PARALLEL_LIMIT : reader.readFloat();
     return reference;
   }
 }

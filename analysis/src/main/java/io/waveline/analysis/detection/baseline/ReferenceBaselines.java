@@ -48,7 +48,7 @@ public final class ReferenceBaselines {
           }
           if (!window.isImpairedLink().test(link)
               && window.baselines().getAge(link) >= REFERENCE_AGE / 2) {
-            restoredLinks.set(link, reference.advanceWindow(link, window, offsets));
+            restoredLinks.set(link, reference.advanceWindow(topology, link, window, offsets));
           }
         });
     // While an offset crept down, the baseline would learn that most flows are outliers.
@@ -129,10 +129,10 @@ public final class ReferenceBaselines {
         (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
   }
 
-  public static ReferenceBaselines readFrom(BinaryReader reader) {
+  public static ReferenceBaselines readFrom(BinaryReader reader, int version) {
     ReferenceBaselines baselines = new ReferenceBaselines(HostOffsets.readFrom(reader));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      baselines.references.put(reader.readVarInt(), Reference.readFrom(reader));
+      baselines.references.put(reader.readVarInt(), Reference.readFrom(reader, version));
     }
     return baselines;
   }
