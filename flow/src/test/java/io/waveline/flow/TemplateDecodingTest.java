@@ -37,6 +37,8 @@ class TemplateDecodingTest {
   private static final byte[] OCTETS_TEMPLATE = buildIpfixTemplate(256, 1, 4, 2, 4);
   private static final byte[] SWAPPED_TEMPLATE = buildIpfixTemplate(256, 2, 4, 1, 4);
   private static final byte[] DATA = buildSet(256, encode(4, 1000, 3));
+  private static final byte[] EXPORTER_OPTIONS =
+      concat(buildIpfixOptionsTemplate(300, 149, 4, 34, 4), buildSet(300, encode(4, 0, 64)));
 
   private final RecordingSink sink = new RecordingSink();
   private final Admission admission = new Admission(AdmissionSettings.DEFAULTS, sink);
@@ -359,6 +361,35 @@ class TemplateDecodingTest {
       sendAtSecond(second, dataDomain, records);
     }
     assertThat(sink.records).extracting("samplingInterval").containsExactly(4096, 4096, 256);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 60, 3600, 3700", "1, 60, 3600, 3700",
+    "0, 80000, 80060, 84000", "1, 80000, 80060, 84000",
+    "0, 86000, 86300, 86500", "1, 86000, 86300, 86500"
+  })
+  void intervalExpiresIfOnlyTemplatesAreRefreshed(
+      int dataDomain, int firstSecond, int validSecond, int expiredSecond) {
+    sendAtSecond(0, 0, EXPORTER_OPTIONS);
+    for (int second : new int[] {firstSecond, validSecond, expiredSecond}) {
+      sendAtSecond(second, dataDomain, OCTETS_TEMPLATE);
+      sendAtSecond(second + 1, dataDomain, DATA);
+    }
+    assertThat(sink.records).extracting("samplingInterval").containsExactly(64, 64, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  void keepsAnIntervalThatIsRefreshedLessOftenThanTemplates(int dataDomain) {
+    for (int second = 0; second < 100_000; second += 600) {
+      if (second % 1800 == 0) {
+        sendAtSecond(second, 0, EXPORTER_OPTIONS);
+      }
+      sendAtSecond(second + 1, dataDomain, OCTETS_TEMPLATE);
+      sendAtSecond(second + 2, dataDomain, DATA);
+    }
+    assertThat(sink.records).extracting("samplingInterval").containsOnly(64);
   }
 
   @Test

@@ -7,16 +7,22 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
- * Removes the sampling intervals that an exporter has stopped announcing while it announces others.
- * Options records cannot be withdrawn, so a former narrow scope would override the present one.
+ * Removes the sampling intervals that an exporter has stopped announcing. Options records cannot be
+ * withdrawn, so a former interval would override that of a wider scope or of the inventory.
  */
 final class IntervalExpiry {
   /** Far above the required refresh period, because a refresh can span messages that are lost. */
   private static final long TIMEOUT_US = 3_600_000_000L;
 
+  /** Applies to an exporter that was not heard, so that its intervals outlast an outage. */
+  private static final long LIFETIME_US = 86_400_000_000L;
+
   private static final int MAX_ENTRY_COUNT = 1 << 21;
 
-  /** By session and key: the capture time of the first announcement since that of the key. */
+  /** By session: the capture time of the latest announcement of any interval. */
+  private final Long2LongOpenHashMap announcementTimesUs = new Long2LongOpenHashMap();
+
+  /** By session and key: the capture time of the first definitions since the key's announcement. */
   private final Long2LongOpenHashMap omissionTimesUs = new Long2LongOpenHashMap();
 
   /** By session and key with a conflict: the value of all announcements since a capture time. */
@@ -44,21 +50,27 @@ final class IntervalExpiry {
     return expiredKeys.isEmpty() ? options : options.withoutKeys(expiredKeys);
   }
 
+  /** Handles a message with templates or options records, which announces {@code announcedKeys}. */
   ExporterOptions removeExpiredIntervals(
       long sessionKey, ExporterOptions options, LongSet announcedKeys, long captureTimeUs) {
-    if (announcedKeys.longStream().noneMatch(ExporterOptions::isIntervalKey)) {
+    if (options.equals(ExporterOptions.EMPTY)) {
       return options;
     }
-    if (omissionTimesUs.size() >= MAX_ENTRY_COUNT) {
+    if (omissionTimesUs.size() + announcementTimesUs.size() >= MAX_ENTRY_COUNT) {
       omissionTimesUs.clear();
+      announcementTimesUs.clear();
+    }
+    long ageUs = captureTimeUs - announcementTimesUs.getOrDefault(sessionKey, captureTimeUs);
+    if (announcedKeys.longStream().anyMatch(ExporterOptions::isIntervalKey)) {
+      announcementTimesUs.put(sessionKey, captureTimeUs);
     }
     LongArrayList expiredKeys = new LongArrayList();
     for (long key : options.listIntervalKeys()) {
       long entryKey = computeEntryKey(sessionKey, key);
       if (announcedKeys.contains(key)) {
         omissionTimesUs.remove(entryKey);
-      } else if (captureTimeUs - omissionTimesUs.getOrDefault(entryKey, captureTimeUs)
-          > TIMEOUT_US) {
+      } else if (ageUs > LIFETIME_US
+          || captureTimeUs - omissionTimesUs.getOrDefault(entryKey, captureTimeUs) > TIMEOUT_US) {
         omissionTimesUs.remove(entryKey);
         expiredKeys.add(key);
       } else {

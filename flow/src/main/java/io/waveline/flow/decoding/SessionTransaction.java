@@ -76,12 +76,16 @@ final class SessionTransaction {
     return hasTemplateSet || stagedOptions != null;
   }
 
-  /** Applies the staged definitions that no later message has replaced; returns the templates. */
-  List<Template> commit() {
+  /**
+   * Applies the staged definitions that no later message has replaced; returns the templates.
+   *
+   * @param streamKey the same for sessions that inherit from each other
+   */
+  List<Template> commit(long streamKey) {
     ExporterOptions options =
         findApplicable(session.replacedOptions()) == null
             ? sessions.intervalExpiry.removeExpiredIntervals(
-                sessionKey, getOptions(), announcedKeys, captureTimeUs)
+                streamKey, getOptions(), announcedKeys, captureTimeUs)
             : session.options();
     if (stagedTemplates.isEmpty()
         && options.equals(session.options())

@@ -56,7 +56,7 @@ final class SourcePorts {
         || (!multiPortStreams.isEmpty() && multiPortStreams.contains(computeKey(datagram, domain)));
   }
 
-  private static long computeKey(Datagram datagram, long domain) {
+  static long computeKey(Datagram datagram, long domain) {
     return SessionTable.computeKey(datagram, ExportProtocol.NETFLOW9, domain, 0);
   }
 

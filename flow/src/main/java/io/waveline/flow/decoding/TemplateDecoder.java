@@ -144,10 +144,11 @@ final class TemplateDecoder {
     if (isIpfix) {
       sessions.recordCollectorPort(sessionKey, datagram.collectorPort);
     }
-    for (Template template : transaction.commit()) {
+    long streamKey = isIpfix ? sessionKey : SourcePorts.computeKey(datagram, domain);
+    for (Template template : transaction.commit(streamKey)) {
       reportWarnings(template);
     }
-    if (!sharedOptionUpdates.isEmpty()) {
+    if (!sharedOptionUpdates.isEmpty() || sessions.hasSharedOptions()) {
       sessions.updateSharedOptions(datagram, domain, sharedOptionUpdates);
     }
   }
