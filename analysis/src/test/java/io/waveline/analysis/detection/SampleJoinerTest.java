@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.waveline.analysis.MessageList;
 import io.waveline.analysis.detection.shard.SampleJoiner;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -60,8 +62,9 @@ class SampleJoinerTest {
   @CsvSource({"SFLOW5, 4", "IPFIX, 5"})
   void joinsOnlySflowRecordsInAWindowOfSeveralExporters(
       ExportProtocol protocol, long expectedRecordCount) {
-    TestFabric fabric = new TestFabric().runWindows(2, HEALTHY);
-    long startMs = fabric.getWindowStartMs();
+    TestFabric fabric = new TestFabric();
+    fabric.isGenerated = flow -> flow.source / TestFabric.HOSTS_PER_RACK > 2;
+    long startMs = fabric.runWindows(2, HEALTHY).getWindowStartMs();
     Stream.of(
             createMessage(ExportProtocol.SFLOW5, 0, 0, startMs, 1001, 1002, 1001),
             createMessage(ExportProtocol.SFLOW5, 0, 1, startMs + 3000, 1001),
@@ -69,6 +72,43 @@ class SampleJoinerTest {
             createMessage(ExportProtocol.SFLOW5, 2, 0, startMs + 1000, 1001))
         .forEach(message -> fabric.extraMessages.add(message.toByteArray()));
     assertThat(countExtraRecords(fabric.runWindows(1, HEALTHY))).isEqualTo(expectedRecordCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FLOW, true, 0", "FLOW, false, 0", "PACKET, true, 0", "PACKET, false, 50"})
+  void countsSamplesOnlyIfFlowRecordsLackTheirTraffic(
+      SamplingMode mode, boolean exportsAllPorts, long expectedRecordCount) {
+    TestFabric fabric = new TestFabric();
+    fabric.samplingMode = mode;
+    TestFabric.Flow flow = fabric.new Flow(0, 1);
+    fabric.isGenerated = other -> exportsAllPorts || other.equals(flow);
+    flow.octets = 1000;
+    fabric.extraFlows.add(flow);
+    assertThat(countSampledFlows(fabric)).isEqualTo(expectedRecordCount);
+  }
+
+  @Test
+  void samplesCountAgainOnlyOnceFlowRecordsHaveLongEnded() {
+    TestFabric fabric = new TestFabric();
+    TestFabric.Flow flow = fabric.new Flow(0, 1);
+    fabric.isGenerated = other -> other.source >= TestFabric.HOSTS_PER_RACK || other.equals(flow);
+    fabric.extraFlows.addAll(Collections.nCopies(2, flow));
+    assertThat(IntStream.range(0, 12).mapToObj(_ -> countSampledFlows(fabric)).toList())
+        .startsWith(0L, 0L, 0L)
+        .endsWith(50L);
+  }
+
+  /** Runs a window with samples of 50 flows from the first rack, and returns how many count. */
+  private static long countSampledFlows(TestFabric fabric) {
+    fabric.extraMessages.add(
+        createMessage(
+                ExportProtocol.SFLOW5,
+                0,
+                fabric.verdicts.size(),
+                fabric.getWindowStartMs(),
+                IntStream.range(1000, 1050).toArray())
+            .toByteArray());
+    return countExtraRecords(fabric.runWindows(1, HEALTHY));
   }
 
   /** Only the records of {@link #createMessage} have addresses outside the inventory. */

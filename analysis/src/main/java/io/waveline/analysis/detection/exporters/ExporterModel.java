@@ -114,8 +114,13 @@ final class ExporterModel {
     int ownFlowFlags =
         ExporterCorrection.MAY_REPEAT_OWN_FLOWS
             | (mismatchCount < MAX_MISMATCH_COUNT ? ExporterCorrection.REPEATS_OWN_FLOWS : 0);
+    boolean hasRedundantSamples =
+        (counts[ExporterCounts.REDUNDANT_SAMPLES] > 0
+                || (flags & ExporterCorrection.HAS_REDUNDANT_SAMPLES) != 0)
+            && sumDirectionClasses(0) >= 1;
     flags =
-        testRepetition(0, ownFlowFlags)
+        (hasRedundantSamples ? ExporterCorrection.HAS_REDUNDANT_SAMPLES : 0)
+            | testRepetition(0, ownFlowFlags)
             | testRepetition(ExporterCounts.OTHER_SOURCE, ExporterCorrection.REPEATS_OTHER_FLOWS);
   }
 

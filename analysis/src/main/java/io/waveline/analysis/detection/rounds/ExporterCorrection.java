@@ -29,6 +29,9 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
   /** The counts suggest {@link #REPEATS_OWN_FLOWS}, so workers compare the flows themselves. */
   public static final int MAY_REPEAT_OWN_FLOWS = 16;
 
+  /** The switch's sFlow samples have been redundant, and it still exports flow records. */
+  public static final int HAS_REDUNDANT_SAMPLES = 32;
+
   public static final ExporterCorrection NONE = new ExporterCorrection(0, 0, 1);
 
   public boolean hasFlag(int flag) {

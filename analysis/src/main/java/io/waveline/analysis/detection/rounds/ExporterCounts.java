@@ -73,7 +73,10 @@ public final class ExporterCounts {
    */
   public static final int MAX_FLOW_HASH = 25;
 
-  public static final int COLUMN_COUNT = 27;
+  /** The sFlow samples that did not count, because the switch's flow records have their traffic. */
+  public static final int REDUNDANT_SAMPLES = 27;
+
+  public static final int COLUMN_COUNT = 28;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

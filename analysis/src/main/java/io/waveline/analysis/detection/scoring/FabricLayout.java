@@ -111,6 +111,11 @@ public final class FabricLayout {
     return (int) (samplings[device + 1] >> INTERVAL_SHIFT);
   }
 
+  /** Returns {@code statedInterval}, or the inventory's interval if it is 0. */
+  public int resolveSamplingInterval(int device, int statedInterval) {
+    return statedInterval != 0 ? statedInterval : getSamplingInterval(device);
+  }
+
   /** Returns the switches without hosts, lowest tier first. Callers do not modify the array. */
   public int[] getUpperSwitches() {
     return upperSwitches;

@@ -35,6 +35,7 @@ import java.util.BitSet;
  * records need runs over a list of them (journal/record-loop.md).
  */
 public final class CountScan {
+  final SampleFilter sampleFilter;
   private final CountQuery query;
   private final RecordChunks chunks;
   private final RecordColumns columns;
@@ -76,6 +77,7 @@ public final class CountScan {
     deficits = new DeficitSampler(context.topology(), query.deficits());
     Int2ObjectMap<ExporterCorrection> corrections = query.corrections();
     tally = new ExportTally(context.topology().getSwitchCount(), corrections);
+    sampleFilter = new SampleFilter(context.topology(), corrections, tally);
     chunks =
         new RecordChunks(
             new RecordNormalizer(context.topology(), corrections, tally), this::countChunk);

@@ -78,7 +78,8 @@ public final class IncrementalScan {
   /** Completes the scan of a frozen window whose routes are all known, and returns it. */
   public CountScan countRemainingMessages(MessageList sflowMessages) {
     countReadyMessages();
-    SampleJoiner.joinSamples(sflowMessages, scan::addMessage);
+    SampleJoiner.joinSamples(
+        scan.sampleFilter.selectMessages(sflowMessages, messages), scan::addMessage);
     return scan;
   }
 

@@ -115,8 +115,7 @@ final class RecordNormalizer {
   }
 
   private int getStatedInterval(RecordColumns columns, int row, int exporter) {
-    int stated = columns.samplingInterval[row];
-    return stated != 0 ? stated : layout.getSamplingInterval(exporter);
+    return layout.resolveSamplingInterval(exporter, columns.samplingInterval[row]);
   }
 
   /** A switch multiplies all of its counters or none, so the count ends at the first other one. */
