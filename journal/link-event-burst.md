@@ -20,6 +20,9 @@ A group is still split if the input pauses within it. If that run then ends, its
 group, and leave the prefixes of the state in between: W35 again. `IntermediateRoutes` therefore derives the groups from before the start
 event by event while the feed is idle, and restates every route that changed.
 
+The burst now gives 50,672 lines, and watermarks at most 2.6 s apart. After a restart the idle pass took 70 s and wrote 4 million lines in one
+batch, with watermarks at most 4.3 s apart.
+
 Rejected:
 
 - Merging all late events, as d35e9d7 did. A late down and up cancel, and another run may have sent the down.

@@ -13,6 +13,8 @@ Listed by an independent model reading the journal. Each was compared with the p
 | cluster 25: a time 5 s ahead, or most clocks behind, ends the feed | The two cannot be told apart, and a future watermark postpones every update |
 | A line that is older than a forgotten withdrawal of its device counts as a repeat | It must be over an hour late, in a feed with over 100,000 withdrawn entries. Deciding it exactly needs every withdrawal ever made, which was W40 |
 
+The fix of cluster 20 was tested again: seeds 1 to 150 of the simulation pass, as do 1,001 to 1,150 with `--faults SITE_LINK_CUT,PARTITION,KILL`.
+
 ## Open
 
 Each has an expected failure on one of its causes, since the simulation has no CPU time.
