@@ -15,6 +15,7 @@ import io.waveline.analysis.detection.attribution.causes.PausingProcess;
 import io.waveline.analysis.detection.attribution.causes.RepeatedPauses;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
 import io.waveline.analysis.verdict.Symptom;
+import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +159,29 @@ class BlockingCausesTest {
         });
 
     assertCause(ConnectionFilter.class);
+  }
+
+  @Test
+  void takesTheGapsBetweenFewOwnFlowsOfAFilteredServerForNoFlapping() {
+    link.impairFlows(flow -> flow.port = 443);
+    link.impairFlows(flow -> flow.isExported = flow.isServed || flow.drawFraction() < 0.5);
+    link.impairFlows(
+        flow -> flow.isServed && flow.startMs > ONSET_MS + 8000,
+        flow -> {
+          flow.isExported = flow.isNew;
+          flow.blockPackets();
+        });
+
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+  }
+
+  /** These are the records of {@link #findsLossInAnOverlay}. */
+  @Test
+  @ExpectedFailure(bug = "W68", message = "link fault for a policer")
+  void raisesNoAlarmForAPolicerOnAllFlowsOfTheHost() {
+    link.impairFlows(flow -> flow.hasTcpFlags = false).impairFlows(flow -> flow.losePackets(0.05));
+
+    assertThat(link.attributeCause().isLinkFault()).as("link fault for a policer").isFalse();
   }
 
   private void tunnelFlows() {

@@ -11,7 +11,6 @@ import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
-import io.waveline.analysis.detection.attribution.sample.HostActivity;
 import io.waveline.analysis.detection.attribution.sample.Recurrence;
 import java.util.stream.Stream;
 
@@ -51,13 +50,6 @@ public record Outage(Fit fit, Recurrence recurrence) {
         : -NEW_CONNECTIONS_EVIDENCE;
   }
 
-  /** Only a host link has gaps in which the host sent nothing. */
-  private static double computeRetryEvidence(FlowSelection flows, Recurrence recurrence) {
-    return recurrence.silenceEvidence() > 0
-        ? Math.max(0, new HostActivity(flows.model().getFlows()).computeRetryEvidence())
-        : 0;
-  }
-
   static Outage fitFlows(FlowSelection flows) {
     Fit fit = flows.fitMechanism(ANY);
     Recurrence recurrence = Recurrence.measureGaps(flows.model().getFlows());
@@ -65,10 +57,7 @@ public record Outage(Fit fit, Recurrence recurrence) {
       Fit flapping = flows.refineFit(FLAPPING, fit);
       // The gaps are those of all flows, so they count no more than the selected flows do.
       double gapEvidence =
-          Math.clamp(
-              flapping.computeLogPosterior(),
-              0,
-              recurrence.stallEvidence() + computeRetryEvidence(flows, recurrence));
+          Math.clamp(flapping.computeLogPosterior(), 0, recurrence.stallEvidence());
       fit = Fit.selectBest(Stream.of(fit, flapping.addLogPrior(gapEvidence)));
     }
     return new Outage(fit, recurrence);

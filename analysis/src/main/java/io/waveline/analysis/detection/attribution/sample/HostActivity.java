@@ -54,9 +54,9 @@ public final class HostActivity {
         run.add(flow);
       } else if (Stalls.isShort(flow) && Stalls.hasSucceeded(flow)) {
         if (isOutage(run)) {
-          previousMs = addOutage(run, previousMs, flow.startMs());
-        }
-        if (previousMs <= flow.startMs()) {
+          // This flow defines the outage's end, so its time shows no retransmission.
+          addOutage(run, previousMs, flow.startMs());
+        } else if (previousMs <= flow.startMs()) {
           arrivals.add(new Arrival(flow, flow.startMs() - previousMs));
         }
         run.clear();
@@ -83,8 +83,8 @@ public final class HostActivity {
     return successMs + (stallMs - successMs) / 3;
   }
 
-  /** Adds the outage between two successful flows, and returns its end. */
-  private long addOutage(List<LinkFlow> run, long previousMs, long nextMs) {
+  /** Adds the outage between two successful flows. */
+  private void addOutage(List<LinkFlow> run, long previousMs, long nextMs) {
     long fromMs = run.getFirst().startMs();
     outages.add(
         new Span(
@@ -98,7 +98,6 @@ public final class HostActivity {
                 !flow.hasTrait(LinkFlow.CENSORED)
                     || flow.hasTrait(LinkFlow.NEW_CONNECTION | LinkFlow.SENT_BY_HOST))
         .forEach(stalledFlows::add);
-    return outages.getLast().toMs;
   }
 
   private double computeMeteredEvidence() {
@@ -119,8 +118,7 @@ public final class HostActivity {
         / (1 + arrivals.size());
   }
 
-  /** Returns the evidence of the retransmitted flows, which the durations of flows lack. */
-  public double computeRetryEvidence() {
+  private double computeRetryEvidence() {
     int flagTraits = LinkFlow.NEW_CONNECTION | LinkFlow.REUSED_CONNECTION;
     LongToDoubleFunction handshakes = timeMs -> countRetries(timeMs, HANDSHAKE_TIMEOUT_MS);
     LongToDoubleFunction requests = timeMs -> countRetries(timeMs, REQUEST_TIMEOUT_MS);
