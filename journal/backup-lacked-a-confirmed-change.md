@@ -4,6 +4,7 @@ Found by an independent model testing backups. A follower that had been cut off 
 
 Cause: the node encoded its own state without knowing that it was current.
 
-Fix: it first commits a command without effect. That costs one log entry for each backup.
+Fix: it first commits a command without effect. That costs one log entry for each backup. An only member skips it, because an independent model showed that it
+prevented a backup from a full disk.
 
 Test: `BackupBarrierTest`.

@@ -14,6 +14,7 @@ records as its first had (0.92 for 1.0). Only a run that ends before the next ex
 
 A stream that was lost as all traffic rose by its volume passed for a failover. `MovedTraffic` now divides by the median rise of the exporters without a stopped stream
 (`countsAStreamThatIsLostWhileTheTrafficDoubles`, `doesNotCountAFailoverAtTheStartOfASurge`). A rise of that one exporter alone gives the messages of a failover.
+An independent model showed the converse, a failover while other racks double. The median is therefore of one region and tier; within that, loss is assumed.
 
 Cost: about 30 bytes of checkpoint for each further source. Sections `streams` 3 and `exporter_activity` 2 migrate the earlier ones. An export that is turned off
 for good beside another one now lowers coverage, as a silent switch does.

@@ -16,6 +16,8 @@ intervals. Other switches' records tell both: each worker samples 64 records of 
 - No such record can also mean that their exporters are lost too, as in a region with local traffic. `RackTraffic` therefore requires a witness that still delivers.
 - The first version sampled a window's last records. The simulator emits those of an incast last, so lost racks passed for idle: 0.917 for 0.655 in
   `events-with-partial-data:9400002281`. The sample is now spread over the window, and counts only if it has the flows of the working racks.
+- An independent model testing this fix ended a lost pod's flows to other pods, which made it idle (0.968 for 0.75). A rack whose flows outlast its export now loses its
+  witnesses (`countsLostRacksAfterTheirFlowsToOtherRacksEnd`).
 
 That costs two address lookups for each sampled record, and up to 45 bytes of checkpoint for each rack. The window in which a rack becomes idle still counts its silence as loss.
 

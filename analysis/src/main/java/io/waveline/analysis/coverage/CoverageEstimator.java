@@ -83,7 +83,8 @@ public final class CoverageEstimator {
       WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
     long windowSecond = context.startMs() / 1000;
     models.keySet().removeIf(source -> isRetired(source.address(), context));
-    List<ExporterObservation> observations = alignWithModels(observeStreams(tallies, windowSecond));
+    List<ExporterObservation> observations =
+        alignWithModels(observeStreams(tallies, context.topology(), windowSecond));
     List<ActivityModel> exporters = List.copyOf(models.values());
     TransitSearch transit = new TransitSearch(context.routing());
     for (int index = 0; index < exporters.size(); index++) {
@@ -178,7 +179,7 @@ public final class CoverageEstimator {
 
   /** Also adds the models of new sources, and removes those of moved ones. */
   private Map<Source, ExporterObservation> observeStreams(
-      List<StreamTally> tallies, long windowSecond) {
+      List<StreamTally> tallies, Topology topology, long windowSecond) {
     List<Delivery> deliveries = matchTallies(tallies);
     Map<IpAddress, List<StreamModel>> streamsByAddress =
         streams.stream().collect(Collectors.groupingBy(stream -> stream.key.exporter()));
@@ -217,7 +218,7 @@ public final class CoverageEstimator {
         .filter(source -> !models.containsKey(source))
         .sorted()
         .forEachOrdered(source -> models.put(source, new ActivityModel(source)));
-    MovedTraffic.findMovedSources(models.values(), observations, windowSecond)
+    MovedTraffic.findMovedSources(topology, models.values(), observations, windowSecond)
         .forEach(models::remove);
     return observations;
   }

@@ -69,6 +69,13 @@ final class IdleRacks {
           } else if (rack.hasReturned(sample, remoteRecords.getTotalCount())) {
             sources.forEach(source -> source.model().endIdlePeriod());
           }
+          if (sample.count() >= MIN_BUSY_RECORD_COUNT
+              && !isIdle
+              && !hasRecords(sources)
+              && isLongSilent(sources)) {
+            // Its traffic has outlasted its export, so the end of some flows proves nothing later.
+            rack.clearWitnesses();
+          }
           rack.learnShare(sample, remoteRecords.getTotalCount(), isIdle);
         });
   }
@@ -94,6 +101,12 @@ final class IdleRacks {
 
   private static boolean hasRecords(List<Peer> sources) {
     return sources.stream().anyMatch(source -> source.observation().messageCount > 0);
+  }
+
+  private static boolean isLongSilent(List<Peer> sources) {
+    return sources.stream()
+        .map(Peer::model)
+        .anyMatch(model -> model.isSilent() && model.idleSeconds >= ActivityModel.CYCLE_SECONDS);
   }
 
   private static boolean isIdle(List<Peer> sources) {

@@ -3,6 +3,7 @@ package io.waveline.analysis.coverage;
 import static io.waveline.analysis.coverage.ActivityModel.CYCLE_SECONDS;
 import static io.waveline.analysis.coverage.ActivityModel.WINDOW_SECONDS;
 
+import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the sources whose flows have moved to another source of their exporter, as in a failover.
  * In the first cycle without them, the exporter's total is nearer to its earlier value than to that
- * value less their share, both relative to the exporters without a stopped source. A later rise of
- * the other sources is taken as new traffic.
+ * value less their share, both relative to the exporters of its region and tier without a stopped
+ * source. A later rise of the other sources is taken as new traffic.
  */
 final class MovedTraffic {
   private static final int MIN_REFERENCE_RECORDS = 20;
@@ -24,11 +25,29 @@ final class MovedTraffic {
 
   /** Also advances the balances of {@code models} by the window. */
   static List<Source> findMovedSources(
+      Topology topology,
       Collection<ActivityModel> models,
       Map<Source, ExporterObservation> observations,
       long windowSecond) {
-    Collection<List<ActivityModel>> exporters =
-        models.stream().collect(Collectors.groupingBy(model -> model.source.address())).values();
+    return models.stream()
+        .collect(Collectors.groupingBy(model -> model.source.address()))
+        .values()
+        .stream()
+        .collect(
+            Collectors.groupingBy(
+                siblings ->
+                    VolumeForecast.getGroupKey(
+                        topology, topology.findSwitch(siblings.getFirst().source.address()))))
+        .values()
+        .stream()
+        .flatMap(peers -> findMovedPeers(peers, observations, windowSecond).stream())
+        .toList();
+  }
+
+  private static List<Source> findMovedPeers(
+      List<List<ActivityModel>> exporters,
+      Map<Source, ExporterObservation> observations,
+      long windowSecond) {
     double[] changes =
         exporters.stream()
             .mapToDouble(siblings -> measureChange(siblings, observations, windowSecond))

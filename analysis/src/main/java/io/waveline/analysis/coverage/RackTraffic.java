@@ -66,6 +66,10 @@ final class RackTraffic {
     latestShare = share;
   }
 
+  void clearWitnesses() {
+    witnesses.clear();
+  }
+
   boolean hasStopped(RemoteRecords.Sample sample, Predicate<IpAddress> isDelivering) {
     return sample.count() == 0 && witnesses.stream().anyMatch(isDelivering);
   }

@@ -101,12 +101,13 @@ final class VolumeForecast {
   }
 
   PeerGroup getGroup(ExporterObservation observation) {
-    int device = observation.device;
-    int key =
-        device == Topology.NONE
-            ? -1
-            : topology.getTier(device) * topology.getRegionCount()
-                + topology.getRegionIndex(device);
-    return groups.computeIfAbsent(key, (int _) -> new PeerGroup());
+    return groups.computeIfAbsent(
+        getGroupKey(topology, observation.device), (int _) -> new PeerGroup());
+  }
+
+  static int getGroupKey(Topology topology, int device) {
+    return device == Topology.NONE
+        ? -1
+        : topology.getTier(device) * topology.getRegionCount() + topology.getRegionIndex(device);
   }
 }

@@ -333,6 +333,26 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(200);
   }
 
+  @Test
+  void countsLostRacksAfterTheirFlowsToOtherRacksEnd() {
+    ExportGenerator generator = createFabric(30, 10, 20);
+    generator.streams.subList(30, 40).forEach(stream -> stream.addLoss(100, 1e9, 1));
+    generator.runUntil(160);
+    generator.globalShare = 0;
+    generator.assertStatusIsRight(300);
+  }
+
+  @Test
+  void doesNotCountAFailoverWhileTheTrafficOfAnotherRegionDoubles() {
+    ExportGenerator generator = createFabric(24, 16, 60);
+    generator.streams.subList(0, 34).forEach(stream -> stream.scaleRate(200, 500, 2));
+    for (int exporter = 24; exporter < 34; exporter++) {
+      generator.addStream(exporter, 1, time -> time < 200 ? 60 : 0).refreshSeconds =
+          Integer.MAX_VALUE;
+    }
+    generator.assertStatusIsRight(300, second -> second != 200);
+  }
+
   /** Each five minutes have one change of the traffic, and then one loss. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})

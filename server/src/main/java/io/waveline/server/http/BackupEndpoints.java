@@ -24,7 +24,10 @@ final class BackupEndpoints {
   }
 
   private void sendState(Context context) {
-    node.commit(Command.createBarrier());
+    // An only member has every confirmed change, and must give a backup although its disk is full.
+    if (node.query(analyzer -> analyzer.getControlLog().getMembers().size()) > 1) {
+      node.commit(Command.createBarrier());
+    }
     byte[] snapshot = node.query(analyzer -> analyzer.getState().encodeSnapshot());
     context.contentType(ContentType.OCTET_STREAM).result(snapshot);
   }
