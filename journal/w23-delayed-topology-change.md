@@ -13,8 +13,9 @@ They are wrapped in `ChangeAtRevision`, which the state machine refuses after an
 commands read the revision before their first attempt, and the node takes it at the start of a request that has none. A deadline
 was rejected, because two changes can be any short time apart.
 
-A request without `revision` that waits unread in the socket of a paused node can still be late; only its client knows when it was
-sent.
+A request without `revision` could still wait unread in the socket of a paused node. `RevisionTracker` dates it at its first byte, or at the start of a
+pause of 2 s or more that ended less than a second before. A delay in the network or in a proxy cannot be detected: the node gets the same bytes at the same time
+as from a client that sent them after the other change, and must accept those.
 
 ## Cost
 
@@ -22,4 +23,4 @@ Command type 22 and state format 3. Of two concurrent changes, one must be repea
 
 ## Test
 
-`RevisionTest`.
+`RevisionTest`, `RevisionTrackerTest` and `StalledConnectionsTest.delayedRequestWithoutRevisionDoesNotRevertAConfirmedChange`.

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.ClusterClient;
-import io.waveline.common.testing.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -86,7 +85,6 @@ class StalledConnectionsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W23", message = "confirmed settings")
   void delayedRequestWithoutRevisionDoesNotRevertAConfirmedChange() throws Exception {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
       socket

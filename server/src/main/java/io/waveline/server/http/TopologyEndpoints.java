@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of the topology and of the analysis settings. */
@@ -156,7 +157,8 @@ public final class TopologyEndpoints {
   }
 
   private long getExpectedRevision(Context context) {
-    return Requests.getLong(context, "revision", getRevision(), 0, Long.MAX_VALUE);
+    long beginNs = ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
+    return Requests.getLong(context, "revision", node.getRevisionAt(beginNs), 0, Long.MAX_VALUE);
   }
 
   /** A request without the parameter {@code revision} can succeed when it is repeated unchanged. */
