@@ -19,8 +19,8 @@ the second, and after the first it asks every learner whether it knows of a late
 
 ## Cost
 
-One more peer message. Two members recover a lost disk only while their learners run with a log, since an empty one may
-have lost its promotion. A disk that is lost before an added third member has joined therefore needs a restore. If the remaining member loses its disk during
+One more peer message. Two members recover a lost disk only while those learners run that [have had a log](new-learner-blocks-pair.md), since an empty one may
+have lost its promotion. If the remaining member loses its disk during
 the removal of the other, a restore is needed, as it is just after the removal.
 
 ## Test

@@ -47,7 +47,7 @@ final class DiskFence {
   private static final long CONFIGURED_HISTORY_TIMEOUT_MS = 10_000;
 
   /** With two voters the other one has every committed entry, and needs this node's vote. */
-  private record Admission(long requiredIndex, boolean mayVote) {}
+  private record Admission(int peerId, long requiredIndex, boolean mayVote) {}
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
@@ -221,7 +221,8 @@ final class DiskFence {
       return false;
     }
     boolean asksForVote = message instanceof PreVoteRequest || message instanceof VoteRequest;
-    return !asksForVote || admission.mayVote();
+    return !asksForVote
+        || (admission.mayVote() && NodeId.getMemberId(message.getSender()) == admission.peerId());
   }
 
   void handleReport(PeerMessage message, BinaryReader reader) {
@@ -271,7 +272,7 @@ final class DiskFence {
     if (fencedSinceRequest && response.getLength() > 0) {
       BinaryReader reader = response.createReader();
       int term = reader.readVarInt();
-      admission = new Admission(reader.readVarLong(), reader.readBoolean());
+      admission = new Admission(response.senderId(), reader.readVarLong(), reader.readBoolean());
       store.setHistoryId(reader.readLong());
       store.setDiskState(DiskState.RECOVERING);
       raft.stepDown(term);

@@ -21,7 +21,8 @@ final class MessageType {
   static final int HANDOVER = 5;
 
   /**
-   * A group's log index and the sender's last term, answered with whether a later group may exist.
+   * A group's log index, the sender's last term and whether that group lacks the receiver. It is
+   * answered with whether entries may have been committed without the sender.
    */
   static final int GROUP_QUERY = 6;
 

@@ -1,27 +1,38 @@
 package io.waveline.cluster.control;
 
+import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.RaftGroupMembersState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.LogEntry;
 import io.waveline.cluster.peer.Channel;
+import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.cluster.peer.PeerMessage;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Decides whether one of two voters may admit the other without a barrier, which it cannot commit
  * alone. That requires that no later group has committed entries without this node. The first such
- * group either lacks this node or has a promoted learner.
+ * group either lacks this node or has a promoted learner. The previous group must not have done so
+ * either, with a voter whose removal this node takes for done.
  */
 final class PairAdmission {
   private final PeerMessenger messenger;
   private final DurableStore store;
   private final RaftHost raft;
   private final Directory directory;
+  private final Witnesses witnesses;
 
-  PairAdmission(PeerMessenger messenger, DurableStore store, RaftHost raft, Directory directory) {
+  PairAdmission(
+      PeerMessenger messenger,
+      DurableStore store,
+      RaftHost raft,
+      Directory directory,
+      Witnesses witnesses) {
+    this.witnesses = witnesses;
     this.messenger = messenger;
     this.store = store;
     this.raft = raft;
@@ -33,24 +44,50 @@ final class PairAdmission {
    */
   boolean isPairedWith(int peerId) {
     RaftState state = raft.getState();
-    return (store.getCommittedGroupIndex() == state.effectiveGroupMembers().getLogIndex()
-            || state.votingMembers().containsAll(state.committedGroupMembers().getVotingMembers()))
-        && state.votingMemberCount() == 2
+    return state.votingMemberCount() == 2
         && state.isVotingMember(state.localEndpoint())
         && state.isVotingMember(new NodeId(peerId))
         && !isLocalRemovalLogged();
   }
 
-  /** Runs {@code onConfirmed} if every learner answers that it knows of no later voters. */
-  void queryLearners(Runnable onConfirmed, Runnable onFailure) {
+  /**
+   * Runs {@code onConfirmed} if every node that could have formed a majority with the other voter
+   * denies that. A learner could only after this node had witnessed its log.
+   */
+  void queryPossibleVoters(Runnable onConfirmed, Runnable onFailure) {
     RaftState state = raft.getState();
-    queryLearners(
-        state.members().stream()
+    Stream<RaftEndpoint> formerVoters =
+        isGroupCommitted()
+            ? Stream.empty()
+            : state.committedGroupMembers().getVotingMembers().stream();
+    queryNodes(
+        Stream.concat(
+                formerVoters,
+                state.members().stream()
+                    .filter(id -> witnesses.getIndex(NodeId.getMemberId(id)) > 0))
             .filter(id -> !state.isVotingMember(id))
             .map(NodeId::getMemberId)
             .toList(),
         onConfirmed,
         onFailure);
+  }
+
+  /**
+   * A later entry states the commit index. Since logs have a history id, a leader also syncs a
+   * group entry before it sends it, so one that the other voter sent in this term is on both disks.
+   */
+  private boolean isGroupCommitted() {
+    RaftState state = raft.getState();
+    long groupIndex = state.effectiveGroupMembers().getLogIndex();
+    if (raft.isGroupStable()
+        || store.getCommittedGroupIndex() == groupIndex
+        || state.votingMembers().stream()
+            .anyMatch(id -> witnesses.getIndex(NodeId.getMemberId(id)) >= groupIndex)) {
+      return true;
+    }
+    return store.getHistoryId() != HistoryIds.UNASSIGNED
+        && state.log().getLogEntry(groupIndex).getTerm() == state.term()
+        && !state.localEndpoint().equals(state.votedEndpoint());
   }
 
   /**
@@ -60,6 +97,7 @@ final class PairAdmission {
   void handleQuery(PeerMessage request, BinaryReader reader) {
     long senderGroupIndex = reader.readVarLong();
     int senderLastTerm = reader.readVarInt();
+    boolean isFormerVoter = reader.readBoolean();
     RaftState state = raft.getState();
     RaftGroupMembersState group =
         state.isVotingMember(state.localEndpoint())
@@ -70,23 +108,26 @@ final class PairAdmission {
         store.getDiskState() != DiskState.INTACT
             || (group.getLogIndex() > senderGroupIndex
                 && raft.getLastEntry().getTerm() >= senderLastTerm);
-    request.respond(new BinaryWriter().writeBoolean(hasLaterGroup).toByteArray());
+    boolean hasLaterTerm =
+        isFormerVoter
+            && (raft.getLastEntry().getTerm() > senderLastTerm || state.candidateState() != null);
+    request.respond(new BinaryWriter().writeBoolean(hasLaterGroup || hasLaterTerm).toByteArray());
   }
 
-  private void queryLearners(List<Integer> learnerIds, Runnable onConfirmed, Runnable onFailure) {
-    if (learnerIds.isEmpty()) {
+  private void queryNodes(List<Integer> nodeIds, Runnable onConfirmed, Runnable onFailure) {
+    if (nodeIds.isEmpty()) {
       onConfirmed.run();
       return;
     }
     messenger.sendRequest(
-        learnerIds.getFirst(),
+        nodeIds.getFirst(),
         Channel.CONTROL,
         raft.getHeartbeatTimeoutMs(),
         response -> {
           if (response.createReader().readBoolean()) {
             onFailure.run();
           } else {
-            queryLearners(learnerIds.subList(1, learnerIds.size()), onConfirmed, onFailure);
+            queryNodes(nodeIds.subList(1, nodeIds.size()), onConfirmed, onFailure);
           }
         },
         onFailure,
@@ -94,6 +135,7 @@ final class PairAdmission {
             .writeByte(MessageType.GROUP_QUERY)
             .writeVarLong(raft.getState().effectiveGroupMembers().getLogIndex())
             .writeVarLong(raft.getLastEntry().getTerm())
+            .writeBoolean(!raft.getState().isKnownMember(new NodeId(nodeIds.getFirst())))
             .toByteArray());
   }
 

@@ -15,7 +15,10 @@ record Proposal(int kind, long incarnation, long sequence, Lease lease, byte[] p
   /** The payload is a member id. */
   static final int REMOVE_MEMBER = 2;
 
-  /** Changes nothing; its commit proves that the leader had a quorum after it was proposed. */
+  /**
+   * Changes nothing; its commit proves that the leader had a quorum after it was proposed. The
+   * payload is empty, or the id of a learner that has a log.
+   */
   static final int BARRIER = 3;
 
   /** Replaces a proposal that the leader refused; the payload is the reason. */

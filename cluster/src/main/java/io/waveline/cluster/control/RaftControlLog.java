@@ -69,6 +69,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private View view;
   private int settledTerm;
   private boolean updatingLocalMember;
+  private boolean announcingLog;
+  private boolean logAnnounced;
 
   private RaftControlLog(
       Environment environment,
@@ -109,7 +111,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             witnesses,
             elections::campaignNow,
             refusal::complete);
-    pairAdmission = new PairAdmission(messenger, store, raft, directory);
+    pairAdmission = new PairAdmission(messenger, store, raft, directory, witnesses);
     copies = new CopyTracker(loop, store);
     reachability = new ReachabilityFilter(loop, messenger);
     pendingRemovals = new PendingRemovals(loop, messenger, raft, directory);
@@ -238,6 +240,11 @@ public final class RaftControlLog<R> implements ControlLog<R> {
 
   @Override
   public boolean isReady() {
+    return isCaughtUp()
+        && (logAnnounced || raft.getState().isVotingMember(raft.getState().localEndpoint()));
+  }
+
+  private boolean isCaughtUp() {
     return raft.isActive()
         && fence.isIntact()
         && (isLeader() || freshness.isFresh(loop.getMonotonicMs()))
@@ -365,7 +372,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private void handleAdmissionRequest(PeerMessage request) {
     if (fence.isIntact() && pairAdmission.isPairedWith(request.senderId())) {
       long groupIndex = raft.getState().effectiveGroupMembers().getLogIndex();
-      pairAdmission.queryLearners(
+      pairAdmission.queryPossibleVoters(
           () -> {
             if (fence.isIntact()
                 && groupIndex == raft.getState().effectiveGroupMembers().getLogIndex()) {
@@ -417,6 +424,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
         leadership.reconcileGroup(this::transferLeadership);
       }
     }
+    announceLogOfLearner();
     if (!updatingLocalMember
         && isReady()
         && !findMember(localMember.id()).equals(Optional.of(localMember))) {
@@ -428,6 +436,18 @@ public final class RaftControlLog<R> implements ControlLog<R> {
           writer,
           () -> updatingLocalMember = false,
           _ -> updatingLocalMember = false);
+    }
+  }
+
+  /** A learner is ready, and can be promoted, only once a majority knows that it has a log. */
+  private void announceLogOfLearner() {
+    if (!announcingLog && isCaughtUp() && !isReady()) {
+      announcingLog = true;
+      proposeInternal(
+          Proposal.BARRIER,
+          new BinaryWriter().writeVarLong(localMember.id()),
+          () -> raft.runTask(() -> logAnnounced = true),
+          _ -> announcingLog = false);
     }
   }
 

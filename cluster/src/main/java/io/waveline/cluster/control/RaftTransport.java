@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.PreVoteRequest;
@@ -24,13 +25,18 @@ final class RaftTransport {
 
   /**
    * A leader's requests promise nothing, so they overlap with its own sync. A leader whose disk has
-   * stalled falls silent instead, and is replaced.
+   * stalled falls silent instead, and is replaced. {@link PairAdmission} needs group entries to be
+   * synced first.
    */
   void sendMessage(int receiverId, Envelope envelope, RaftMessage message) {
     if (message instanceof AppendEntriesRequest || message instanceof InstallSnapshotRequest) {
       if (store.getStallMs() < messenger.scaleTimeout(RaftHost.HEARTBEAT_TIMEOUT_MS)
           && messenger.getQueuedBytes(receiverId, Channel.CONTROL) < MAX_BACKLOG_BYTES) {
-        transmit(receiverId, envelope, message);
+        if (changesGroup(message)) {
+          store.runWhenSynced(() -> transmit(receiverId, envelope, message));
+        } else {
+          transmit(receiverId, envelope, message);
+        }
       }
     } else if (!store.isBacklogFull()) {
       store.runWhenSynced(() -> transmit(receiverId, envelope, message));
@@ -56,6 +62,12 @@ final class RaftTransport {
         successorId,
         Channel.CONTROL,
         new BinaryWriter().writeByte(MessageType.HANDOVER).writeVarLong(term).toByteArray());
+  }
+
+  private static boolean changesGroup(RaftMessage message) {
+    return message instanceof AppendEntriesRequest request
+        && request.getLogEntries().stream()
+            .anyMatch(entry -> entry.getOperation() instanceof UpdateRaftGroupMembersOp);
   }
 
   private void transmit(int receiverId, Envelope envelope, RaftMessage message) {

@@ -25,6 +25,11 @@ final class Witnesses {
 
   void recordAll(Batch batch) {
     batch.witnessedIds().stream().forEach(id -> record(id, batch.witnessedIndex()));
+    for (Proposal proposal : batch.proposals()) {
+      if (proposal.kind() == Proposal.BARRIER && proposal.payload().length > 0) {
+        record(proposal.createPayloadReader().readVarInt(), 1);
+      }
+    }
   }
 
   void mergeFrom(BinaryReader reader) {

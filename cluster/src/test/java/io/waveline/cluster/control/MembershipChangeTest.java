@@ -2,7 +2,6 @@ package io.waveline.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,7 +68,6 @@ class MembershipChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "new-learner-blocks-pair", message = "readiness of the empty disk")
   void recoversOneOfTwoDisksBeforeAnAddedMemberHasALog() {
     ControlCluster cluster = ControlCluster.startReady(8, 2);
     AtomicBoolean isAdded = new AtomicBoolean();
@@ -90,7 +88,6 @@ class MembershipChangeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W27", message = "readiness of the empty disk")
   void recoversOneOfTwoDisksIfTheOtherHasNotStoredThatTheRemovalCommitted() {
     ControlCluster cluster = ControlCluster.startReady(4, 3);
     assertThat(cluster.getLeaderId()).isZero();
@@ -214,6 +211,67 @@ class MembershipChangeTest {
     cluster.simulation.runFor(20_000);
 
     assertThat(cluster.getNode(0).log().getMembers()).isEqualTo(members);
+  }
+
+  @Test
+  void recoversOneOfTwoDisksWhileAnAddedMemberHasNeverStarted() {
+    ControlCluster cluster = ControlCluster.startReady(8, 2);
+    cluster.getNode(0).log().addMember(ControlCluster.createMember(2), () -> {}, _ -> {});
+    cluster.simulation.runFor(5_000);
+    cluster.commitValues(0, 3);
+    cluster.getMachine(1).kill();
+    cluster.getMachine(1).getDisk().wipe();
+
+    cluster.startNode(1);
+
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(1).values()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksTheThirdVoterIfOnlyTheFormerLeaderHasItsRemoval(boolean othersContinue) {
+    ControlCluster cluster = ControlCluster.startReady(4, 3);
+    assertThat(cluster.getLeaderId()).isZero();
+    cluster.getNode(0).log().removeMember(2, () -> {}, _ -> {});
+    cluster.waitUntil(() -> cluster.getNode(0).log().findMember(2).isEmpty());
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).pause());
+    cluster.simulation.runFor(1_000);
+    List.of(0, 1, 2).forEach(id -> cluster.getMachine(id).kill());
+    if (othersContinue) {
+      List.of(1, 2).forEach(cluster::startNode);
+      cluster.commitValues(cluster.getLeaderId(), 1);
+      List.of(1, 2).forEach(id -> cluster.getMachine(id).kill());
+    }
+    cluster.getMachine(1).getDisk().wipe();
+
+    List.of(0, 1).forEach(cluster::startNode);
+    assertThat(cluster.simulation.runUntil(cluster.getNode(1).log()::isReady, 20_000)).isFalse();
+    cluster.startNode(2);
+    cluster.simulation.runFor(40_000);
+
+    assertThat(cluster.getNode(1).log().isReady()).isTrue();
+    assertThat(cluster.getNode(1).values()).hasSize(othersContinue ? 1 : 0);
+  }
+
+  @Test
+  void emptyDiskOfAPairGivesNoVoteToAMemberThatMissedItsRemoval() {
+    ControlCluster cluster = ControlCluster.startReady(4, 3);
+    cluster.getMachine(2).kill();
+    removeAndStop(cluster, 0, 2);
+    cluster.simulation.runFor(5_000);
+    cluster.commitValues(0, 3);
+    List.of(0, 1).forEach(id -> cluster.getMachine(id).kill());
+    cluster.getMachine(0).getDisk().wipe();
+    List.of(0, 1).forEach(cluster::startNode);
+    assertThat(cluster.simulation.runUntil(cluster.getNode(0).log()::isRecovering, 20_000))
+        .isTrue();
+    cluster.getMachine(1).kill();
+
+    cluster.startNode(2);
+
+    assertThat(cluster.simulation.runUntil(() -> cluster.findLeader().isPresent(), 30_000))
+        .isFalse();
   }
 
   private static Member moveMember(int id, int machineId) {

@@ -1,0 +1,11 @@
+# Cluster 11: alarms raised after a backup are not superseded
+
+Known from the design of [backups](backup-and-mutes.md). Open, because the restored cluster lacks the information. After one backup:
+
+1. Link A gets an alarm, and all disks are lost. The restored feed would have to supersede that alarm, with its link and sequence number.
+2. No link gets an alarm, and all disks are lost. The restored feed must not mention one.
+
+The backup, the empty disks and the relays' spools are equal in both, since acknowledged records have left the spools. Only the receivers differ.
+Alertmanager can be queried, and the leader resolves the alerts there that should not fire. Webhooks and readers of the feed cannot be queried; they see the restore as a jump of the offsets.
+
+Expected failure: `ClusterStateTest.supersedesAlarmsThatWereRaisedAfterTheBackup`.
