@@ -4,12 +4,17 @@ import static io.waveline.server.TestCluster.raise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.Details;
+import io.waveline.analysis.verdict.Findings;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.common.Yaml;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.Monitoring;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,24 @@ class PresentStateTest {
 
     cluster.publishWindow(1, createMonitoredDetails(), TestCluster.recover("edge0"));
     assertThat(getJson("devices/h0").at("/health/state").asString()).isEqualTo("healthy");
+  }
+
+  @Test
+  void keepsAFindingThatTheWindowLineOmits() throws Exception {
+    List<Findings.Congestion> congestion =
+        new ArrayList<>(
+            Collections.nCopies(Findings.MAX_LINE_COUNT, new Findings.Congestion("core1", 1)));
+    congestion.add(new Findings.Congestion("edge0", 1));
+    startWindows(20_000);
+    cluster.publishWindow(
+        0,
+        createMonitoredDetails()
+            .withFindings(new Findings(List.of(), congestion, List.of(), List.of()), new BitSet()));
+    cluster.publishWindow(1, createMonitoredDetails());
+
+    assertThat(getJson("links/edge0").at("/link/health/state").asString()).isEqualTo("congested");
+    assertThat(getJson("links/edge1").at("/link/health/reason").asString())
+        .endsWith("no finding in the last minute.");
   }
 
   @Test

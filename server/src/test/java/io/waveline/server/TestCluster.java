@@ -232,7 +232,8 @@ public final class TestCluster implements AutoCloseable {
             1,
             10,
             "digest" + windowIndex,
-            Objects.requireNonNullElse(details.findings(), Findings.NONE),
+            Objects.requireNonNullElse(details.findings(), Findings.NONE)
+                .truncateLists(Findings.MAX_LINE_COUNT),
             null);
     byte[] verdict =
         new Verdict(

@@ -20,7 +20,9 @@ import java.util.function.Function;
  */
 public final class History {
   private static final int CACHED_PAGE_COUNT = 16;
-  private static final int CACHED_VERDICT_COUNT = 4;
+
+  /** More than the windows of a minute, from which states are derived. */
+  private static final int CACHED_VERDICT_COUNT = 16;
 
   private final EventLoop loop;
   private final ClusterState state;

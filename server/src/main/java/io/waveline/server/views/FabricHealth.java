@@ -169,7 +169,12 @@ public final class FabricHealth {
     }
     boolean isTruncated =
         snapshot.recentWindows().stream()
-            .anyMatch(window -> window.findings().hasFullList(Findings.MAX_LINE_COUNT));
+                .skip(1)
+                .filter(window -> window.findings().hasFullList(Findings.MAX_LINE_COUNT))
+                .count()
+            > snapshot.earlierFindings().stream()
+                .filter(earlier -> !earlier.hasFullList(Findings.MAX_DETAIL_COUNT))
+                .count();
     return new Health(
         State.HEALTHY,
         "No open alarm or advisory, and no finding in the %s."
@@ -178,9 +183,11 @@ public final class FabricHealth {
 
   private static List<Findings> listFindings(FabricSnapshot snapshot) {
     Verdict verdict = snapshot.verdict();
-    return Stream.concat(
+    return Stream.of(
             Stream.ofNullable(verdict == null ? null : verdict.details().findings()),
-            snapshot.recentWindows().stream().map(WindowLine::findings))
+            snapshot.recentWindows().stream().map(WindowLine::findings),
+            snapshot.earlierFindings().stream())
+        .flatMap(findings -> findings)
         .toList();
   }
 

@@ -3,6 +3,7 @@ package io.waveline.server.views;
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.verdict.AdvisoryEvent;
 import io.waveline.analysis.verdict.AlarmEvent;
+import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.state.ClusterState;
@@ -16,6 +17,7 @@ import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.GapCause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The published results from which states are derived.
  *
  * @param recentWindows the windows of the last minute, latest first
+ * @param earlierFindings the longer lists of those windows, but the latest, whose line has a full
+ *     one
  * @param verdict of the latest window; null before the first, like {@code routing}
  * @param staleCause why the latest window does not describe the present; null if it does
  */
@@ -31,6 +35,7 @@ public record FabricSnapshot(
     List<MutedAlarm> mutedAlarms,
     List<AdvisoryEvent> openAdvisories,
     List<WindowLine> recentWindows,
+    List<Findings> earlierFindings,
     @Nullable Verdict verdict,
     @Nullable RoutingView routing,
     @Nullable GapCause staleCause) {
@@ -68,9 +73,23 @@ public record FabricSnapshot(
         published.mutedAlarms,
         published.openAdvisories,
         windows.stream().map(CommittedWindow::line).toList(),
+        windows.stream()
+            .skip(1)
+            .flatMap(window -> loadLongerFindings(node, window).stream())
+            .toList(),
         verdict,
         routing,
         published.outages.stream().findFirst().orElse(null));
+  }
+
+  /** Returns nothing if the line has all findings, or no reachable node has the verdict. */
+  private static Optional<Findings> loadLongerFindings(NodeAccess node, CommittedWindow window) {
+    if (!window.line().findings().hasFullList(Findings.MAX_LINE_COUNT)) {
+      return Optional.empty();
+    }
+    Optional<Verdict> verdict =
+        node.await((analyzer, callback) -> analyzer.getHistory().loadVerdict(window, callback));
+    return verdict.map(loaded -> loaded.details().findings());
   }
 
   private static Published readState(ClusterState state, PublicationTracker publication) {

@@ -13,7 +13,6 @@ import io.waveline.analysis.verdict.LinkSet;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.server.TestCluster;
@@ -97,14 +96,13 @@ class FabricHealthTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "truncated-findings", message = "state after a truncated finding")
   void remembersATruncatedFindingForAMinute() {
     String listed = "{link: core1}, ".repeat(Findings.MAX_LINE_COUNT);
     FabricHealth health =
         createHealth(
             List.of(),
             "{}",
-            "{window: {findings: {congestion: [%s]}}, details: {findings: {congestion: [%s{link: edge0}]}}}"
+            "{window: {findings: {congestion: [%s]}}, details: {findings: {suspects: [], switches: [], services: [], congestion: [%s{link: edge0}]}}}"
                 .formatted(listed, listed));
 
     assertThat(health.getLinkHealth(TOPOLOGY.findLink("edge0")).state())
@@ -149,7 +147,14 @@ class FabricHealthTest {
         new FabricHealth(
             TOPOLOGY,
             new FabricSnapshot(
-                List.of(), List.of(), List.of(), List.of(verdict.window()), verdict, null, cause));
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(verdict.window()),
+                List.of(),
+                verdict,
+                null,
+                cause));
 
     assertThat(Stream.of("h0", "s0", "s1"))
         .map(name -> health.getDeviceHealth(TOPOLOGY.findDevice(name)).state())
@@ -203,6 +208,10 @@ class FabricHealthTest {
             List.of(),
             new AdvisoryFeed().apply(latest.window(), advisories),
             verdicts.stream().map(Verdict::window).toList(),
+            verdicts.stream()
+                .skip(1)
+                .flatMap(verdict -> Stream.ofNullable(verdict.details().findings()))
+                .toList(),
             latest,
             null,
             null));
@@ -221,6 +230,7 @@ class FabricHealthTest {
             List.of(),
             List.of(),
             List.of(verdict.window()),
+            List.of(),
             verdict,
             history.getView(TOPOLOGY, 0, 1),
             null));
