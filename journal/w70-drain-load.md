@@ -22,7 +22,7 @@ clients; and adding the load to the links' counts, which needs egress interfaces
 ## Cost and limits
 
 The estimates err upward, so some harmless drains are refused. The checkpoint has a new section, `outside_load`, if such traffic
-exists. The links near the far ends of the moved flows are still not checked: that needs a traffic matrix. Flows of hosts that are
+exists. For the far ends of the moved flows, see drain-far-end.md. Flows of hosts that are
 missing from the inventory are seen only where a switch exports them.
 
 Tests: `DrainLoadsTest`, `DrainSafetyTest`.

@@ -24,6 +24,9 @@ public final class DrainSafety {
 
   private static final int MIN_REMAINING_LINK_COUNT = 2;
 
+  /** Exceeds the rounding error at a switch that gains as much traffic as it loses. */
+  private static final double MIN_ADDED_GBPS = 1e-6;
+
   /** {@code reason} is one sentence. */
   public record Advice(boolean isSafe, String reason) {}
 
@@ -36,7 +39,12 @@ public final class DrainSafety {
       IntToDoubleFunction latest,
       IntToDoubleFunction baseline,
       IntPredicate isCongested,
-      IntPredicate isKnown) {}
+      IntPredicate isKnown) {
+    double getTotalGbps(Topology topology, int... group) {
+      return Math.max(
+          sumRatesGbps(topology, latest, group), sumRatesGbps(topology, baseline, group));
+    }
+  }
 
   private final RoutingView routing;
   private final Topology topology;
@@ -130,25 +138,31 @@ public final class DrainSafety {
 
   /**
    * Follows the traffic of {@code direction}, 0 for upward, from the link's siblings through the
-   * tiers above. Its destinations are not known, so all of it is assumed to reach the top.
+   * tiers above and down again. Its destinations are not known, so all of it is assumed to reach
+   * the top.
    */
   private Optional<Advice> findUpperOverload(Loads loads, int direction) {
     int lowerSwitch = topology.getSourceDevice(2 * link);
-    int[] siblings = listUplinks(lowerSwitch, direction);
+    int[] siblings = listUplinks(routing, lowerSwitch, direction);
     if (Arrays.stream(siblings).noneMatch(sibling -> sibling >> 1 == link)) {
       return Optional.empty();
     }
     SequencedMap<Integer, Double> addedGbpsBySwitch = new LinkedHashMap<>();
-    divideTraffic(getTotalGbps(loads, siblings) / siblings.length, siblings, addedGbpsBySwitch);
+    double movedGbps = loads.getTotalGbps(topology, siblings) / siblings.length;
+    divideTraffic(movedGbps, siblings, addedGbpsBySwitch);
+    addedGbpsBySwitch.merge(topology.getTargetDevice(2 * link), -movedGbps, Double::sum);
+    FarEndLoad farEnd = new FarEndLoad(routing, loads, direction, lowerSwitch, movedGbps);
     while (!addedGbpsBySwitch.isEmpty()) {
       Map.Entry<Integer, Double> added = addedGbpsBySwitch.pollFirstEntry();
-      int[] uplinks = listUplinks(added.getKey(), direction);
+      farEnd.addUpperSwitch(added.getKey(), added.getValue());
+      int[] uplinks = listUplinks(routing, added.getKey(), direction);
       if (uplinks.length == 0) {
         continue;
       }
       double utilization =
-          (getTotalGbps(loads, uplinks) + added.getValue()) / sumRatesGbps(_ -> 1, uplinks);
-      if (utilization > MAX_UTILIZATION) {
+          (loads.getTotalGbps(topology, uplinks) + added.getValue())
+              / sumRatesGbps(topology, _ -> 1, uplinks);
+      if (added.getValue() > MIN_ADDED_GBPS && utilization > MAX_UTILIZATION) {
         return Optional.of(
             new Advice(
                 false,
@@ -160,7 +174,17 @@ public final class DrainSafety {
       }
       divideTraffic(added.getValue(), uplinks, addedGbpsBySwitch);
     }
-    return Optional.empty();
+    return farEnd
+        .findOverload(MAX_UTILIZATION)
+        .map(
+            overload ->
+                new Advice(
+                    false,
+                    "With its traffic, %s at the far end could reach %s load (limit %s)."
+                        .formatted(
+                            topology.getLinkId(overload.link()),
+                            formatPercent(overload.utilization()),
+                            formatPercent(MAX_UTILIZATION))));
   }
 
   private void divideTraffic(double gbps, int[] uplinks, Map<Integer, Double> addedGbpsBySwitch) {
@@ -171,14 +195,10 @@ public final class DrainSafety {
     }
   }
 
-  private int[] listUplinks(int device, int direction) {
-    return Arrays.stream(routing.listRoutedLinks(device, topology.getTier(device) + 1))
+  static int[] listUplinks(RoutingView routing, int device, int direction) {
+    return Arrays.stream(routing.listRoutedLinks(device, routing.getTopology().getTier(device) + 1))
         .map(uplink -> uplink ^ direction)
         .toArray();
-  }
-
-  private double getTotalGbps(Loads loads, int[] group) {
-    return Math.max(sumRatesGbps(loads.latest, group), sumRatesGbps(loads.baseline, group));
   }
 
   /**
@@ -237,7 +257,7 @@ public final class DrainSafety {
    * baseline counts when it is higher.
    */
   private double projectUtilization(int[] group, Loads loads) {
-    double totalGbps = getTotalGbps(loads, group);
+    double totalGbps = loads.getTotalGbps(topology, group);
     int[] remaining = Arrays.stream(group).filter(this::isRemaining).toArray();
     double maxUtilization = 0;
     for (int member : Arrays.stream(remaining).distinct().toArray()) {
@@ -253,7 +273,7 @@ public final class DrainSafety {
     return maxUtilization;
   }
 
-  private double sumRatesGbps(IntToDoubleFunction utilization, int[] group) {
+  static double sumRatesGbps(Topology topology, IntToDoubleFunction utilization, int[] group) {
     double sum = 0;
     for (int member : Arrays.stream(group).distinct().toArray()) {
       sum += utilization.applyAsDouble(member) * LinkSpeeds.getSpeedGbps(topology, member >> 1);

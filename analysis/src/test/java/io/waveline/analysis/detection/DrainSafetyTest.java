@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.WindowContext;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -20,6 +19,7 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,9 +200,6 @@ class DrainSafetyTest {
 
   /** With two racks, all of the moved traffic goes to r1's other links, which are slower. */
   @Test
-  @ExpectedFailure(
-      bug = "drain-far-end",
-      message = "safe to drain although r1's links would be full")
   void refusesADrainThatFillsTheLinksAtTheFarEnd() {
     TopologyBuilder builder = new TopologyBuilder();
     Topology uniform = buildLeafSpine(4).build();
@@ -230,6 +227,27 @@ class DrainSafetyTest {
                 .isSafe())
         .as("safe to drain although r1's links would be full")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3, 0.6, true", "0.3, 0.75, false", "0.01, 0.75, true"})
+  void addsOnlyTheMovedTrafficAtTheFarEnd(
+      double nearUtilization, double farUtilization, boolean expectedSafe) {
+    RoutingView routing = createLeafSpine(4);
+    Topology topology = routing.getTopology();
+    for (int direction : new int[] {0, 1}) {
+      IntToDoubleFunction utilization =
+          directedLink ->
+              topology.getLinkId(directedLink >> 1).startsWith("r0")
+                  ? nearUtilization * ((directedLink ^ direction) & 1)
+                  : farUtilization * (~(directedLink ^ direction) & 1);
+
+      assertThat(
+              new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false)
+                  .assessLoad(new DrainSafety.Loads(utilization, _ -> 0, _ -> false, _ -> true))
+                  .isSafe())
+          .isEqualTo(expectedSafe);
+    }
   }
 
   private static RoutingView createLeafSpine(int spineCount) {
