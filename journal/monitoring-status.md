@@ -37,5 +37,4 @@ A core link now sets it only together with its group, since a route change can e
 ## Left
 
 - A host that suddenly goes idle for good stays in `stopped_records` until it leaves the inventory.
-- Records that fade over more than the baseline's memory never count as stopped.
 - `link_sets` looks only at the lower switch's hash, and at the interfaces reported in one window.

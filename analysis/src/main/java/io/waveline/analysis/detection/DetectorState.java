@@ -49,7 +49,7 @@ record DetectorState(
   private static final Section REFERENCES = new Section("reference_baselines", 2);
   private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
-  private static final Section STOPPED = new Section("stopped_links", 1);
+  private static final Section STOPPED = new Section("stopped_links", 2);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 1);
@@ -94,8 +94,8 @@ record DetectorState(
                 .readSection(REMOVED, RemovedBaselines::readFrom)
                 .orElseGet(RemovedBaselines::new),
             checkpoint
-                .readSection(STOPPED, StoppedLinks::readFrom)
-                .orElseGet(() -> new StoppedLinks(new BitSet())));
+                .readAnyVersion(STOPPED, StoppedLinks::readFrom)
+                .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.slowHosts =

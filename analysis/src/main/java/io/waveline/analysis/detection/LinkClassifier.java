@@ -11,6 +11,7 @@ import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.UnmonitoredLinks.Cause;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -51,6 +52,8 @@ final class LinkClassifier {
   private final BitSet distrustedSwitches;
   private final Positions positions;
   private final BitSet stoppedLinks;
+  private final BitSet busyLinks;
+  private final Int2DoubleMap missingCounts;
 
   /** The devices with a masked link, whose other links have many records without a score. */
   private final BitSet maskedDevices = new BitSet();
@@ -69,6 +72,8 @@ final class LinkClassifier {
     distrustedSwitches = state.exports().findDistrustedSwitches();
     state.watchlist().ports.findContradictedSwitches().keySet().forEach(distrustedSwitches::set);
     stoppedLinks = state.stopped().directedLinks();
+    busyLinks = state.stopped().busyLinks();
+    missingCounts = state.stopped().missingCounts();
     context = observation.context();
     topology = context.topology();
     observation.maskedLinks().stream()
@@ -197,6 +202,31 @@ final class LinkClassifier {
       }
     } else if (observedCount >= (isCovered ? meanCount / 2 : minExpectedCount)) {
       stoppedLinks.clear(directedLink);
+    }
+    updateFaded(directedLink, isCovered);
+  }
+
+  /** A baseline follows fading records until no single window can show that they have stopped. */
+  private void updateFaded(int directedLink, boolean isCovered) {
+    float meanCount = getMeanCount(directedLink);
+    if (meanCount >= minExpectedCount) {
+      busyLinks.set(directedLink);
+    }
+    if (!busyLinks.get(directedLink)) {
+      return;
+    }
+    double missingCount = missingCounts.remove(directedLink) + meanCount;
+    float observedCount =
+        topology.isHostLink(directedLink >> 1)
+            ? getObservedCount(directedLink)
+            : observedByGroup[getGroup(directedLink)];
+    if (observedCount > 0 || stoppedLinks.get(directedLink)) {
+      return;
+    }
+    if (!isCovered || missingCount >= minExpectedCount) {
+      stoppedLinks.set(directedLink);
+    } else {
+      missingCounts.put(directedLink, missingCount);
     }
   }
 

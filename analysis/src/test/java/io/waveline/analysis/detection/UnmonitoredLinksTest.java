@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.UnmonitoredLinks.Cause;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.FlowRecord;
 import java.util.Map;
@@ -100,7 +99,6 @@ class UnmonitoredLinksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "fading-records", message = "causes after the records have faded")
   void reportsRecordsThatFadeAsStopped() {
     fabric.runWindows(8, HEALTHY);
     Random random = new Random(1);
@@ -117,6 +115,8 @@ class UnmonitoredLinksTest {
     assertThat(countLinksAfter(12))
         .as("causes after the records have faded")
         .isEqualTo(Map.of(Cause.STOPPED_RECORDS, 1));
+    omitRecords(_ -> false);
+    assertThat(countLinksAfter(3)).doesNotContainKey(Cause.STOPPED_RECORDS);
   }
 
   private static boolean isFirstHost(long address) {
