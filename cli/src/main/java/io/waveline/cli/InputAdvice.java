@@ -50,6 +50,16 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d switches export records that end after their export, or over 2 minutes before it; these count only as load",
               "%s in %3$.0f%% of records",
               "Compare end_us with export_time_ms in 'waveline decode'. Synchronize the line cards' clocks, lower the inactive timeout to a few seconds, or export elements 152 and 153.");
+      case END_TIMES ->
+          new InputAdvice(
+              "%,d switches give their records the time of export as their end, which hides slow flows",
+              "%s",
+              "Compare end_us within one message in 'waveline decode'. Export the time of a flow's last packet in element 153.");
+      case REPEATED_RECORDS ->
+          new InputAdvice(
+              "%,d switches export records twice, which overstates their load and can hide faults",
+              "%s in %3$.0f%% of records",
+              "Meter only the ingress, or add the direction, element 61. If a switch exports to two relays, send both the same datagrams.");
       case OUTBOUND_FLOWS ->
           new InputAdvice(
               "%,d switches export none of the flows that leave their rack",

@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.util.List;
@@ -99,6 +100,15 @@ class ExporterVariantsTest {
     sendNetflow9(2000, 1, DATA);
     sendNetflow9(2000, 2, SWAPPED_NETFLOW9_TEMPLATE);
     assertThat(sink.getOctets()).containsExactly(1000L, 3L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector E6", message = "octets of both processes")
+  void waitsForTheOwnTemplateOfASecondProcessWhoseNumbersAreAhead() {
+    sendNetflow9(1000, 1, NETFLOW9_TEMPLATE, DATA);
+    sendNetflow9(2000, 900, DATA);
+    sendNetflow9(2000, 901, SWAPPED_NETFLOW9_TEMPLATE);
+    assertThat(sink.getOctets()).as("octets of both processes").containsExactly(1000L, 3L);
   }
 
   @Test

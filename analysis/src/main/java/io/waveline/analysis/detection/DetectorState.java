@@ -42,7 +42,8 @@ record DetectorState(
   private static final Section PEERS = new Section("peer_groups", 2);
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
   private static final Section RATES = new Section("fabric_rates", 1);
-  private static final Section EXPORTS = new Section("export_profile", 2);
+  private static final Section EXPORTS = new Section("export_profile", 3);
+  private static final Section SECOND_EXPORTS = new Section("export_profile", 2);
   private static final Section WATCHLIST = new Section("watchlist", 3);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
@@ -74,7 +75,14 @@ record DetectorState(
                 .or(() -> checkpoint.readSection(FIRST_PEERS, PeerModel::readFirstVersion))
                 .orElseGet(PeerModel::new),
             checkpoint.readSection(RATES, FabricRates::readFrom).orElseGet(FabricRates::new),
-            checkpoint.readSection(EXPORTS, ExportProfile::readFrom).orElseGet(ExportProfile::new),
+            checkpoint
+                .readSection(EXPORTS, reader -> ExportProfile.readFrom(reader, EXPORTS.version()))
+                .or(
+                    () ->
+                        checkpoint.readSection(
+                            SECOND_EXPORTS,
+                            reader -> ExportProfile.readFrom(reader, SECOND_EXPORTS.version())))
+                .orElseGet(ExportProfile::new),
             checkpoint
                 .readAnyVersion(WATCHLIST, Watchlist::readFrom)
                 .or(

@@ -26,6 +26,9 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     MISSING_FIELDS,
     /** The value is the recent share of records. */
     FLOW_TIMES,
+    END_TIMES,
+    /** The value is the recent share of records. */
+    REPEATED_RECORDS,
     OUTBOUND_FLOWS,
     /** The value is the stated speed. */
     SPEED_UNITS,

@@ -10,6 +10,7 @@ import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -212,6 +213,21 @@ class SequenceVariantsTest {
       }
       assertThat(advanceWindow(FABRIC).coverage()).isEqualTo(1);
     }
+  }
+
+  /** The first datagram of each second has a template set before its data set. */
+  @Test
+  @ExpectedFailure(bug = "detector C4", message = "coverage without loss")
+  void followsNumbersThatCountSets() {
+    double coverage = 0;
+    for (int sequence = 0; windowIndex < 30; ) {
+      for (int index = 0; index < 20; index++) {
+        getTally(0, 0, SequenceUnit.DATAGRAMS).addMessage(sequence, 1, index / 4, 20, 0);
+        sequence += index % 4 == 0 ? 2 : 1;
+      }
+      coverage = advanceWindow(FABRIC).coverage();
+    }
+    assertThat(coverage).as("coverage without loss").isEqualTo(1);
   }
 
   @Test

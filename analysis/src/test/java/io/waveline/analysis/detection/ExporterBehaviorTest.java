@@ -7,10 +7,14 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.checkpoint.Checkpoint;
 import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.verdict.Diagnostics;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.InputProblem.Kind;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowRecord;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -219,14 +223,7 @@ class ExporterBehaviorTest {
   @ParameterizedTest
   @ValueSource(ints = {RACK, 5})
   void waitsForALongTimeoutOnlyOnTheLinksOfItsSwitch(int slowRack) {
-    Runnable addSlice =
-        () -> {
-          Flow flow = fabric.new Flow(slowRack * HOSTS_PER_RACK, slowRack * HOSTS_PER_RACK + 1);
-          flow.octets = 100_000_000;
-          flow.durationMs = 80_000;
-          fabric.extraFlows.add(flow);
-        };
-    int windowCount = countWindowsUntilAlarm(fabric, addSlice);
+    int windowCount = countWindowsUntilAlarm(fabric, () -> addLongSlice(slowRack));
     if (slowRack == RACK) {
       assertThat(windowCount).isGreaterThan(USUAL_ALARM_WINDOWS + 1);
     } else {
@@ -288,6 +285,114 @@ class ExporterBehaviorTest {
     assertCongestionRaisesNoAlarm();
   }
 
+  @Test
+  void namesTheSwitchThatMetersTwiceWithoutADirection() {
+    fabric.rackExport =
+        (rack, record, writer) -> {
+          writer.addRecord(record);
+          record.flags = rack == RACK ? 0 : FlowRecord.EGRESS;
+          writer.addRecord(record);
+        };
+    fabric.runWindows(5, HEALTHY);
+    assertThat(listSubjects(Kind.REPEATED_RECORDS))
+        .containsExactly(new InputProblem.Subject("rack" + RACK, 0.5));
+  }
+
+  /** The other switches have equal ends too, because their clocks have whole seconds. */
+  @Test
+  void namesTheSwitchWhoseRecordsEndAtTheirExport() {
+    changeRecords(
+        (rack, record) -> {
+          record.endUs += 1_000_000 - record.endUs % 1_000_000;
+          record.startUs -= rack == RACK ? 0 : record.startUs % 1_000_000;
+        });
+    fabric.runWindows(3, HEALTHY);
+    assertThat(listSubjects(Kind.END_TIMES))
+        .extracting(InputProblem.Subject::name)
+        .containsExactly("rack" + RACK);
+  }
+
+  /** The last slices fill the uplink as deltas, and 2% of it as totals. Both kinds rise. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tellsTotalsInTheDeltaElementsFromAFullLink(boolean hasTotals) {
+    Flow flow = createUplinkFlow();
+    for (int slice = 0; slice < 22; slice++) {
+      flow.endMs = fabric.getWindowStartMs();
+      flow.durationMs = 10_000 * (30 + slice);
+      flow.octets = 1_000_000_000L * (hasTotals ? 30 + slice : Math.min(45, 3 + 3 * slice));
+      fabric.extraFlows.add(flow);
+      fabric.runWindows(2, slice < 16 ? HEALTHY : SLOW_UPLINK);
+    }
+    assertThat(fabric.listAlarmChanges())
+        .isEqualTo(hasTotals ? List.of(UPLINK + " raised") : List.of());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector E1", message = "alarms of a congested link")
+  void congestionRaisesNoAlarmIfAllSpeedsAreOverstated() {
+    fabric.speedFactor = 10;
+    assertCongestionRaisesNoAlarm();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector E9", message = "alarms of a fault of 60 s")
+  void namesAFaultThatIsShorterThanTheActiveTimeout() {
+    for (int window = 0; window < WARM_UP_WINDOWS + 24; window++) {
+      addLongSlice(RACK);
+      boolean isFaulty = window >= WARM_UP_WINDOWS && window < WARM_UP_WINDOWS + 12;
+      fabric.runWindows(1, isFaulty ? SLOW_UPLINK : HEALTHY);
+    }
+    assertThat(fabric.listAlarmChanges())
+        .as("alarms of a fault of 60 s")
+        .contains(UPLINK + " raised");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector E10", message = "measured active timeout")
+  void measuresAShortTimeoutOfASwitchThatRepeatsTheFirstStartTime() {
+    Flow flow = createUplinkFlow();
+    long startMs = fabric.getWindowStartMs() - 60_000;
+    fabric.rackExport =
+        (_, record, writer) -> {
+          int sliceCount = record.startUs == 1000 * startMs ? 5 : 1;
+          for (int slice = 0; slice < sliceCount; slice++) {
+            writer.addRecord(record);
+            record.endUs -= 1_000_000;
+          }
+        };
+    for (int window = 0; window < 6; window++) {
+      flow.endMs = fabric.getWindowStartMs();
+      flow.durationMs = (double) (flow.endMs - startMs);
+      fabric.extraFlows.add(flow);
+      fabric.runWindows(1, HEALTHY);
+    }
+    WindowContext context = fabric.createContext();
+    assertThat(
+            DetectorState.readFrom(Checkpoint.decode(fabric.checkpoint), context)
+                .exports()
+                .getExporters()
+                .createCorrections(context.topology())
+                .values())
+        .extracting(ExporterCorrection::sliceSeconds)
+        .as("measured active timeout")
+        .containsExactly(1);
+  }
+
+  private void addLongSlice(int rack) {
+    Flow flow = fabric.new Flow(rack * HOSTS_PER_RACK, rack * HOSTS_PER_RACK + 1);
+    flow.octets = 100_000_000;
+    flow.durationMs = 80_000;
+    fabric.extraFlows.add(flow);
+  }
+
+  private Flow createUplinkFlow() {
+    return Stream.generate(() -> fabric.new Flow(RACK * HOSTS_PER_RACK, 0))
+        .filter(flow -> flow.sendsDataOver(UPLINK))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private void changeRecords(BiConsumer<Integer, FlowRecord> change) {
     fabric.rackExport =
         (rack, record, writer) -> {
@@ -299,17 +404,13 @@ class ExporterBehaviorTest {
   private void assertCongestionRaisesNoAlarm() {
     fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
     for (int window = 0; window < USUAL_ALARM_WINDOWS + 4; window += 2) {
-      Flow elephant =
-          Stream.generate(() -> fabric.new Flow(RACK * HOSTS_PER_RACK, 0))
-              .filter(flow -> flow.sendsDataOver(UPLINK))
-              .findFirst()
-              .orElseThrow();
+      Flow elephant = createUplinkFlow();
       elephant.octets = 44_000_000_000L / fabric.samplingInterval;
       elephant.durationMs = 10_000;
       fabric.extraFlows.add(elephant);
       fabric.runWindows(2, SLOW_UPLINK);
     }
-    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listAlarmChanges()).as("alarms of a congested link").isEmpty();
   }
 
   private static int countWindowsUntilAlarm(TestFabric fabric, Runnable addFlows) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.UnmonitoredLinks.Cause;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.FlowRecord;
 import java.util.Map;
@@ -117,6 +118,15 @@ class UnmonitoredLinksTest {
         .isEqualTo(Map.of(Cause.STOPPED_RECORDS, 1));
     omitRecords(_ -> false);
     assertThat(countLinksAfter(3)).doesNotContainKey(Cause.STOPPED_RECORDS);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector H5", message = "causes a minute after the last record")
+  void reportsAQuietLinkWhoseRecordsStop() {
+    fabric.isGenerated = flow -> !flow.hasHost(0) || flow.key.sourcePort() % 15 == 0;
+    assertThat(countLinksAfter(16)).isEmpty();
+    fabric.isGenerated = flow -> !flow.hasHost(0);
+    assertThat(countLinksAfter(12)).as("causes a minute after the last record").isNotEmpty();
   }
 
   private static boolean isFirstHost(long address) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.InputProblem;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,23 @@ class WrongInputsTest {
         .contains("ECMP group", "rack2-spine0, rack2-spine2, rack2-spine3.");
     assertThat(listSubjects(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER))
         .hasSize(TestFabric.RACK_COUNT);
+  }
+
+  /** The hardware's order is the reverse, so the flows that are traced to spine1 take spine2. */
+  @Test
+  @ExpectedFailure(bug = "cluster 36", message = "alarms behind reversed next hops")
+  void raisesNoAlarmOnTheSiblingOfAFaultyLinkBehindReversedNextHops() {
+    fabric.reportsInterfaces = false;
+    fabric
+        .runWindows(12, HEALTHY)
+        .runWindows(
+            4,
+            flow ->
+                flow.isStalled =
+                    flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK));
+    assertThat(fabric.listAlarmChanges())
+        .as("alarms behind reversed next hops")
+        .doesNotContain(UPLINK + " raised");
   }
 
   @Test

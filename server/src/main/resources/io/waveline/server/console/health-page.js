@@ -19,6 +19,8 @@ const EXPORTER_PROBLEMS = {
   impossible_counters: "exports impossible counters",
   missing_fields: "its records lack octets, times, the protocol or the ports",
   flow_times: "its records' times are far from their export time",
+  end_times: "gives its records the time of export as their end",
+  repeated_records: "exports records twice",
   outbound_flows: "exports none of the flows that leave its rack",
   sequence_numbers: "never changes its sequence number",
   irregular_sequence_numbers: "sends no consecutive sequence numbers",

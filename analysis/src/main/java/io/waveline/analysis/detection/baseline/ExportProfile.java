@@ -132,7 +132,7 @@ public final class ExportProfile {
     exporters.writeTo(writer);
   }
 
-  public static ExportProfile readFrom(BinaryReader reader) {
+  public static ExportProfile readFrom(BinaryReader reader, int version) {
     ExportProfile profile = new ExportProfile();
 
     Codecs.readFloats(reader, profile.sums);
@@ -142,7 +142,7 @@ public final class ExportProfile {
       profile.contradictions.put(reader.readVarInt(), counts);
       Codecs.readFloats(reader, counts);
     }
-    profile.exporters = ExporterModels.readFrom(reader);
+    profile.exporters = ExporterModels.readFrom(reader, version);
     return profile;
   }
 }

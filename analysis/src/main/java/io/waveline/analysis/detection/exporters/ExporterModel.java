@@ -14,7 +14,7 @@ final class ExporterModel {
   static final int MAX_TIMEOUT_SECONDS = 90;
   private static final float RETENTION = 0.9f;
 
-  /** Long records are rare, so their counts decay more slowly. */
+  /** Long and compared records are rare, so their counts decay more slowly. */
   private static final float LONG_RECORD_RETENTION = 0.98f;
 
   private static final float MIN_SUM = 0.01f;
@@ -33,6 +33,9 @@ final class ExporterModel {
   static final double MAX_INVALID_SHARE = 0.1;
   private static final double MIN_SCALED_SHARE = 0.05;
   private static final double MIN_MULTIPLIED_SHARE = 0.9;
+
+  /** The two directions of a flow can end together. */
+  private static final double MAX_SHARED_END_SHARE = 0.5;
 
   /** Repetition is refuted by this many windows in which the two directions have other flows. */
   private static final int MAX_MISMATCH_COUNT = 2;
@@ -55,16 +58,19 @@ final class ExporterModel {
   boolean isOverloaded;
 
   private final SliceModel slices;
+  private final CounterGrowth growth;
   private int flags;
   private int longestSeconds;
   private int mismatchCount;
 
   ExporterModel() {
     slices = new SliceModel();
+    growth = new CounterGrowth();
   }
 
-  ExporterModel(BinaryReader reader) {
+  ExporterModel(BinaryReader reader, int version) {
     slices = new SliceModel(reader);
+    growth = version < 3 ? new CounterGrowth() : new CounterGrowth(reader);
     flags = reader.readByte();
     longestSeconds = reader.readVarInt();
     mismatchCount = (int) reader.readSignedVarLong();
@@ -78,6 +84,7 @@ final class ExporterModel {
 
   void writeTo(BinaryWriter writer) {
     slices.writeTo(writer);
+    growth.writeTo(writer);
     writer.writeByte(flags).writeVarLong(longestSeconds).writeSignedVarLong(mismatchCount);
     writer.writeFloat(windowCount).writeFloat(intervalFactor).writeBoolean(isOverloaded);
     int columns = 0;
@@ -93,7 +100,10 @@ final class ExporterModel {
     counts = windowCounts;
     windowCount = windowCount * RETENTION + 1;
     for (int column = 0; column < sums.length; column++) {
-      float retention = column >= ExporterCounts.LONG_RECORDS ? LONG_RECORD_RETENTION : RETENTION;
+      float retention =
+          column >= ExporterCounts.LONG_RECORDS && column != ExporterCounts.SHARED_END_RECORDS
+              ? LONG_RECORD_RETENTION
+              : RETENTION;
       sums[column] =
           (sums[column] < MIN_SUM ? 0 : sums[column] * retention) + (float) counts[column];
     }
@@ -103,6 +113,9 @@ final class ExporterModel {
     SliceSample random = SliceSample.decodeByIdentity(counts[ExporterCounts.RANDOM_SLICE]);
     slices.addSample(random);
     slices.expireSamples(endSecond);
+    if (slices.getSliceSeconds() > 0) {
+      growth.addSample(longest, counts[ExporterCounts.LONGEST_SLICE_OCTETS]);
+    }
     int retainedSeconds =
         hasOverlongRecords() || windowCount <= 2
             ? longestSeconds
@@ -120,6 +133,7 @@ final class ExporterModel {
             && sumDirectionClasses(0) >= 1;
     flags =
         (hasRedundantSamples ? ExporterCorrection.HAS_REDUNDANT_SAMPLES : 0)
+            | (growth.hasTotalCounters() ? ExporterCorrection.HAS_TOTAL_COUNTERS : 0)
             | testRepetition(0, ownFlowFlags)
             | testRepetition(ExporterCounts.OTHER_SOURCE, ExporterCorrection.REPEATS_OTHER_FLOWS);
   }
@@ -177,6 +191,11 @@ final class ExporterModel {
             && getRecordShare(ExporterCounts.MULTIPLIED_RECORDS) > MIN_MULTIPLIED_SHARE);
   }
 
+  boolean endsRecordsAtExport() {
+    return sums[ExporterCounts.SHARED_END_RECORDS]
+        > Math.max(MIN_RECORD_COUNT, MAX_SHARED_END_SHARE * sumDirectionClasses(0));
+  }
+
   boolean exportsOtherFlows() {
     return sumDirectionClasses(ExporterCounts.OTHER_SOURCE) >= 1;
   }
@@ -219,6 +238,13 @@ final class ExporterModel {
   /** Returns the recent share of the records that a column of {@link ExporterCounts} counts. */
   double getRecordShare(int column) {
     return Math.min(1, sums[column] / Math.max(1, sumDirectionClasses(0)));
+  }
+
+  /** Returns the recent share of the records that equal another one, or 0 if they are too few. */
+  double getRepeatedShare() {
+    return sums[ExporterCounts.COMPARED_RECORDS] < MIN_RECORD_COUNT
+        ? 0
+        : sums[ExporterCounts.REPEATED_RECORDS] / sums[ExporterCounts.COMPARED_RECORDS];
   }
 
   /** Returns whether the records give the load from the switch's hosts, and in time. */

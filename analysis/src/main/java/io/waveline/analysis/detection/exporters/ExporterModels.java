@@ -40,10 +40,10 @@ public final class ExporterModels {
 
   private final TreeMap<Integer, ExporterModel> models = new TreeMap<>();
 
-  public static ExporterModels readFrom(BinaryReader reader) {
+  public static ExporterModels readFrom(BinaryReader reader, int version) {
     ExporterModels exporters = new ExporterModels();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      exporters.models.put(reader.readVarInt(), new ExporterModel(reader));
+      exporters.models.put(reader.readVarInt(), new ExporterModel(reader, version));
     }
     return exporters;
   }
@@ -145,6 +145,13 @@ public final class ExporterModels {
             if (share > check.maxShare) {
               problems.addSubject(check.kind, topology.getDeviceName(device), share);
             }
+          }
+          if (model.getRepeatedShare() > ExporterModel.MAX_INVALID_SHARE) {
+            problems.addSubject(
+                Kind.REPEATED_RECORDS, topology.getDeviceName(device), model.getRepeatedShare());
+          }
+          if (model.endsRecordsAtExport()) {
+            problems.addSubject(Kind.END_TIMES, topology.getDeviceName(device), 0);
           }
           if (unexportedRacks.get(device) && model.omitsOutboundFlows()) {
             problems.addSubject(Kind.OUTBOUND_FLOWS, topology.getDeviceName(device), 0);

@@ -32,6 +32,9 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
   /** The switch's sFlow samples have been redundant, and it still exports flow records. */
   public static final int HAS_REDUNDANT_SAMPLES = 32;
 
+  /** The delta elements have the totals since the flow's first start time. */
+  public static final int HAS_TOTAL_COUNTERS = 64;
+
   public static final ExporterCorrection NONE = new ExporterCorrection(0, 0, 1);
 
   public boolean hasFlag(int flag) {

@@ -50,33 +50,45 @@ public final class ExporterCounts {
   /** The sum of the times from the end of a long record to its export. */
   public static final int EXPORT_DELAY_MS = 19;
 
-  public static final int SUM_COUNT = 20;
+  /** Short records that end in their export second, exactly when the record before them does. */
+  public static final int SHARED_END_RECORDS = 20;
+
+  /** The sample of the records that is searched for repetitions. */
+  public static final int COMPARED_RECORDS = 21;
+
+  /** Those of them that equal another one, also in their direction. */
+  public static final int REPEATED_RECORDS = 22;
+
+  public static final int SUM_COUNT = 23;
 
   /** The maximum of {@link SliceSample#encodeByDuration}. */
-  public static final int LONGEST_SLICE = 20;
+  public static final int LONGEST_SLICE = 23;
 
   /** The maximum of {@link SliceSample#encodeByIdentity}. */
-  public static final int RANDOM_SLICE = 21;
+  public static final int RANDOM_SLICE = 24;
 
   /** The bits of the {@link ExporterCorrection#intervalFactor} that was applied, or 0 for none. */
-  public static final int INTERVAL_FACTOR_BITS = 22;
+  public static final int INTERVAL_FACTOR_BITS = 25;
 
   /**
    * With {@link ExporterCorrection#MAY_REPEAT_OWN_FLOWS}: the ingress records of data from the
    * switch's hosts. Adding {@link #EGRESS} gives the column of the egress records.
    */
-  public static final int OWN_DATA_RECORDS = 23;
+  public static final int OWN_DATA_RECORDS = 26;
 
   /**
    * The maximum flow hash of those records, in two columns too. With packet sampling, of the large
    * ones.
    */
-  public static final int MAX_FLOW_HASH = 25;
+  public static final int MAX_FLOW_HASH = 28;
 
   /** The sFlow samples that did not count, because the switch's flow records have their traffic. */
-  public static final int REDUNDANT_SAMPLES = 27;
+  public static final int REDUNDANT_SAMPLES = 30;
 
-  public static final int COLUMN_COUNT = 28;
+  /** The octets of the record behind {@link #LONGEST_SLICE}, as exported. */
+  public static final int LONGEST_SLICE_OCTETS = 31;
+
+  public static final int COLUMN_COUNT = 32;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

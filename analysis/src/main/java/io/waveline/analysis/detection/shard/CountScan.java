@@ -54,6 +54,7 @@ public final class CountScan {
   private final InterfaceScan interfaces;
   private final OutsideScan outside;
   private final TrafficSample trafficSample = new TrafficSample();
+  private final RepetitionScan repetitions = new RepetitionScan();
 
   /** By row: what a record adds to its host links. All zero for one that does not count. */
   private final HopIncrements recordIncrements = new HopIncrements();
@@ -167,6 +168,7 @@ public final class CountScan {
     if (!isSummarized) {
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
       trafficSample.addChunk(chunks, traits);
+      repetitions.scanChunk(chunks, traits, tally);
       interfaces.scanChunk();
     }
     checkPaths(batch.size());

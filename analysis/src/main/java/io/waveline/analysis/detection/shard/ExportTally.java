@@ -86,10 +86,13 @@ final class ExportTally {
     getExporterRow(exporter)[ExporterCounts.OVERSPEED_RECORDS]++;
   }
 
-  void addSliceSample(int exporter, SliceSample sample) {
+  void addSliceSample(int exporter, SliceSample sample, long octets) {
     long[] row = getExporterRow(exporter);
-    row[ExporterCounts.LONGEST_SLICE] =
-        Math.max(row[ExporterCounts.LONGEST_SLICE], sample.encodeByDuration());
+    int order = Long.compare(sample.encodeByDuration(), row[ExporterCounts.LONGEST_SLICE]);
+    if (order > 0 || (order == 0 && octets > row[ExporterCounts.LONGEST_SLICE_OCTETS])) {
+      row[ExporterCounts.LONGEST_SLICE] = sample.encodeByDuration();
+      row[ExporterCounts.LONGEST_SLICE_OCTETS] = octets;
+    }
     row[ExporterCounts.RANDOM_SLICE] =
         Math.max(row[ExporterCounts.RANDOM_SLICE], sample.encodeByIdentity());
   }

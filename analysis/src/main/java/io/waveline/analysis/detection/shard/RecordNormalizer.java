@@ -41,6 +41,9 @@ final class RecordNormalizer {
   /** The time allowed for a record without timestamps, or whose switch has a coarse clock. */
   private static final long UNTIMED_DURATION_US = 60 * SECOND_US;
 
+  /** Flows within one tick of a coarse clock have equal ends even if they are exported at once. */
+  private static final long MAX_CLOCK_TICK_US = 100_000;
+
   private static final int FIN_OR_RST = 0x05;
 
   /** After this many slices, the drift of a cache scan hides whether a slice was a full one. */
@@ -79,6 +82,7 @@ final class RecordNormalizer {
   void normalizeRows(RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
     if (message.getProtocol() != ExportProtocol.SFLOW5) {
       markIncompleteRecords(columns, firstRow, exporter);
+      countSharedEnds(columns, firstRow, message, exporter);
     }
 
     countMultipliedRecords(columns, firstRow, exporter);
@@ -101,6 +105,9 @@ final class RecordNormalizer {
 
     ExporterCorrection correction = corrections.get(exporter);
     for (int row = firstRow; correction.sliceSeconds() > 0 && row < columns.size; row++) {
+      if (correction.hasFlag(ExporterCorrection.HAS_TOTAL_COUNTERS)) {
+        columns.flags[row] |= FlowRecord.CUMULATIVE_COUNTERS;
+      }
       restoreSliceStart(columns, row, correction.sliceSeconds() * SECOND_US);
     }
     for (int row = firstRow; correction.intervalFactor() != 1 && row < columns.size; row++) {
@@ -128,6 +135,23 @@ final class RecordNormalizer {
         return;
       }
       tally.getExporterRow(exporter)[ExporterCounts.MULTIPLIED_RECORDS]++;
+    }
+  }
+
+  /** A switch ends all of its records at their export or none, so the count ends at another end. */
+  private void countSharedEnds(
+      RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
+    for (int row = firstRow + 1;
+        row < columns.size && columns.endUs[row] == columns.endUs[firstRow];
+        row++) {
+      long durationUs = columns.endUs[row] - columns.startUs[row];
+      if (columns.endUs[row] >= 1000 * message.getExportTimeMs()
+          && columns.timeResolutionUs[row] < SECOND_US
+          && durationUs > MAX_CLOCK_TICK_US
+          && durationUs < MIN_SLICE_US
+          && durationUs % SECOND_US != 0) {
+        tally.getExporterRow(exporter)[ExporterCounts.SHARED_END_RECORDS]++;
+      }
     }
   }
 
@@ -198,7 +222,8 @@ final class RecordNormalizer {
           new SliceSample(
               (int) (HashCommon.murmurHash3(hash) >>> 33),
               (int) Math.min(SliceSample.FIELD_MASK, (durationUs + SECOND_US / 2) / SECOND_US),
-              (int) (columns.endUs[row] / SECOND_US) & SliceSample.FIELD_MASK));
+              (int) (columns.endUs[row] / SECOND_US) & SliceSample.FIELD_MASK),
+          Math.max(0, columns.octets[row]));
     }
     if (computeTimeMargins(columns.endUs[row], exportUs) < 0) {
       columns.startUs[row] = exportUs - durationUs;
