@@ -98,7 +98,6 @@ the first `cluster` and alarm requests. At a load average of 27, those first pag
 
 ## Left
 
-- A finding beyond the 16 of a window line is remembered for one window, not a minute.
 - A host that is slow on all ports is often listed as a slow service on its busiest port.
 - On the full fabric, a host whose records stop is `unknown` at once only if it had about 25 in each window.
 - An operator cannot supersede an advisory, and an advisory stores a summary but no sample paths.

@@ -24,13 +24,7 @@ class WrongInputsTest {
   void namesAllUplinksOfASwitchWhoseIfindexesAreOffByOne() {
     fabric.statedHash = EcmpHash.OPAQUE;
     renumberEgress(ifindex -> ifindex == 0 ? 0 : ifindex + 1);
-    fabric
-        .runWindows(12, HEALTHY)
-        .runWindows(
-            8,
-            flow ->
-                flow.isStalled =
-                    flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK));
+    fabric.runWindows(12, HEALTHY).runWindows(8, WrongInputsTest::stallUpwardFlow);
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(listAdvisoryChanges(fabric))
         .containsExactly(
@@ -71,13 +65,7 @@ class WrongInputsTest {
   @ExpectedFailure(bug = "cluster 36", message = "alarms behind reversed next hops")
   void raisesNoAlarmOnTheSiblingOfAFaultyLinkBehindReversedNextHops() {
     fabric.reportsInterfaces = false;
-    fabric
-        .runWindows(12, HEALTHY)
-        .runWindows(
-            4,
-            flow ->
-                flow.isStalled =
-                    flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK));
+    fabric.runWindows(12, HEALTHY).runWindows(4, WrongInputsTest::stallUpwardFlow);
     assertThat(fabric.listAlarmChanges())
         .as("alarms behind reversed next hops")
         .doesNotContain(UPLINK + " raised");
@@ -150,5 +138,9 @@ class WrongInputsTest {
         .flatMap(problem -> problem.subjects().stream())
         .map(InputProblem.Subject::name)
         .toList();
+  }
+
+  private static void stallUpwardFlow(TestFabric.Flow flow) {
+    flow.isStalled = flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK);
   }
 }
