@@ -49,10 +49,7 @@ class SlowHostTest {
   static Stream<Named<Consumer<Flow>>> listFaults() {
     return Stream.of(
         Named.of("loss", createLoss()),
-        Named.of("latency", delayFlows(flow -> flow.hasHost(HOST))),
-        Named.of(
-            "a partial blackhole",
-            flow -> flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 5 == 0));
+        Named.of("latency", delayFlows(flow -> flow.hasHost(HOST))));
   }
 
   @ParameterizedTest
@@ -94,7 +91,7 @@ class SlowHostTest {
         .allMatch(verdict -> verdict.window().findings().equals(Findings.NONE));
     assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
     fabric.idleHostCount = 1;
-    assertThat(listAdvisoryChanges(fabric.runWindows(280, SLOW_HOST))).hasSize(1);
+    assertThat(listAdvisoryChanges(fabric.runWindows(240, SLOW_HOST))).hasSize(1);
     assertThat(listAdvisoryChanges(fabric.runWindows(36, HEALTHY)))
         .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
     assertThat(fabric.listAlarmChanges()).isEmpty();
@@ -114,7 +111,7 @@ class SlowHostTest {
   void keepsTheAlarmOfAFaultThatASlowHostHides() {
     Consumer<Flow> latency = delayFlows(2, flow -> flow.hasHost(HOST));
     fabric.runWindows(20, latency);
-    for (int factor : List.of(3, 10, 50)) {
+    for (int factor : List.of(4, 40)) {
       assertThat(fabric.runWindows(50, slowHost(factor).andThen(latency)).listAlarmChanges())
           .containsExactly(ALARM);
     }

@@ -34,11 +34,11 @@ public final class RepairEvidence {
   private static boolean isRepairedBesideSlowHost(FlowSelection sampled, Harm harm) {
     FlowSelection flows = sampled.rescoreFlows(_ -> 0, _ -> 1);
     ServiceFactors.Estimate slowdown = ServiceFactors.fitFlows(flows);
-    FlowSelection corrected = flows.rescoreFlows(_ -> 0, slowdown.factors()::getFactor);
+
     return slowdown.logPosterior() > Math.max(0, flows.computeSteadyEvidence(harm))
         && computeJointEvidence(flows, slowdown.factors(), harm)
             <= MAX_HARM_EVIDENCE - MODEL_ERROR_PER_FLOW * flows.indexes().length
-        && !showsFault(corrected)
+        && !showsFault(flows.rescoreFlows(_ -> 0, slowdown.factors()::getFactor))
         && slowdown.logPosterior() > LinkFault.fitFlows(flows).fit().computeLogPosterior();
   }
 

@@ -113,6 +113,7 @@ final class Assessor {
                 .filter(
                     evidence ->
                         evidence.candidate.alarm != null
+                            && evidence.candidate.alarm.needsReview()
                             && evidence.candidate.sample != null
                             && (windowIndex + evidence.candidate.link) % REVIEW_INTERVAL_WINDOWS
                                 == 0)

@@ -359,6 +359,7 @@ public final class Inference {
   private void acceptSlowHost(Assessment assessment) {
     Candidate candidate = assessment.getCandidate();
     if (candidate.alarm == null
+        && observation.getTopology().isHostLink(candidate.link)
         && lifecycle.keepsBaseline(candidate.link)
         && ++candidate.frozenWindowCount > MAX_FROZEN_WINDOWS
         && observation.coverage().isComplete()

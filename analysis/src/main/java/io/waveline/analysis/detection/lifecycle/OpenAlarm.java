@@ -63,6 +63,11 @@ public final class OpenAlarm {
     }
   }
 
+  /** In an alarm's first minute, the sample still has the flows that showed its harm. */
+  public boolean needsReview() {
+    return harm == null || recovery.hasLasted();
+  }
+
   public @Nullable Harm getHarm() {
     return harm;
   }

@@ -67,6 +67,11 @@ final class Recovery {
     return recoveryScore >= RECOVERY_SCORE;
   }
 
+  /** Returns whether the link has had slow flows for a minute since it was named. */
+  boolean hasLasted() {
+    return faultyWindowCount >= STEADY_WINDOWS;
+  }
+
   /**
    * Takes in one window and returns RECOVERED, RELOCALIZED, or null if the impairment goes on.
    *
@@ -102,9 +107,7 @@ final class Recovery {
     explainedWindowCount = evidence.isExplainedByOthers() ? explainedWindowCount + 1 : 0;
     quietWindowCount += explainedWindowCount % EXPLAINED_WINDOWS_PER_QUIET == 0 ? 1 : 0;
     int minQuietCount =
-        longestGap == 0 && faultyWindowCount >= STEADY_WINDOWS
-            ? MIN_STEADY_QUIET_WINDOWS
-            : MIN_QUIET_WINDOWS;
+        longestGap == 0 && hasLasted() ? MIN_STEADY_QUIET_WINDOWS : MIN_QUIET_WINDOWS;
     boolean isExplained = explainedWindowCount >= RELOCALIZATION_WINDOWS;
     // An alarm that has had evidence of its own since it was raised may be in a pause of its fault.
     boolean isOver =
