@@ -14,6 +14,7 @@ An independent model listed these after reading the journal and the manual.
 | detector E10 | The vendor examples have not run on hardware | None is available, and the manual says so |
 | detector H5 | A host that goes idle for good stays in `stopped_records` | That is true, and its link cannot alarm. A port that is no longer metered gives the same records, so a timeout would hide it |
 | detector H5 | `link_sets` uses one window, and the lower switch's hash | The status describes one window, and the cause is defined for the upward direction |
+| detector H5 | A host that is slow on all ports is listed as a slow service | In `TestFabric`, with factors of 3 and 10 and three mixes of ports, that happened in 1 of 48 windows, where one port had 95% of the flows. The host is `suspect` either way, and the reason says to check the host too |
 | cluster 32 | Nodes share one certificate without a host name or revocation | It names a right. Every node may already vote and holds all data, so one key for each would not limit a leak. The manual has the procedure for replacing them |
 | cluster 32 | A loopback node lets local users write; a relay's `http_listen` has no TLS | Both are stated. The first ends with `credentials`; the second is off by default and serves counters |
 | cluster 32 | The read token can take a backup | A backup changes nothing. It has the replicated state, which holds no credentials and names receivers without their URLs |
