@@ -10,6 +10,11 @@ import java.util.stream.IntStream;
  * direction, and add the delay of this fabric's full queues.
  */
 public final class CollidingFlows implements Cause {
+  /** With this evidence the cause neither wins nor is ruled out. */
+  private static final double UNDECIDED_EVIDENCE = 5;
+
+  /** This only just rules the cause out, so that earlier windows in which it won still count. */
+  private static final double LOSS_EVIDENCE = 9;
 
   @Override
   public String getName() {
@@ -23,17 +28,20 @@ public final class CollidingFlows implements Cause {
 
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
-    Harm harm = fault.pathFit().harm();
     if (suspect.isHostLink()
         || fault.flows().isPacketSampled()
-        || suspect.load().samplingInterval() == 1
-        || !suspect
-            .load()
-            .queueDepths()
-            .isKnownDelay(harm.getValue(Parameter.DELAY_MS), suspect.speedGbps())) {
+        || suspect.load().samplingInterval() == 1) {
       return Optional.empty();
     }
-
+    Harm harm = fault.pathFit().harm();
+    boolean isKnownDelay =
+        suspect
+            .load()
+            .queueDepths()
+            .isKnownDelay(harm.getValue(Parameter.DELAY_MS), suspect.speedGbps());
+    if (!isKnownDelay && !ShallowQueue.isPossible(suspect, fault)) {
+      return Optional.empty();
+    }
     double evidence =
         IntStream.range(0, 2)
             .mapToObj(
@@ -42,6 +50,9 @@ public final class CollidingFlows implements Cause {
             .mapToDouble(flows -> PathHarms.compareWithQueue(fault, flows, PathHarms.QUEUE))
             .min()
             .orElseThrow();
+    if (!isKnownDelay && !isRuledOut(evidence)) {
+      return Optional.of(compareWithShallowQueue(suspect, fault));
+    }
     return Optional.of(
         new Comparison(
             evidence,
@@ -49,5 +60,21 @@ public final class CollidingFlows implements Cause {
             isRuledOut(evidence)
                 ? "such flows would fill only one direction, and block no connection"
                 : "the flows of one direction have the delay of this fabric's full queues"));
+  }
+
+  private static Comparison compareWithShallowQueue(Suspect suspect, LinkFault fault) {
+    if (ShallowQueue.needsMoreFlows(suspect, fault)) {
+      return new Comparison(
+          UNDECIDED_EVIDENCE,
+          Category.UNSPECIFIC,
+          "too few flows have been seen to tell mild loss from a full queue");
+    }
+    return ShallowQueue.isLossWithoutDelay(fault)
+        ? new Comparison(
+            LOSS_EVIDENCE, Category.UNSPECIFIC, "packets are lost, and no flows show a queue")
+        : new Comparison(
+            0,
+            Category.HOST_CEILING,
+            "the flows of one direction are slowed as by this fabric's shallow queues");
   }
 }

@@ -51,6 +51,10 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return isEvident() && fit.harm().getValue(BLOCKING) > 0;
   }
 
+  boolean hasPreciseDurations() {
+    return flows.listFlows().stream().anyMatch(flow -> !flow.hasCoarseDuration());
+  }
+
   boolean sparesFlows() {
     return fit.harm().getValue(SHARE) < 1;
   }

@@ -23,12 +23,20 @@ public final class QueueDepths {
 
   private static final double MAX_ERROR_FACTOR = 1.65;
 
+  private static final double MIN_MEASURED_DELAY_MS =
+      PathHarms.MIN_NOTABLE_DELAY_MS / MAX_ERROR_FACTOR;
+
+  /** The fit of a shorter delay can be too low to be known. */
+  private static final double MAX_SHALLOW_DELAY_MS =
+      PathHarms.MIN_NOTABLE_DELAY_MS * MAX_ERROR_FACTOR;
+
   /** A size is known if this share of the links had it. */
   private static final double MIN_SHARE = 0.12;
 
   /** A link with a reduced rate has a queue and a ceiling too, so it takes three such links. */
   private static final float CEILING_WEIGHT = 0.4f;
 
+  /** {@code megabytes} is 0 if the delay was too short to measure. */
   private record Queue(float megabytes, float weight) {}
 
   /** The latest queue of each link, oldest first. */
@@ -41,7 +49,7 @@ public final class QueueDepths {
   public void addLink(int link, LinkFault fault, double speedGbps, boolean isCongested) {
     Harm harm = fault.pathFit().harm();
     double delayMs = harm.getValue(Parameter.DELAY_MS);
-    if (delayMs >= PathHarms.MIN_NOTABLE_DELAY_MS / MAX_ERROR_FACTOR
+    if (delayMs >= MIN_MEASURED_DELAY_MS
         && fault.isEvident()
         && harm.getValue(Parameter.VARYING_DELAY) == 0
         && (isCongested || Latency.showsQueue(fault))) {
@@ -49,11 +57,17 @@ public final class QueueDepths {
           link,
           new Queue(
               (float) computeMegabytes(delayMs, speedGbps), isCongested ? 1 : CEILING_WEIGHT));
-      if (queuesByLink.size() > MAX_LINK_COUNT) {
-        queuesByLink.pollFirstEntry();
-      }
     } else if (!isCongested && fault.getSymptom() == Symptom.LATENCY) {
       queuesByLink.remove(link);
+    } else if (isCongested
+        && delayMs < MIN_MEASURED_DELAY_MS
+        && fault.isEvident()
+        && fault.hurtsMostFlows()
+        && fault.hasPreciseDurations()) {
+      queuesByLink.putIfAbsent(link, new Queue(0, CEILING_WEIGHT));
+    }
+    if (queuesByLink.size() > MAX_LINK_COUNT) {
+      queuesByLink.pollFirstEntry();
     }
   }
 
@@ -70,9 +84,29 @@ public final class QueueDepths {
       nearWeight +=
           queue.weight
               * ((factor <= USUAL_ERROR_FACTOR ? 0.5 : 0) + (factor <= MAX_ERROR_FACTOR ? 0.5 : 0));
-      totalWeight += queue.weight;
+      totalWeight += queue.megabytes > 0 ? queue.weight : 0;
     }
     return nearWeight >= Math.max(1, MIN_SHARE * totalWeight);
+  }
+
+  /**
+   * Returns whether full queues of this fabric are known to add hardly any delay at {@code
+   * speedGbps}, and {@code delayMs} is within the error of a fit to them.
+   */
+  boolean isShallowDelay(double delayMs, double speedGbps) {
+    double shallowWeight = 0;
+    double weightedMegabytes = 0;
+    double totalWeight = 0;
+    for (Queue queue : queuesByLink.values()) {
+      if (queue.megabytes <= computeMegabytes(MAX_SHALLOW_DELAY_MS, speedGbps)) {
+        shallowWeight += queue.weight;
+        weightedMegabytes += queue.weight * queue.megabytes;
+      }
+      totalWeight += queue.weight;
+    }
+    return shallowWeight > MIN_SHARE * totalWeight
+        && computeMegabytes(delayMs - PathHarms.MIN_NOTABLE_DELAY_MS, speedGbps)
+            <= MAX_ERROR_FACTOR * weightedMegabytes / shallowWeight;
   }
 
   private static double computeMegabytes(double delayMs, double speedGbps) {

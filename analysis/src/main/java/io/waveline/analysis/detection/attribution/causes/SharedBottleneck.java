@@ -15,7 +15,7 @@ final class SharedBottleneck {
   private static final double MAX_LOAD_CHANGE = 0.15;
 
   /** Loss that lowers the throughput further, below 180 Mbit/s, also causes frequent timeouts. */
-  private static final double MAX_MS_PER_MEGABYTE = 45;
+  static final double MAX_MS_PER_MEGABYTE = 45;
 
   /**
    * A shaper would have to be set just above the demand, and the number of its flows would then

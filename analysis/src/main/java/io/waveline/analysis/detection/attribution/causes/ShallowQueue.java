@@ -1,0 +1,74 @@
+package io.waveline.analysis.detection.attribution.causes;
+
+import static io.waveline.analysis.detection.attribution.model.Parameter.ARBITRARY_SHARE;
+import static io.waveline.analysis.detection.attribution.model.Parameter.DELAY_MS;
+import static io.waveline.analysis.detection.attribution.model.Parameter.HANDSHAKE_ROUNDS;
+import static io.waveline.analysis.detection.attribution.model.Parameter.TIMEOUT_RATE;
+
+import io.waveline.analysis.detection.attribution.model.Fit;
+import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.verdict.Symptom;
+import java.util.List;
+
+/**
+ * Tells a full queue with hardly any delay from mild loss. Both give large flows a ceiling, but
+ * only the queue does so without timeouts, or delays ACKs.
+ */
+final class ShallowQueue {
+  /** The timeouts of 1% loss, at which a few long flows no longer keep a link full. */
+  private static final double MAX_TIMEOUT_RATE = 0.02;
+
+  /** The timeouts of mild loss are so rare that it takes this many flows, or this time, to tell. */
+  private static final int SUFFICIENT_FLOW_COUNT = 600;
+
+  private static final long MAX_WAIT_MS = 30_000;
+
+  /** Rounded timestamps and lost ACKs give a delay less evidence than this, in nats. */
+  private static final double MIN_DELAY_EVIDENCE_PER_FLOW = 0.1;
+
+  private static final Mechanism NO_DELAY =
+      Mechanism.create(Scope.BOTH_DIRECTIONS).withRange(ARBITRARY_SHARE, 0, 0.03);
+
+  private static final Mechanism DELAY =
+      NO_DELAY.withRequired(DELAY_MS).withOptional(HANDSHAKE_ROUNDS);
+
+  private ShallowQueue() {}
+
+  /** Returns whether the fabric has such queues, and they can do as much harm as {@code fault}. */
+  static boolean isPossible(Suspect suspect, LinkFault fault) {
+    Harm harm = fault.pathFit().harm();
+    return !fault.blocksFlows()
+        && harm.getValue(TIMEOUT_RATE) <= MAX_TIMEOUT_RATE
+        && harm.getCeilingMsPerMegabyte() <= SharedBottleneck.MAX_MS_PER_MEGABYTE
+        && suspect.load().queueDepths().isShallowDelay(harm.getValue(DELAY_MS), suspect.speedGbps())
+        && fault.hasPreciseDurations();
+  }
+
+  static boolean needsMoreFlows(Suspect suspect, LinkFault fault) {
+    List<LinkFlow> flows = fault.flows().listFlows();
+    return flows.size() < SUFFICIENT_FLOW_COUNT
+        && flows.stream().allMatch(flow -> flow.getEndMs() > suspect.nowMs() - MAX_WAIT_MS);
+  }
+
+  /** Returns whether packets are lost, and neither direction delays the ACKs of other flows. */
+  static boolean isLossWithoutDelay(LinkFault fault) {
+    return fault.getSymptom() == Symptom.LOSS && !hasDelay(fault, 0) && !hasDelay(fault, 1);
+  }
+
+  private static boolean hasDelay(LinkFault fault, int direction) {
+    FlowSelection flows =
+        fault
+            .flows()
+            .filterFlows(
+                flow ->
+                    flow.crossesDirection(direction)
+                        && !flow.hasTrait(LinkFlow.DATA_UP | LinkFlow.DATA_DOWN));
+    Fit delay = flows.fitMechanism(DELAY);
+    return flows.compareFits(delay, flows.fitMechanism(NO_DELAY))
+        > MIN_DELAY_EVIDENCE_PER_FLOW * flows.indexes().length;
+  }
+}
