@@ -73,7 +73,7 @@ public final class Hypotheses {
         - CountCause.CHANCE.computeLogOdds(0);
   }
 
-  static double computeSuspectScore(Topology topology) {
+  public static double computeSuspectScore(Topology topology) {
     return SUSPECT_SHARE * computeThreshold(topology);
   }
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** An episode's comparisons of its link with the links that could carry most of its slow flows. */
@@ -28,6 +29,12 @@ public final class LocationEvidence {
   private static final double SECOND_FAULT_MARGIN = 24;
 
   private static final int HALVING_WINDOWS = 24;
+
+  private static final double MAX_RETURNING_SHARE = 0.6;
+  private static final double MAX_COPY_FACTOR = 4;
+
+  /** The share of their slow flows that two estimates of one harm have in the same bands. */
+  private static final double MIN_BAND_OVERLAP = 0.7;
 
   boolean isOpaque;
   private int windowCount;
@@ -124,6 +131,44 @@ public final class LocationEvidence {
     }
     return Math.abs(ownAsymmetry) > total / 2
         && difference < Math.abs(ownAsymmetry + otherAsymmetry) / 2;
+  }
+
+  /**
+   * Returns whether the other direction has no more harm than its flows get from their ACKs, at
+   * most half of which return over one link of an ECMP group.
+   */
+  boolean isMainDirection(int direction) {
+    return sumDeepRates(1 - direction) < MAX_RETURNING_SHARE * sumDeepRates(direction);
+  }
+
+  /**
+   * Returns whether the slow flows of {@code direction} are as deep as those of a direction of
+   * {@code other}, and not far more frequent.
+   */
+  boolean mayBeCopyOf(LocationEvidence other, int direction) {
+    return IntStream.range(0, 2)
+        .anyMatch(
+            otherDirection ->
+                sumDeepRates(direction) / windowCount
+                        <= MAX_COPY_FACTOR * other.sumDeepRates(otherDirection) / other.windowCount
+                    && IntStream.range(Severity.MEDIUM, Severity.BAND_COUNT)
+                            .mapToDouble(
+                                band ->
+                                    Math.min(
+                                        getBandShare(direction, band),
+                                        other.getBandShare(otherDirection, band)))
+                            .reduce(0, Double::sum)
+                        >= MIN_BAND_OVERLAP);
+  }
+
+  private double getBandShare(int direction, int band) {
+    return dataRates[direction * Severity.BAND_COUNT + band] / sumDeepRates(direction);
+  }
+
+  private double sumDeepRates(int direction) {
+    return IntStream.range(Severity.MEDIUM, Severity.BAND_COUNT)
+        .mapToDouble(band -> dataRates[direction * Severity.BAND_COUNT + band])
+        .reduce(0, Double::sum);
   }
 
   Location findLocation(int link, Topology topology) {

@@ -59,6 +59,12 @@ public final class Positions {
             location,
             listGroups(SlowTiers.findSpreadDirections(evidence.candidate, topology)),
             "the links of one switch to one tier are slow alike, as one faulty link makes them if the switch's hash or routes are misstated");
+    location =
+        addLinks(
+            location,
+            new MistracedFlows(topology, paths, this::isConfirmed)
+                .findFaultyLinks(evidence, evidenceByLink),
+            "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
     if (contradictedSwitches.isEmpty()) {
       return location;
     }

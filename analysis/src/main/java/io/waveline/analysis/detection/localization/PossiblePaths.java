@@ -12,6 +12,8 @@ import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,14 +74,25 @@ final class PossiblePaths {
         .map(link -> link >> 1);
   }
 
-  /** Returns the possible links of the hops of the member's path that are not known. */
-  IntStream findUncertainLinks(Member member) {
-    int role = member.channel >> 1;
-    return traceFlow(member.flow, role, listKnownHops(member.flow, role)).stream()
-        .map(LinkBundle::directedLinks)
-        .filter(links -> links.length > 1)
-        .flatMapToInt(IntStream::of)
-        .map(link -> link >> 1);
+  /**
+   * Returns in ascending order the links that {@code minShare} of {@code members} may have crossed
+   * at a hop that is unknown, or whose directed link fails {@code isTrusted}.
+   */
+  IntStream findUncertainLinks(List<Member> members, IntPredicate isTrusted, double minShare) {
+    Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+    for (Member member : members) {
+      int role = member.channel >> 1;
+      traceFlow(member.flow, role, listKnownHops(member.flow, role).filter(isTrusted)).stream()
+          .map(LinkBundle::directedLinks)
+          .filter(links -> links.length > 1)
+          .flatMapToInt(IntStream::of)
+          .forEach(link -> counts.addTo(link >> 1, 1));
+    }
+    return counts
+        .keySet()
+        .intStream()
+        .filter(link -> counts.get(link) >= minShare * members.size())
+        .sorted();
   }
 
   private List<LinkBundle> traceFlow(SlowFlow flow, int role, IntStream knownHops) {

@@ -277,24 +277,11 @@ final class RivalFits {
     IntStream.concat(
             sharedLinks,
             evidence.isSelected() && observation.counts().hasOpaqueFlows()
-                ? findUncertainLinks(evidence)
+                ? paths.findUncertainLinks(PossiblePaths.sampleSlowMembers(evidence), _ -> true, UNWATCHED_SHARE)
                 : IntStream.empty())
         .filter(link -> !evidenceByLink.containsKey(link))
         .sorted()
         .forEach(link -> evidence.comparisons.add(new Comparison(link, (float) gain, 0)));
-  }
-
-  /** Returns the links that most slow flows may have crossed, at any hop of their path. */
-  private IntStream findUncertainLinks(WindowEvidence evidence) {
-    List<Member> sample = PossiblePaths.sampleSlowMembers(evidence);
-    Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
-    for (Member member : sample) {
-      paths.findUncertainLinks(member).forEach(link -> counts.addTo(link, 1));
-    }
-    return counts
-        .keySet()
-        .intStream()
-        .filter(link -> counts.get(link) >= UNWATCHED_SHARE * sample.size());
   }
 
   private List<WindowEvidence> findRivals(WindowEvidence evidence, Int2DoubleMap shares) {

@@ -1,0 +1,63 @@
+package io.waveline.analysis.detection.localization;
+
+import io.waveline.analysis.detection.inference.Candidate;
+import io.waveline.analysis.detection.inference.Hypotheses;
+import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.fabric.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the faults that a link's slow flows may have met off their traced paths. If a switch's seed
+ * or routes are misstated, some flows that are traced over one of its uplinks take another. That
+ * uplink then has a copy of any fault on their true paths, in its outgoing direction only.
+ */
+record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isConfirmed) {
+  /** The share of the slow flows that must be able to reach the fault. The rest can be chance. */
+  private static final double MIN_REACHING_SHARE = 0.9;
+
+  IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+    Candidate candidate = evidence.candidate;
+    return IntStream.range(0, 2)
+        .filter(
+            direction ->
+                !evidence.isOpaque()
+                    && isUnconfirmedUplink(2 * candidate.link + direction)
+                    && candidate.location.isMainDirection(direction))
+        .flatMap(
+            direction ->
+                findReachableLinks(evidence, direction)
+                    .filter(
+                        link -> {
+                          WindowEvidence other = evidenceByLink.get(link);
+                          return link != candidate.link
+                              && other != null
+                              && mayBeFaulty(other)
+                              && candidate.location.mayBeCopyOf(
+                                  other.candidate.location, direction);
+                        }));
+  }
+
+  private boolean isUnconfirmedUplink(int directedLink) {
+    return !isConfirmed.test(directedLink)
+        && topology.getTier(topology.getSourceDevice(directedLink))
+            <= topology.getTier(topology.getTargetDevice(directedLink));
+  }
+
+  private IntStream findReachableLinks(WindowEvidence evidence, int direction) {
+    List<Member> sample =
+        PossiblePaths.sampleSlowMembers(evidence).stream()
+            .filter(member -> (member.channel & 1) == direction)
+            .toList();
+    return paths.findUncertainLinks(sample, isConfirmed, MIN_REACHING_SHARE);
+  }
+
+  private boolean mayBeFaulty(WindowEvidence evidence) {
+    Candidate candidate = evidence.candidate;
+    return evidence.isSelected()
+        && !candidate.isCongested()
+        && candidate.getScore() >= Hypotheses.computeSuspectScore(topology);
+  }
+}
