@@ -64,6 +64,9 @@ public final class NullModel {
   private final double[] bandRates = new double[BAND_COUNT];
   private final float[] excessRates;
 
+  /** By band: the rate among the flows that avoid one of the {@link SpreadFaults}, or 1. */
+  private final double[] maxBandRates = {1, 1, 1, 1};
+
   /** The few links with an excess rate. Unlike the rates, this set stays in the cache. */
   private final BitSet excessLinks = new BitSet();
 
@@ -285,11 +288,10 @@ public final class NullModel {
       }
       if (counts.hasOpaqueFlows()
           && bandRates[band] > MIN_TOLERANCES[band] * pooled.getBandRate(band)) {
-        bandRates[band] =
-            Math.clamp(
-                SpreadFaults.estimateOtherRate(topology, counts, band),
-                pooled.getBandRate(band),
-                bandRates[band]);
+        maxBandRates[band] =
+            Math.max(
+                SpreadFaults.estimateOtherRate(topology, counts, band), pooled.getBandRate(band));
+        bandRates[band] = Math.min(bandRates[band], maxBandRates[band]);
       }
     }
     estimateTrafficFactors(counts, step, isCovered);
@@ -307,8 +309,12 @@ public final class NullModel {
           Math.max(pooled.getLevelRate(level), computeLowerBound(outlierCounts[level], exposure));
     }
     for (int band = 0; band < BAND_COUNT; band++) {
-      bandRates[band] =
+      double rate =
           levelRates[2 * band + 1] + (band == Severity.STALLED ? 0 : levelRates[2 * band + 2]);
+      bandRates[band] = Math.min(rate, maxBandRates[band]);
+      for (int level = 2 * band + 1; level < Math.min(2 * band + 3, levelRates.length); level++) {
+        levelRates[level] *= bandRates[band] / rate;
+      }
     }
   }
 
