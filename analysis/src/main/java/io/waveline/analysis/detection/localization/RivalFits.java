@@ -99,8 +99,72 @@ final class RivalFits {
         evidence.comparisons.add(
             compareRival(evidence, gain, hurtCount, rival, shares.get(rival.candidate.link)));
       }
+      compareRivalPair(evidence, gain);
     }
     evidence.restoreRates();
+  }
+
+  /**
+   * Light loss on two links, in opposite directions, slows only flows between regions, which can
+   * have a link above them in common. Such a link's two best rivals are therefore fitted together.
+   */
+  private void compareRivalPair(WindowEvidence evidence, double gain) {
+    if (evidence.isOpaque()
+        || observation.getTopology().isHostLink(evidence.candidate.link)
+        || computeInterRegionShare(evidence) < COVERING_SHARE) {
+      return;
+    }
+    List<WindowEvidence> pair =
+        evidence.candidate.location.rankRivals().stream()
+            .map(comparison -> evidenceByLink.get(comparison.link()))
+            .filter(rival -> rival != null && computeInterRegionShare(rival) < COVERING_SHARE)
+            .limit(2)
+            .toList();
+    if (pair.size() < 2) {
+      return;
+    }
+    pair.forEach(WindowEvidence::removeRates);
+    pair.forEach(WindowEvidence::fitRates);
+    double remainingGain =
+        Math.min(fitBesidePair(evidence, pair), fitBesidePair(evidence, pair.reversed()));
+    pair.forEach(WindowEvidence::restoreRates);
+    float sharedGain = (float) (gain - remainingGain + computeMarginError(gain));
+    for (WindowEvidence rival : pair) {
+      int link = rival.candidate.link;
+      Comparison single =
+          evidence.comparisons.stream()
+              .filter(comparison -> comparison.link() == link)
+              .findFirst()
+              .orElse(new Comparison(link, 0, 0));
+      evidence.comparisons.remove(single);
+      evidence.comparisons.add(
+          new Comparison(link, Math.max(sharedGain, single.sharedGain()), single.advantage()));
+    }
+  }
+
+  /** Returns the gain that remains if each of {@code pair} harms the direction of its index. */
+  private double fitBesidePair(WindowEvidence evidence, List<WindowEvidence> pair) {
+    applyOneWayRates(evidence, pair, 1);
+    double remainingGain = evidence.fitRates();
+    applyOneWayRates(evidence, pair, -1);
+    return remainingGain;
+  }
+
+  private void applyOneWayRates(WindowEvidence evidence, List<WindowEvidence> pair, int sign) {
+    for (int direction = 0; direction < 2; direction++) {
+      WindowEvidence rival = pair.get(direction);
+      double concentration = estimateConcentration(evidence, rival);
+      double[] rates = new double[rival.rates.length];
+      for (int cell = 0; cell < rates.length; cell++) {
+        boolean isHarmed = (cell / Severity.BAND_COUNT & 1) == direction;
+        rates[cell] = isHarmed ? concentration * rival.rates[cell] : 0;
+      }
+      rival.applyRates(rates, sign);
+    }
+  }
+
+  private static double computeMarginError(double gain) {
+    return Math.min(MIN_TESTED_GAIN, CHANCE_MARGIN_SHARE * gain) + MARGIN_ERROR * gain;
   }
 
   /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
@@ -142,8 +206,7 @@ final class RivalFits {
             : gain;
     double margin =
         Math.min(maxMargin, Math.max(remainingGain, -advantage - tolerance))
-            - Math.min(MIN_TESTED_GAIN, CHANCE_MARGIN_SHARE * gain)
-            - MARGIN_ERROR * gain;
+            - computeMarginError(gain);
     if (evidence.isOpaque()
         && gain
             < Math.min(
