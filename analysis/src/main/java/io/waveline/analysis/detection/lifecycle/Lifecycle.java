@@ -91,6 +91,7 @@ public final class Lifecycle {
     }
     Location location =
         conclusion.measurement().map(Measurement::location).orElseGet(evidence::findLocation);
+    boolean isTiedWithAlarm = location.links().stream().anyMatch(watchlist::hasOpenAlarm);
     if (conclusion.isTraced()) {
       Location widened = positions.widenLocation(location, evidence, evidenceByLink);
       // Wrong paths spread one link's slow flows over the links of a healthy switch.
@@ -100,7 +101,7 @@ public final class Lifecycle {
     if (kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete) {
       raiseAlarm(evidence, conclusion);
     } else if (candidate.countQuietWindows() <= MAX_QUIET_WINDOWS
-        && (kind == Kind.SWITCH || location.links().stream().noneMatch(watchlist::hasOpenAlarm))) {
+        && (kind == Kind.SWITCH || !isTiedWithAlarm)) {
       proposals.add(Proposal.create(candidate, kind, conclusion, location, topology));
     }
   }

@@ -30,7 +30,7 @@ public final class LocationEvidence {
 
   private static final int HALVING_WINDOWS = 24;
 
-  private static final double MAX_RETURNING_SHARE = 0.6;
+  private static final double MAX_RETURNING_SHARE = 0.7;
   private static final double MAX_COPY_FACTOR = 4;
 
   /** The share of their slow flows that two estimates of one harm have in the same bands. */
@@ -138,7 +138,7 @@ public final class LocationEvidence {
    * most half of which return over one link of an ECMP group.
    */
   boolean isMainDirection(int direction) {
-    return sumDeepRates(1 - direction) < MAX_RETURNING_SHARE * sumDeepRates(direction);
+    return sumRates(1 - direction) < MAX_RETURNING_SHARE * sumRates(direction);
   }
 
   /**
@@ -149,9 +149,9 @@ public final class LocationEvidence {
     return IntStream.range(0, 2)
         .anyMatch(
             otherDirection ->
-                sumDeepRates(direction) / windowCount
-                        <= MAX_COPY_FACTOR * other.sumDeepRates(otherDirection) / other.windowCount
-                    && IntStream.range(Severity.MEDIUM, Severity.BAND_COUNT)
+                sumRates(direction) / windowCount
+                        <= MAX_COPY_FACTOR * other.sumRates(otherDirection) / other.windowCount
+                    && IntStream.range(0, Severity.BAND_COUNT)
                             .mapToDouble(
                                 band ->
                                     Math.min(
@@ -162,11 +162,11 @@ public final class LocationEvidence {
   }
 
   private double getBandShare(int direction, int band) {
-    return dataRates[direction * Severity.BAND_COUNT + band] / sumDeepRates(direction);
+    return dataRates[direction * Severity.BAND_COUNT + band] / sumRates(direction);
   }
 
-  private double sumDeepRates(int direction) {
-    return IntStream.range(Severity.MEDIUM, Severity.BAND_COUNT)
+  private double sumRates(int direction) {
+    return IntStream.range(0, Severity.BAND_COUNT)
         .mapToDouble(band -> dataRates[direction * Severity.BAND_COUNT + band])
         .reduce(0, Double::sum);
   }

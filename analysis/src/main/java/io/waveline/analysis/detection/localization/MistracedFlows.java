@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.localization;
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +16,15 @@ import java.util.stream.IntStream;
  * uplink then has a copy of any fault on their true paths, in its outgoing direction only.
  */
 record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isConfirmed) {
-  /** The share of the slow flows that must be able to reach the fault. The rest can be chance. */
-  private static final double MIN_REACHING_SHARE = 0.9;
+  /** The share of the slow flows that must be able to reach the fault. The rest has other causes. */
+  private static final double MIN_REACHING_SHARE = 0.75;
 
   IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
     Candidate candidate = evidence.candidate;
     return IntStream.range(0, 2)
         .filter(
             direction ->
-                !evidence.isOpaque()
-                    && isUnconfirmedUplink(2 * candidate.link + direction)
+                isUnconfirmedUplink(2 * candidate.link + direction)
                     && candidate.location.isMainDirection(direction))
         .flatMap(
             direction ->
@@ -41,8 +41,10 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
   }
 
   private boolean isUnconfirmedUplink(int directedLink) {
+    int device = topology.getSourceDevice(directedLink);
     return !isConfirmed.test(directedLink)
-        && topology.getTier(topology.getSourceDevice(directedLink))
+        && topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE
+        && topology.getTier(device)
             <= topology.getTier(topology.getTargetDevice(directedLink));
   }
 
