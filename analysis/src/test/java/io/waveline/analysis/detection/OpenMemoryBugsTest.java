@@ -6,7 +6,6 @@ import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Faults that the detector's memory still hides or delays. */
@@ -58,18 +57,6 @@ class OpenMemoryBugsTest {
       RareOutagesTest.runPeriod(fabric, 14);
     }
     assertAlarm(HOST_LINK);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "missing-switch-routes", message = "a healthy switch is reported")
-  void blamesNoSwitchForAFaultOnAPathThatTheFeedLacks() {
-    fabric.runWindows(24, HEALTHY);
-    IntStream.range(0, TestFabric.RACK_COUNT)
-        .forEach(rack -> fabric.setSpineRouteStated(1, rack, false));
-    fabric.runWindows(3, HEALTHY).runWindows(12, slowLink(UPLINK));
-    assertThat(fabric.verdicts)
-        .withFailMessage("a healthy switch is reported")
-        .allMatch(verdict -> verdict.window().findings().switches().isEmpty());
   }
 
   private void assertAlarm(String link) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WrongInputsTest {
@@ -113,6 +114,79 @@ class WrongInputsTest {
                             && replyHashes.nextInt(TestFabric.SPINE_COUNT) == 1)));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     assertThat(listAdvisoryChanges(fabric)).isEmpty();
+  }
+
+  @Test
+  void blamesNoSwitchForAFaultOnAPathThatTheFeedLacks() {
+    withdrawSpineRoutes().runWindows(12, slowLink(UPLINK));
+    assertThat(fabric.verdicts)
+        .withFailMessage("a healthy switch is reported")
+        .allMatch(verdict -> verdict.window().findings().switches().isEmpty());
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .singleElement()
+        .asString()
+        .startsWith("LINK_SET")
+        .contains(UPLINK);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric.runWindows(24, HEALTHY)).getLast())
+        .endsWith("RECOVERED");
+  }
+
+  @Test
+  void blamesAFailingRackSwitchAlthoughTheFeedLacksAPath() {
+    withdrawSpineRoutes()
+        .runWindows(
+            12,
+            TestFabric.delayFlows(
+                flow ->
+                    flow.source / TestFabric.HOSTS_PER_RACK == 2
+                        || flow.destination / TestFabric.HOSTS_PER_RACK == 2));
+    assertThat(listAdvisoryChanges(fabric)).singleElement().asString().startsWith("SWITCH");
+  }
+
+  @Test
+  void raisesNoAlarmForTheUplinksOverWhichAWrongSeedSpreadsAFault() {
+    fabric.reportsInterfaces = false;
+    Random trueHashes = new Random(1);
+    String sibling = TestFabric.getUplinkId(2, 2);
+    fabric
+        .runWindows(12, HEALTHY)
+        .runWindows(
+            12,
+            TestFabric.delayFlows(
+                flow ->
+                    flow.source / TestFabric.HOSTS_PER_RACK == 2
+                        ? ((flow.sendsDataOver(UPLINK) || flow.sendsDataOver(sibling))
+                            && trueHashes.nextBoolean())
+                        : flow.sendsDataOver(UPLINK)));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(listAdvisoryChanges(fabric))
+        .containsExactly("LINK_SET [rack2-spine1, rack2-spine2] raised");
+  }
+
+  @Test
+  void namesAnotherKindOfFaultOnAnUnconfirmedSibling() {
+    fabric.reportsInterfaces = false;
+    String sibling = TestFabric.getUplinkId(2, 2);
+    fabric
+        .runWindows(12, HEALTHY)
+        .runWindows(
+            12,
+            slowLink(UPLINK)
+                .andThen(
+                    flow ->
+                        flow.isStalled =
+                            flow.source / TestFabric.HOSTS_PER_RACK == 2
+                                && flow.sendsDataOver(sibling)));
+    assertThat(fabric.listAlarmChanges())
+        .containsExactlyInAnyOrder(UPLINK + " raised", sibling + " raised");
+  }
+
+  private TestFabric withdrawSpineRoutes() {
+    fabric.runWindows(24, HEALTHY);
+    IntStream.range(0, TestFabric.RACK_COUNT)
+        .forEach(rack -> fabric.setSpineRouteStated(1, rack, false));
+    return fabric.runWindows(3, HEALTHY);
   }
 
   private AlarmChange raiseAlarm() {

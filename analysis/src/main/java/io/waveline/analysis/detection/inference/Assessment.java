@@ -66,7 +66,8 @@ record Assessment(
         attribution,
         isThinned,
         isCovered,
-        SwitchAttribution.reviseConclusion(this, switches, observation),
+        SwitchAttribution.reviseConclusion(this, switches, observation)
+            .or(() -> UntracedPaths.reviseConclusion(this, observation)),
         slowdown);
   }
 

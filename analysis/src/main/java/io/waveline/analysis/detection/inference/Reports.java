@@ -183,6 +183,9 @@ public final class Reports {
     if (assessment.attribution().isEmpty()) {
       return Status.WATCHED;
     }
+    if (assessment.hasObjection(Category.SWITCH) && assessment.revision().isPresent()) {
+      return Status.SUSPECT;
+    }
     return Stream.of(Category.SWITCH, Category.SERVICE, Category.HOST)
             .anyMatch(assessment::hasObjection)
         ? Status.EXPLAINED

@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
  * uplink then has a copy of any fault on their true paths, in its outgoing direction only.
  */
 record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isConfirmed) {
-  /** The share of the slow flows that must be able to reach the fault. The rest has other causes. */
+  /**
+   * The share of the slow flows that must be able to reach the fault. The rest has other causes.
+   */
   private static final double MIN_REACHING_SHARE = 0.75;
 
   IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
@@ -44,8 +46,7 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
     int device = topology.getSourceDevice(directedLink);
     return !isConfirmed.test(directedLink)
         && topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE
-        && topology.getTier(device)
-            <= topology.getTier(topology.getTargetDevice(directedLink));
+        && topology.getTier(device) <= topology.getTier(topology.getTargetDevice(directedLink));
   }
 
   private IntStream findReachableLinks(WindowEvidence evidence, int direction) {

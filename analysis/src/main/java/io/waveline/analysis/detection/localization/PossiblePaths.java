@@ -10,11 +10,11 @@ import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.Tracer;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

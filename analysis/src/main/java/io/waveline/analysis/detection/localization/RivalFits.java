@@ -9,7 +9,6 @@ import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -340,7 +339,8 @@ final class RivalFits {
     IntStream.concat(
             sharedLinks,
             evidence.isSelected() && observation.counts().hasOpaqueFlows()
-                ? paths.findUncertainLinks(PossiblePaths.sampleSlowMembers(evidence), _ -> true, UNWATCHED_SHARE)
+                ? paths.findUncertainLinks(
+                    PossiblePaths.sampleSlowMembers(evidence), _ -> true, UNWATCHED_SHARE)
                 : IntStream.empty())
         .filter(link -> !evidenceByLink.containsKey(link))
         .sorted()

@@ -1,0 +1,87 @@
+package io.waveline.analysis.detection.attribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.attribution.TestLink.Flow;
+import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
+import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.common.testing.ExpectedFailure;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bulk copies and mild faults on a 100 Gbit/s core link. */
+class ShallowQueueTest {
+  private static final Consumer<Flow> FAIR_SHARE = flow -> flow.limitRate(800);
+  private static final Consumer<Flow> MILD_LOSS = flow -> flow.losePackets(0.005);
+
+  private final TestLink link = new TestLink();
+
+  ShallowQueueTest() {
+    link.isHostLink = false;
+    link.speedGbps = 100;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "0.5"})
+  void attributesACeilingInOneDirectionToCollidingFlows(double hostQueueDelayMs) {
+    learnHostQueue(hostQueueDelayMs).impairFlows(flow -> flow.isUpward, FAIR_SHARE);
+    assertCollidingFlows(Category.HOST_CEILING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20, 4096, 800, false",
+    "0.5, 1, 800, false",
+    "0.5, 4096, 50, false",
+    "0.5, 4096, 800, true"
+  })
+  void findsACeilingThatNoShallowQueueCauses(
+      double hostQueueDelayMs, int samplingInterval, double ceilingMbps, boolean isBidirectional) {
+    link.samplingInterval = samplingInterval;
+    learnHostQueue(hostQueueDelayMs)
+        .impairFlows(flow -> isBidirectional || flow.isUpward, flow -> flow.limitRate(ceilingMbps));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @Test
+  void findsMildLossOnlyFromEnoughFlows() {
+    learnHostQueue(0.5).impairFlows(flow -> flow.isUpward, MILD_LOSS);
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+    link.impairFlows(flow -> flow.isExported = flow.startMs > TestLink.NOW_MS - 20_000);
+    assertCollidingFlows(Category.UNSPECIFIC);
+  }
+
+  /** The flows differ from those of the previous test by 0.05 ms in each round trip. */
+  @Test
+  @ExpectedFailure(bug = "lossy-core-copy", message = "link fault for a bulk copy")
+  void raisesNoAlarmForABulkCopyThatLosesPackets() {
+    learnHostQueue(0.5)
+        .impairFlows(flow -> flow.isUpward, MILD_LOSS.andThen(flow -> flow.addLatency(0.05)));
+    assertThat(link.attributeCause().isLinkFault())
+        .withFailMessage("link fault for a bulk copy")
+        .isFalse();
+  }
+
+  private void assertCollidingFlows(Category expectedCategory) {
+    Attribution attribution = link.attributeCause();
+    assertThat(attribution.isLinkFault()).isFalse();
+    assertThat(attribution.findLeadingAlternative().cause()).isInstanceOf(CollidingFlows.class);
+    assertThat(attribution.findLeadingAlternative().comparison().category())
+        .isEqualTo(expectedCategory);
+  }
+
+  private TestLink learnHostQueue(double delayMs) {
+    TestLink hostLink = new TestLink();
+    LinkFault congestion =
+        hostLink
+            .impairFlows(flow -> flow.limitRate(100))
+            .impairFlows(flow -> flow.addLatency(delayMs))
+            .attributeCause()
+            .fault();
+    link.queueDepths.addLink(0, congestion, hostLink.speedGbps, true);
+    return link;
+  }
+}
