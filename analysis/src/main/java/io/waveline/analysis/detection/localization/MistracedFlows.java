@@ -7,6 +7,7 @@ import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -31,15 +32,21 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
         .flatMap(
             direction ->
                 findReachableLinks(evidence, direction)
-                    .filter(
-                        link -> {
-                          WindowEvidence other = evidenceByLink.get(link);
-                          return link != candidate.link
-                              && other != null
-                              && mayBeFaulty(other)
-                              && candidate.location.mayBeCopyOf(
-                                  other.candidate.location, direction);
-                        }));
+                    .filter(link -> link != candidate.link)
+                    .mapToObj(evidenceByLink::get)
+                    .filter(Objects::nonNull)
+                    .filter(this::mayBeFaulty)
+                    .map(other -> other.candidate)
+                    .filter(other -> candidate.location.mayBeCopyOf(other.location, direction))
+                    .flatMapToInt(other -> listOrigins(2 * candidate.link + direction, other)));
+  }
+
+  /** A sibling without an alarm may have a copy too, of a fault on any of the switch's uplinks. */
+  private IntStream listOrigins(int uplink, Candidate other) {
+    int[] group = PossiblePaths.listGroupLinks(topology, uplink).map(link -> link >> 1).toArray();
+    return (other.alarm == null && IntStream.of(group).anyMatch(link -> link == other.link))
+        ? IntStream.of(group)
+        : IntStream.of(other.link);
   }
 
   private boolean isUnconfirmedUplink(int directedLink) {
