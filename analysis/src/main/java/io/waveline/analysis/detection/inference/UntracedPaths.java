@@ -49,7 +49,10 @@ final class UntracedPaths {
                 topology.getDeviceName(topology.getTargetDevice(untracedLinks[0])));
     Conclusion blame = assessment.createConclusion();
     boolean isFault =
-        blame.kind() == Kind.SWITCH
+        assessment.isCovered()
+            && assessment.attribution().orElseThrow().alternatives().stream()
+                .filter(other -> other.cause() instanceof CountCause)
+                .allMatch(other -> other.isRuledOut() || other.cause() == CountCause.SWITCH)
             && CountCause.SWITCH.isRuledOut(uplinkEvidence)
             && links.size() > 1;
     return Optional.of(

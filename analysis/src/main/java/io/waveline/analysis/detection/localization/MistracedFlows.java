@@ -43,9 +43,8 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
 
   /** A sibling without an alarm may have a copy too, of a fault on any of the switch's uplinks. */
   private IntStream listOrigins(int uplink, Candidate other) {
-    int[] group = PossiblePaths.listGroupLinks(topology, uplink).map(link -> link >> 1).toArray();
-    return (other.alarm == null && IntStream.of(group).anyMatch(link -> link == other.link))
-        ? IntStream.of(group)
+    return (other.alarm == null && listSiblings(uplink).anyMatch(link -> link == other.link))
+        ? listSiblings(uplink)
         : IntStream.of(other.link);
   }
 
@@ -56,12 +55,20 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
         && topology.getTier(device) <= topology.getTier(topology.getTargetDevice(directedLink));
   }
 
+  /** The switch may also use an uplink that its stated routes avoid. */
   private IntStream findReachableLinks(WindowEvidence evidence, int direction) {
     List<Member> sample =
         PossiblePaths.sampleSlowMembers(evidence).stream()
             .filter(member -> (member.channel & 1) == direction)
             .toList();
-    return paths.findUncertainLinks(sample, isConfirmed, MIN_REACHING_SHARE);
+    return IntStream.concat(
+            listSiblings(2 * evidence.candidate.link + direction),
+            paths.findUncertainLinks(sample, isConfirmed, MIN_REACHING_SHARE))
+        .distinct();
+  }
+
+  private IntStream listSiblings(int uplink) {
+    return PossiblePaths.listGroupLinks(topology, uplink).map(link -> link >> 1);
   }
 
   private boolean mayBeFaulty(WindowEvidence evidence) {

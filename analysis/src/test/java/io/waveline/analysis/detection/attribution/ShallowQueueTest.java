@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Bulk copies and mild faults on a 100 Gbit/s core link. */
 class ShallowQueueTest {
   private static final Consumer<Flow> FAIR_SHARE = flow -> flow.limitRate(800);
-  private static final Consumer<Flow> MILD_LOSS = flow -> flow.losePackets(0.005);
+  private static final Consumer<Flow> MILD_LOSS = flow -> flow.losePackets(0.002);
 
   private final TestLink link = new TestLink();
 

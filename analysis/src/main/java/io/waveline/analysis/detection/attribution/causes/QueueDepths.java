@@ -23,9 +23,6 @@ public final class QueueDepths {
 
   private static final double MAX_ERROR_FACTOR = 1.65;
 
-  private static final double MIN_MEASURED_DELAY_MS =
-      PathHarms.MIN_NOTABLE_DELAY_MS / MAX_ERROR_FACTOR;
-
   /** The fit of a shorter delay can be too low to be known. */
   private static final double MAX_SHALLOW_DELAY_MS =
       PathHarms.MIN_NOTABLE_DELAY_MS * MAX_ERROR_FACTOR;
@@ -49,7 +46,7 @@ public final class QueueDepths {
   public void addLink(int link, LinkFault fault, double speedGbps, boolean isCongested) {
     Harm harm = fault.pathFit().harm();
     double delayMs = harm.getValue(Parameter.DELAY_MS);
-    if (delayMs >= MIN_MEASURED_DELAY_MS
+    if (delayMs >= PathHarms.MIN_NOTABLE_DELAY_MS / MAX_ERROR_FACTOR
         && fault.isEvident()
         && harm.getValue(Parameter.VARYING_DELAY) == 0
         && (isCongested || Latency.showsQueue(fault))) {
@@ -60,7 +57,7 @@ public final class QueueDepths {
     } else if (!isCongested && fault.getSymptom() == Symptom.LATENCY) {
       queuesByLink.remove(link);
     } else if (isCongested
-        && delayMs < MIN_MEASURED_DELAY_MS
+        && delayMs < PathHarms.MIN_NOTABLE_DELAY_MS
         && fault.isEvident()
         && fault.hurtsMostFlows()
         && fault.hasPreciseDurations()) {
