@@ -61,9 +61,13 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
         PossiblePaths.sampleSlowMembers(evidence).stream()
             .filter(member -> (member.channel & 1) == direction)
             .toList();
+    int uplink = 2 * evidence.candidate.link + direction;
     return IntStream.concat(
-            listSiblings(2 * evidence.candidate.link + direction),
-            paths.findUncertainLinks(sample, isConfirmed, MIN_REACHING_SHARE))
+            listSiblings(uplink),
+            paths.findUncertainLinks(
+                sample,
+                member -> paths.listHopsBefore(member, topology.getSourceDevice(uplink)),
+                MIN_REACHING_SHARE))
         .distinct();
   }
 

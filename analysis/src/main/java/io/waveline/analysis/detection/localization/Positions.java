@@ -59,12 +59,14 @@ public final class Positions {
             location,
             listGroups(SlowTiers.findSpreadDirections(evidence.candidate, topology)),
             "the links of one switch to one tier are slow alike, as one faulty link makes them if the switch's hash or routes are misstated");
-    location =
-        addLinks(
-            location,
-            new MistracedFlows(topology, paths, this::isConfirmed)
-                .findFaultyLinks(evidence, evidenceByLink),
-            "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
+    if (location.isSingleLink()) {
+      location =
+          addLinks(
+              location,
+              new MistracedFlows(topology, paths, this::isConfirmed)
+                  .findFaultyLinks(evidence, evidenceByLink),
+              "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
+    }
     if (contradictedSwitches.isEmpty()) {
       return location;
     }
@@ -84,7 +86,9 @@ public final class Positions {
     int[] links =
         topology.isHostLink(link)
             ? new int[0]
-            : findAlternatives(evidence, member -> listKnownHops(member).filter(this::isConfirmed))
+            : findAlternatives(
+                    evidence,
+                    member -> PossiblePaths.listKnownHops(member).filter(this::isConfirmed))
                 .toArray();
     if (links.length == 0) {
       return Optional.empty();
@@ -167,15 +171,12 @@ public final class Positions {
     return contradictedSwitches.containsKey(topology.getSourceDevice(directedLink));
   }
 
-  private static IntStream listKnownHops(Member member) {
-    return PossiblePaths.listKnownHops(member.flow, member.channel >> 1);
-  }
-
   /** A wrong port misleads the later hops, and an unexpected ingress refutes the earlier ones. */
   private IntStream listUncontradictedHops(Member member) {
-    return listKnownHops(member).anyMatch(hop -> isContradicted(hop) || isContradicted(hop ^ 1))
+    return PossiblePaths.listKnownHops(member)
+            .anyMatch(hop -> isContradicted(hop) || isContradicted(hop ^ 1))
         ? IntStream.empty()
-        : listKnownHops(member);
+        : PossiblePaths.listKnownHops(member);
   }
 
   /** Returns the links that may stand for the candidate's, if most slow flows have any. */

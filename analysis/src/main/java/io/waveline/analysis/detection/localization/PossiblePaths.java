@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +27,7 @@ final class PossiblePaths {
 
   private final RoutingView routing;
   private @Nullable Tracer tracer;
+  private @Nullable Tracer hashingTracer;
 
   PossiblePaths(RoutingView routing) {
     this.routing = routing;
@@ -51,8 +52,10 @@ final class PossiblePaths {
         .toList();
   }
 
-  /** Returns the traced or reported directed links of the data (role 0) or ACK (role 1) path. */
-  static IntStream listKnownHops(SlowFlow flow, int role) {
+  /** Returns the traced or reported directed links of the member's data or ACK path. */
+  static IntStream listKnownHops(Member member) {
+    SlowFlow flow = member.flow;
+    int role = member.channel >> 1;
     int[] hops = flow.record.hops();
     return IntStream.range(0, hops.length)
         .filter(
@@ -76,13 +79,13 @@ final class PossiblePaths {
 
   /**
    * Returns in ascending order the links that {@code minShare} of {@code members} may have crossed
-   * at a hop that is unknown, or whose directed link fails {@code isTrusted}.
+   * at a hop that {@code knownHops} leave open.
    */
-  IntStream findUncertainLinks(List<Member> members, IntPredicate isTrusted, double minShare) {
+  IntStream findUncertainLinks(
+      List<Member> members, Function<Member, IntStream> knownHops, double minShare) {
     Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
     for (Member member : members) {
-      int role = member.channel >> 1;
-      traceFlow(member.flow, role, listKnownHops(member.flow, role).filter(isTrusted)).stream()
+      traceFlow(member.flow, member.channel >> 1, knownHops.apply(member)).stream()
           .map(LinkBundle::directedLinks)
           .filter(links -> links.length > 1)
           .flatMapToInt(IntStream::of)
@@ -93,6 +96,25 @@ final class PossiblePaths {
         .intStream()
         .filter(link -> counts.get(link) >= minShare * members.size())
         .sorted();
+  }
+
+  /** Returns the directed links that the stated hashes select before {@code device}. */
+  IntStream listHopsBefore(Member member, int device) {
+    if (hashingTracer == null) {
+      hashingTracer = new Tracer(routing);
+    }
+    Topology topology = routing.getTopology();
+    FlowKey key = createKey(member.flow.record, topology);
+    return hashingTracer
+        .traceFlow(member.channel < 2 ? key : key.reverse(), routing.getToMs(), routing.getToMs())
+        .hops()
+        .stream()
+        .map(LinkBundle::directedLinks)
+        .takeWhile(
+            links ->
+                IntStream.of(links).noneMatch(link -> topology.getSourceDevice(link) == device))
+        .filter(links -> links.length == 1)
+        .flatMapToInt(IntStream::of);
   }
 
   private List<LinkBundle> traceFlow(SlowFlow flow, int role, IntStream knownHops) {

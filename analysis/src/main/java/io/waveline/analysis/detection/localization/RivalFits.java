@@ -340,7 +340,9 @@ final class RivalFits {
             sharedLinks,
             evidence.isSelected() && observation.counts().hasOpaqueFlows()
                 ? paths.findUncertainLinks(
-                    PossiblePaths.sampleSlowMembers(evidence), _ -> true, UNWATCHED_SHARE)
+                    PossiblePaths.sampleSlowMembers(evidence),
+                    PossiblePaths::listKnownHops,
+                    UNWATCHED_SHARE)
                 : IntStream.empty())
         .filter(link -> !evidenceByLink.containsKey(link))
         .sorted()
