@@ -31,7 +31,6 @@ public final class LocationEvidence {
   private static final int HALVING_WINDOWS = 24;
 
   private static final double MAX_RETURNING_SHARE = 0.7;
-  private static final double MAX_COPY_FACTOR = 4;
 
   /** The share of their slow flows that two estimates of one harm have in the same bands. */
   private static final double MIN_BAND_OVERLAP = 0.7;
@@ -143,14 +142,14 @@ public final class LocationEvidence {
 
   /**
    * Returns whether the slow flows of {@code direction} are as deep as those of a direction of
-   * {@code other}, and not far more frequent.
+   * {@code other}, and at most {@code maxRateRatio} times as frequent.
    */
-  boolean mayBeCopyOf(LocationEvidence other, int direction) {
+  boolean mayBeCopyOf(LocationEvidence other, int direction, double maxRateRatio) {
     return IntStream.range(0, 2)
         .anyMatch(
             otherDirection ->
                 sumRates(direction) / windowCount
-                        <= MAX_COPY_FACTOR * other.sumRates(otherDirection) / other.windowCount
+                        <= maxRateRatio * other.sumRates(otherDirection) / other.windowCount
                     && IntStream.range(0, Severity.BAND_COUNT)
                             .mapToDouble(
                                 band ->

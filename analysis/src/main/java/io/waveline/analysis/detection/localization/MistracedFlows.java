@@ -22,6 +22,14 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
    */
   private static final double MIN_REACHING_SHARE = 0.75;
 
+  /**
+   * The highest rate of a copy over that of the faulty link. The traced flows of a sibling are
+   * mixed too, whereas a remote link has the fault's full rate.
+   */
+  private static final double MAX_SIBLING_RATE_RATIO = 4;
+
+  private static final double MAX_REMOTE_RATE_RATIO = 0.6;
+
   IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
     Candidate candidate = evidence.candidate;
     return IntStream.range(0, 2)
@@ -37,15 +45,18 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
                     .filter(Objects::nonNull)
                     .filter(this::mayBeFaulty)
                     .map(other -> other.candidate)
-                    .filter(other -> candidate.location.mayBeCopyOf(other.location, direction))
-                    .flatMapToInt(other -> listOrigins(2 * candidate.link + direction, other)));
+                    .flatMapToInt(other -> listOrigins(candidate, direction, other)));
   }
 
   /** A sibling without an alarm may have a copy too, of a fault on any of the switch's uplinks. */
-  private IntStream listOrigins(int uplink, Candidate other) {
-    return (other.alarm == null && listSiblings(uplink).anyMatch(link -> link == other.link))
-        ? listSiblings(uplink)
-        : IntStream.of(other.link);
+  private IntStream listOrigins(Candidate candidate, int direction, Candidate other) {
+    int uplink = 2 * candidate.link + direction;
+    boolean isSibling = listSiblings(uplink).anyMatch(link -> link == other.link);
+    if (!candidate.location.mayBeCopyOf(
+        other.location, direction, isSibling ? MAX_SIBLING_RATE_RATIO : MAX_REMOTE_RATE_RATIO)) {
+      return IntStream.empty();
+    }
+    return (isSibling && other.alarm == null) ? listSiblings(uplink) : IntStream.of(other.link);
   }
 
   private boolean isUnconfirmedUplink(int directedLink) {
