@@ -292,6 +292,14 @@ public final class Detector {
     double[] outlierCounts = new double[Severity.LEVEL_COUNT];
     Arrays.setAll(outlierCounts, level -> (double) summary.getLevelCounts().get(level));
     double exposureShare = Math.max(healthyShare, MIN_HEALTHY_SHARE);
+    // The level counts keep the mild outliers that only may have crossed a suspected link.
+    double mildShare =
+        Math.max(
+            exposureShare,
+            Watchlist.estimateUnimplicatedShare(suspectedLinks, observation, recordCount));
+    for (int level = 1; Severity.getBand(level) == Severity.MILD; level++) {
+      outlierCounts[level] *= exposureShare / mildShare;
+    }
     model.setLevelRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
 
     state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());

@@ -29,6 +29,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleUnaryOperator;
+import io.waveline.analysis.detection.rounds.LinkCounts;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -275,15 +277,31 @@ public final class Watchlist {
   /** Estimates the share of {@code recordCount} flows that cross none of {@code links}. */
   public static double estimateHealthyShare(
       BitSet links, Observation observation, double recordCount) {
+    return estimateAvoidingShare(links, observation.counts(), recordCount, _ -> 1);
+  }
+
+  /**
+   * Estimates the share of {@code recordCount} flows that are not known to cross any of {@code
+   * links}. A flow that only may cross a link is taken to do so with a probability of at most half.
+   */
+  public static double estimateUnimplicatedShare(
+      BitSet links, Observation observation, double recordCount) {
+    return estimateAvoidingShare(
+        links, observation.counts(), recordCount, multiplicity -> Math.max(0, 2 / multiplicity - 1));
+  }
+
+  private static double estimateAvoidingShare(
+      BitSet links, LinkCounts counts, double recordCount, DoubleUnaryOperator weightByMultiplicity) {
     double share = 1;
     for (int link = links.nextSetBit(0); link >= 0; link = links.nextSetBit(link + 1)) {
-      double dataCount =
-          observation.counts().getExposure(link, 0, Severity.STALLED)
-              + observation.counts().getExposure(link, 1, Severity.STALLED);
-      double ackCount =
-          observation.counts().getExposure(link, 2, Severity.STALLED)
-              + observation.counts().getExposure(link, 3, Severity.STALLED);
-      share *= 1 - Math.min(0.9, (dataCount + 0.75 * ackCount) / Math.max(1, recordCount));
+      double flowCount = 0;
+      for (int channel = 0; channel < LinkCounts.CHANNEL_COUNT; channel++) {
+        flowCount +=
+            (channel < 2 ? 1 : 0.75)
+                * counts.getExposure(link, channel, Severity.STALLED)
+                * weightByMultiplicity.applyAsDouble(counts.getMultiplicity(link, channel));
+      }
+      share *= 1 - Math.min(0.9, flowCount / Math.max(1, recordCount));
     }
     return share;
   }

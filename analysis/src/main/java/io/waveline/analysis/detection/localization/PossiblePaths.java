@@ -52,10 +52,12 @@ final class PossiblePaths {
         .toList();
   }
 
-  /** Returns the traced or reported directed links of the member's data or ACK path. */
   static IntStream listKnownHops(Member member) {
-    SlowFlow flow = member.flow;
-    int role = member.channel >> 1;
+    return listKnownHops(member.flow, member.channel >> 1);
+  }
+
+  /** Returns the traced or reported directed links of the data (role 0) or ACK (role 1) path. */
+  static IntStream listKnownHops(SlowFlow flow, int role) {
     int[] hops = flow.record.hops();
     return IntStream.range(0, hops.length)
         .filter(
