@@ -226,6 +226,17 @@ final class TestFabric {
     }
   }
 
+  /** Reverses the order of a rack's next hops in the feed, but not in the fabric. */
+  void stateReversedUplinks(int rack) {
+    int[] uplinks =
+        IntStream.rangeClosed(1, SPINE_COUNT)
+            .map(position -> FIRST_UPLINK_IFINDEX + SPINE_COUNT - position)
+            .toArray();
+    pendingRoutes.add(
+        new RouteUpdate(
+            getWindowStartMs() + 2500, "rack" + rack, Prefix.parse("0.0.0.0/0"), uplinks));
+  }
+
   /** Reverts {@link #drainUplink} from the middle of the next window. */
   void undrainUplink(int rack, int spine) {
     routeRack(rack, -1, getWindowStartMs() + 2500);

@@ -165,6 +165,23 @@ class WrongInputsTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "permuted-uplinks", message = "alarm on a healthy uplink")
+  void namesNoSiblingOfAnUpwardFaultIfTheStatedRoutesPermuteTheUplinks() {
+    fabric.reportsInterfaces = false;
+    fabric.stateReversedUplinks(2);
+    fabric
+        .runWindows(12, HEALTHY)
+        .runWindows(
+            4,
+            flow ->
+                flow.isStalled =
+                    flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK));
+    assertThat(fabric.listAlarmChanges())
+        .withFailMessage("alarm on a healthy uplink")
+        .isSubsetOf(UPLINK + " raised");
+  }
+
+  @Test
   void namesAnotherKindOfFaultOnAnUnconfirmedSibling() {
     fabric.reportsInterfaces = false;
     String sibling = TestFabric.getUplinkId(2, 2);

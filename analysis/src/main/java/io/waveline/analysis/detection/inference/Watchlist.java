@@ -16,6 +16,7 @@ import io.waveline.analysis.detection.localization.PortProfile;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
+import io.waveline.analysis.detection.rounds.LinkCounts;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
@@ -29,11 +30,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleUnaryOperator;
-import io.waveline.analysis.detection.rounds.LinkCounts;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.DoubleUnaryOperator;
 
 /** The bounded set of links whose outlier flows are fetched and explained, open alarms included. */
 public final class Watchlist {
@@ -287,11 +287,17 @@ public final class Watchlist {
   public static double estimateUnimplicatedShare(
       BitSet links, Observation observation, double recordCount) {
     return estimateAvoidingShare(
-        links, observation.counts(), recordCount, multiplicity -> Math.max(0, 2 / multiplicity - 1));
+        links,
+        observation.counts(),
+        recordCount,
+        multiplicity -> Math.max(0, 2 / multiplicity - 1));
   }
 
   private static double estimateAvoidingShare(
-      BitSet links, LinkCounts counts, double recordCount, DoubleUnaryOperator weightByMultiplicity) {
+      BitSet links,
+      LinkCounts counts,
+      double recordCount,
+      DoubleUnaryOperator weightByMultiplicity) {
     double share = 1;
     for (int link = links.nextSetBit(0); link >= 0; link = links.nextSetBit(link + 1)) {
       double flowCount = 0;

@@ -69,7 +69,7 @@ public final class CollidingFlows implements Cause {
           Category.UNSPECIFIC,
           "too few flows have been seen to tell mild loss from a full queue");
     }
-    return ShallowQueue.isLossWithoutDelay(fault)
+    return ShallowQueue.isLossWithoutDelay(suspect, fault)
         ? new Comparison(
             LOSS_EVIDENCE, Category.UNSPECIFIC, "packets are lost, and no flows show a queue")
         : new Comparison(

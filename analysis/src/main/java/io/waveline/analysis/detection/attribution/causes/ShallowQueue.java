@@ -27,7 +27,14 @@ final class ShallowQueue {
 
   private static final long MAX_WAIT_MS = 30_000;
 
-  /** Rounded timestamps and lost ACKs give a delay less evidence than this, in nats. */
+  /** The bulk flows on one link, and the records that sampling would give them on average. */
+  private static final double MAX_BULK_FLOW_COUNT = 200;
+
+  private static final double MAX_MISSED_RECORD_COUNT = 5;
+
+  /** Rounded timestamps and lost ACKs fit a shorter delay, or one with fewer nats for each flow. */
+  private static final double MIN_DELAY_MS = 0.09;
+
   private static final double MIN_DELAY_EVIDENCE_PER_FLOW = 0.1;
 
   private static final Mechanism NO_DELAY =
@@ -55,8 +62,17 @@ final class ShallowQueue {
   }
 
   /** Returns whether packets are lost, and neither direction delays the ACKs of other flows. */
-  static boolean isLossWithoutDelay(LinkFault fault) {
-    return fault.getSymptom() == Symptom.LOSS && !hasDelay(fault, 0) && !hasDelay(fault, 1);
+  static boolean isLossWithoutDelay(Suspect suspect, LinkFault fault) {
+    Harm harm = fault.pathFit().harm();
+    return (fault.getSymptom() == Symptom.LOSS || !mayBeFairShare(suspect, harm))
+        && (harm.getValue(DELAY_MS) < MIN_DELAY_MS || !(hasDelay(fault, 0) || hasDelay(fault, 1)));
+  }
+
+  /** Returns whether the ceiling is the share of so few flows that sampling can miss them all. */
+  private static boolean mayBeFairShare(Suspect suspect, Harm harm) {
+    return harm.getCeilingMsPerMegabyte() / suspect.getMsPerMegabyte()
+        <= Math.min(
+            MAX_BULK_FLOW_COUNT, MAX_MISSED_RECORD_COUNT * suspect.load().samplingInterval());
   }
 
   private static boolean hasDelay(LinkFault fault, int direction) {
