@@ -2,20 +2,17 @@ package io.waveline.analysis.detection.attribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.detection.attribution.TestLink.Flow;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.common.testing.ExpectedFailure;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bulk copies and mild faults on a 100 Gbit/s core link. */
 class ShallowQueueTest {
-  private static final Consumer<Flow> FAIR_SHARE = flow -> flow.limitRate(800);
-  private static final Consumer<Flow> MILD_LOSS = flow -> flow.losePackets(0.002);
+  private static final double MILD_LOSS_RATE = 0.002;
 
   private final TestLink link = new TestLink();
 
@@ -27,7 +24,8 @@ class ShallowQueueTest {
   @ParameterizedTest
   @CsvSource({"0", "0.5"})
   void attributesACeilingInOneDirectionToCollidingFlows(double hostQueueDelayMs) {
-    learnHostQueue(hostQueueDelayMs).impairFlows(flow -> flow.isUpward, FAIR_SHARE);
+    learnHostQueue(hostQueueDelayMs)
+        .impairFlows(flow -> flow.isUpward, flow -> flow.limitRate(800));
     assertCollidingFlows(Category.HOST_CEILING);
   }
 
@@ -48,7 +46,8 @@ class ShallowQueueTest {
 
   @Test
   void findsMildLossOnlyFromEnoughFlows() {
-    learnHostQueue(0.5).impairFlows(flow -> flow.isUpward, MILD_LOSS);
+    learnHostQueue(0.5)
+        .impairFlows(flow -> flow.isUpward, flow -> flow.losePackets(MILD_LOSS_RATE));
     assertThat(link.attributeCause().isLinkFault()).isTrue();
     link.impairFlows(flow -> flow.isExported = flow.startMs > TestLink.NOW_MS - 20_000);
     assertCollidingFlows(Category.UNSPECIFIC);
@@ -59,10 +58,21 @@ class ShallowQueueTest {
   @ExpectedFailure(bug = "lossy-core-copy", message = "link fault for a bulk copy")
   void raisesNoAlarmForABulkCopyThatLosesPackets() {
     learnHostQueue(0.5)
-        .impairFlows(flow -> flow.isUpward, MILD_LOSS.andThen(flow -> flow.addLatency(0.05)));
+        .impairFlows(flow -> flow.isUpward, flow -> flow.losePackets(MILD_LOSS_RATE))
+        .impairFlows(flow -> flow.isUpward, flow -> flow.addLatency(0.05));
     assertThat(link.attributeCause().isLinkFault())
         .withFailMessage("link fault for a bulk copy")
         .isFalse();
+  }
+
+  @Test
+  void findsHeavyLossWhoseAddedRoundsFitAKnownDelay() {
+    learnHostQueue(8)
+        .impairFlows(flow -> flow.isUpward, flow -> flow.losePackets(0.05))
+        .impairFlows(
+            flow -> flow.isUpward,
+            flow -> flow.addLatency(0.07 * Math.pow(100, flow.drawFraction())));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
   }
 
   private void assertCollidingFlows(Category expectedCategory) {

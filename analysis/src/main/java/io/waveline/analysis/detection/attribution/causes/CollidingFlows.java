@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.verdict.Symptom;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -34,11 +35,13 @@ public final class CollidingFlows implements Cause {
       return Optional.empty();
     }
     Harm harm = fault.pathFit().harm();
+    // The rounds that heavy loss adds fit a varying delay of any size.
     boolean isKnownDelay =
-        suspect
-            .load()
-            .queueDepths()
-            .isKnownDelay(harm.getValue(Parameter.DELAY_MS), suspect.speedGbps());
+        (fault.getSymptom() != Symptom.LOSS || harm.getValue(Parameter.VARYING_DELAY) == 0)
+            && suspect
+                .load()
+                .queueDepths()
+                .isKnownDelay(harm.getValue(Parameter.DELAY_MS), suspect.speedGbps());
     if (!isKnownDelay && !ShallowQueue.isPossible(suspect, fault)) {
       return Optional.empty();
     }
