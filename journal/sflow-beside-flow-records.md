@@ -8,7 +8,8 @@
 
 **Fix.** `SampleFilter` removes the samples of a switch that has flow records. With `sampling_mode` `flow` the exporter's model remembers that until its records have decayed,
 because a sparse or periodic export leaves windows without a record. With `packet` either export may be the intended one, so the records must stand for a tenth of
-the samples' packets: flow export on one port does not disable sFlow on the others.
+the samples' packets. That is decided for each attached sender: decided for the whole switch, NetFlow on two of eight ports hid the faults on the other six, as an
+independent model showed (`countsTheSamplesOfAHostWithoutFlowRecords`).
 
 **Rejected.** Ignoring all samples under `flow` would blind a switch that has only sFlow and the wrong mode.
 

@@ -101,6 +101,16 @@ class DetectorTest {
   }
 
   @Test
+  void raisesAnAdvisoryForOneFactorOnTheFlowsToAHost() {
+    long onsetMs = warmUp().getWindowStartMs();
+    fabric.runWindows(
+        8,
+        slowFlows(flow -> flow.destination == HOST && flow.endMs >= onsetMs && flow.octets < 1e9));
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .containsExactly("HOST_OR_LINK [" + HOST_LINK + "] raised");
+  }
+
+  @Test
   void reportsASlowServiceWithoutAnAlarm() {
     int port = TestFabric.SERVICE_PORTS[0];
     warmUp()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.LinkExplanation;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -106,11 +107,32 @@ class OtherEventsTest {
   }
 
   @Test
+  void raisesAnAdvisoryForOneFactorOnTheFlowsOfAnIncastSender() {
+    for (int window = 0; window < 6; window++) {
+      for (int block = 0; block < 300; block++) {
+        fabric.extraFlows.add(fabric.new Flow(block % 3 == 0 ? HOST : block % 12, 30));
+      }
+      fabric.runWindows(1, slowFlows(flow -> flow.source == HOST || flow.destination == 30));
+    }
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .containsExactly("HOST_OR_LINK [" + HOST_LINK + "] raised");
+  }
+
+  @Test
   void ignoresFlowsThatAWrongRouteCouldHaveSentIntoCongestion() {
     String sibling = TestFabric.getUplinkId(RACK, 2);
     runCongestedUplink(
         10, slowFlows(flow -> leavesRackOver(flow, sibling) && flow.key.sourcePort() % 4 == 0));
     assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "faults-on-some-ports", message = "alarm and advisory changes")
+  void reportsAHostLinkOnWhichTwoServicesSlowTogether() {
+    fabric.runWindows(8, slowService(0).andThen(slowService(1)));
+    assertThat(fabric.listAlarmChanges().size() + AdvisoryTest.listAdvisoryChanges(fabric).size())
+        .as("alarm and advisory changes")
+        .isPositive();
   }
 
   @ParameterizedTest

@@ -41,6 +41,7 @@ class SampleJoinerTest {
     Map<Integer, RecordColumns> recordsByExporter = new HashMap<>();
     SampleJoiner.joinSamples(
         messages,
+        (_, _, _) -> true,
         (message, exporter) ->
             message.appendRecords(
                 recordsByExporter.computeIfAbsent(exporter, _ -> new RecordColumns())));
@@ -72,6 +73,15 @@ class SampleJoinerTest {
             createMessage(ExportProtocol.SFLOW5, 2, 0, startMs + 1000, 1001))
         .forEach(message -> fabric.extraMessages.add(message.toByteArray()));
     assertThat(countExtraRecords(fabric.runWindows(1, HEALTHY))).isEqualTo(expectedRecordCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 50"})
+  void countsTheSamplesOfAHostWithoutFlowRecords(int firstExportedHost, long expectedRecordCount) {
+    TestFabric fabric = new TestFabric();
+    fabric.samplingMode = SamplingMode.PACKET;
+    fabric.isGenerated = flow -> flow.source >= firstExportedHost;
+    assertThat(countSampledFlows(fabric)).isEqualTo(expectedRecordCount);
   }
 
   @ParameterizedTest
@@ -130,7 +140,8 @@ class SampleJoinerTest {
         new FlowMessageWriter()
             .start(protocol, address.high(), address.low(), 0, DOMAIN_ID, sequence, exportTimeMs);
     for (int sourcePort : sourcePorts) {
-      FlowRecord record = new FlowRecord().setAddresses(IpAddress.ofIpv4(1), IpAddress.ofIpv4(2));
+      FlowRecord record =
+          new FlowRecord().setAddresses(TestFabric.getHostAddress(0), IpAddress.ofIpv4(2));
       record.sourcePort = sourcePort;
       record.octets = 1500;
       record.packets = 1;

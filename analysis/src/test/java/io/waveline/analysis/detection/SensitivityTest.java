@@ -38,6 +38,13 @@ class SensitivityTest {
   }
 
   @Test
+  void raisesAnAdvisoryForOneFactorOnAFewFlowsOfAHost() {
+    fabric.runWindows(MATURE_WINDOWS, HEALTHY).runWindows(16, slowShare(HOST_LINK, 0.05, 10));
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .containsExactly("HOST_OR_LINK [" + HOST_LINK + "] raised");
+  }
+
+  @Test
   void raisesNoAlarmForPausesOfAHost() {
     fabric.runWindows(MATURE_WINDOWS, HEALTHY);
     for (int window = 0; window < 5; window++) {

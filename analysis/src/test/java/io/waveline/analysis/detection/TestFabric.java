@@ -458,7 +458,7 @@ final class TestFabric {
     return IpAddress.ofIpv4((11 << 24) + exporter + 1);
   }
 
-  private static IpAddress getHostAddress(int host) {
+  static IpAddress getHostAddress(int host) {
     return IpAddress.ofIpv4((10 << 24) + host / HOSTS_PER_RACK * 256 + host % HOSTS_PER_RACK + 1);
   }
 }

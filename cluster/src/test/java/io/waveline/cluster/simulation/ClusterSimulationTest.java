@@ -48,13 +48,13 @@ class ClusterSimulationTest {
             FaultKind.PARTITION,
             FaultKind.POWER_LOSS);
     StringBuilder trace = new StringBuilder();
-    // Whether a seed upgrades a majority depends on every message of the run.
+    // The trace accumulates, so only seed 1 must activate the new version.
     for (long seed = 1; seed <= 4; seed++) {
       Result result = ClusterRun.runSeed(seed, new Options(3, kinds, false, 0), trace::append);
       assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
+      assertThat(trace)
+          .contains("activating analysis version " + (AnalysisSettings.ANALYSIS_VERSION + 1));
     }
-    assertThat(trace)
-        .contains("activating analysis version " + (AnalysisSettings.ANALYSIS_VERSION + 1));
   }
 
   @Test

@@ -78,8 +78,8 @@ public final class IncrementalScan {
   /** Completes the scan of a frozen window whose routes are all known, and returns it. */
   public CountScan countRemainingMessages(MessageList sflowMessages) {
     countReadyMessages();
-    SampleJoiner.joinSamples(
-        scan.sampleFilter.selectMessages(sflowMessages, messages), scan::addMessage);
+    scan.sampleFilter.sumPackets(sflowMessages, messages);
+    SampleJoiner.joinSamples(sflowMessages, scan.sampleFilter::acceptSample, scan::addMessage);
     return scan;
   }
 

@@ -10,88 +10,92 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
 
-/** Removes the sFlow samples of switches that export the same traffic as flow records too. */
+/** Finds the sFlow samples whose traffic their switch exports as flow records too. */
 final class SampleFilter {
   /**
-   * Packet-sampled flow records with less of the samples' traffic come from a few ports. The share
-   * is far below 1, because records arrive only at their timeouts.
+   * Packet-sampled flow records with less of the samples' traffic cover only a part of it. The
+   * share is far below 1, because records arrive only at their timeouts.
    */
   private static final double MIN_PACKET_SHARE = 0.1;
 
+  private final Topology topology;
   private final FabricLayout layout;
   private final Int2ObjectMap<ExporterCorrection> corrections;
   private final ExportTally tally;
   private final FlowMessage message = new FlowMessage();
   private final RecordColumns columns = new RecordColumns(0);
 
-  // The packets that each export stands for, by switch index.
+  private final BitSet samplingSwitches = new BitSet();
+
+  // The packets that each export stands for, by the device index of getKey.
   private final Int2DoubleOpenHashMap samplePackets = new Int2DoubleOpenHashMap();
   private final Int2DoubleOpenHashMap recordPackets = new Int2DoubleOpenHashMap();
 
   SampleFilter(
       Topology topology, Int2ObjectMap<ExporterCorrection> corrections, ExportTally tally) {
+    this.topology = topology;
     layout = FabricLayout.of(topology);
     this.corrections = corrections;
     this.tally = tally;
   }
 
-  /** Returns the {@code sflowMessages} whose samples count, given all {@code windowMessages}. */
-  MessageList selectMessages(MessageList sflowMessages, MessageList windowMessages) {
-    sumPackets(sflowMessages, windowMessages);
-    MessageList selected = new MessageList();
-    for (int index = 0; index < sflowMessages.size(); index++) {
-      int exporter = sflowMessages.getExporterSwitch(index);
-      int sampleCount = sflowMessages.getMessage(index, message).getRecordCount();
-      if (!hasRedundantSamples(exporter)) {
-        selected.addMessage(message, exporter);
-      } else {
-        tally.getExporterRow(exporter)[ExporterCounts.REDUNDANT_SAMPLES] += sampleCount;
-      }
-    }
-    return selected;
-  }
-
-  /** Reads the flow records of a switch only until they make its samples redundant. */
-  private void sumPackets(MessageList sflowMessages, MessageList windowMessages) {
+  /** Must precede {@link #acceptSample}. */
+  void sumPackets(MessageList sflowMessages, MessageList windowMessages) {
     samplePackets.clear();
     recordPackets.clear();
     for (int index = 0; index < sflowMessages.size(); index++) {
       int exporter = sflowMessages.getExporterSwitch(index);
       if (exporter != Topology.NONE
           && sflowMessages.getMessage(index, message).getRecordCount() > 0) {
-        samplePackets.addTo(exporter, estimatePackets(exporter));
+        samplingSwitches.set(exporter);
+        addPackets(exporter, samplePackets);
       }
     }
     for (int index = 0; !samplePackets.isEmpty() && index < windowMessages.size(); index++) {
       int exporter = windowMessages.getExporterSwitch(index);
-      if (samplePackets.containsKey(exporter)
-          && !hasRedundantSamples(exporter)
+      if (exporter != Topology.NONE
+          && samplingSwitches.get(exporter)
           && windowMessages.getMessage(index, message).getProtocol() != ExportProtocol.SFLOW5) {
-        recordPackets.addTo(exporter, estimatePackets(exporter));
+        addPackets(exporter, recordPackets);
       }
     }
   }
 
-  private boolean hasRedundantSamples(int exporter) {
-    if (!samplePackets.containsKey(exporter)) {
-      return false;
+  /** Returns whether a sample counts, and tallies it otherwise. */
+  boolean acceptSample(int exporter, RecordColumns samples, int row) {
+    int key = getKey(exporter, samples, row);
+    boolean isRedundant =
+        layout.testPacketSampling(exporter) != 0
+            ? recordPackets.get(key) > MIN_PACKET_SHARE * samplePackets.get(key)
+            : recordPackets.get(key) > 0
+                || corrections.get(exporter).hasFlag(ExporterCorrection.HAS_REDUNDANT_SAMPLES);
+    if (isRedundant) {
+      tally.getExporterRow(exporter)[ExporterCounts.REDUNDANT_SAMPLES]++;
     }
-    return layout.testPacketSampling(exporter) != 0
-        ? recordPackets.get(exporter) > MIN_PACKET_SHARE * samplePackets.get(exporter)
-        : recordPackets.get(exporter) > 0
-            || corrections.get(exporter).hasFlag(ExporterCorrection.HAS_REDUNDANT_SAMPLES);
+    return !isRedundant;
   }
 
-  /** Returns the packets that {@link #message} stands for, at least one for each record. */
-  private double estimatePackets(int exporter) {
+  /** Adds the packets that {@link #message} stands for, at least one for each record. */
+  private void addPackets(int exporter, Int2DoubleOpenHashMap packets) {
     columns.clear();
     message.appendRecords(columns);
-    double packets = 0;
     for (int row = 0; row < columns.size; row++) {
       int interval = layout.resolveSamplingInterval(exporter, columns.samplingInterval[row]);
-      packets += Math.max(1, (double) columns.packets[row] * interval);
+      packets.addTo(
+          getKey(exporter, columns, row), Math.max(1, (double) columns.packets[row] * interval));
     }
-    return packets;
+  }
+
+  /** Under packet sampling each export may cover other ports, so each attached sender has a key. */
+  private int getKey(int exporter, RecordColumns records, int row) {
+    int sender =
+        layout.testPacketSampling(exporter) != 0
+            ? topology.findHost(records.sourceHigh[row], records.sourceLow[row])
+            : Topology.NONE;
+    return sender != Topology.NONE && topology.getAttachedSwitch(sender) == exporter
+        ? sender
+        : exporter;
   }
 }

@@ -19,6 +19,7 @@ public final class SampleJoiner {
   private static final int RECORDS_PER_MESSAGE = 32;
 
   private final MessageList messages;
+  private final SamplePredicate predicate;
   private final ObjIntConsumer<FlowMessage> consumer;
   private final FlowMessage message = new FlowMessage();
   private final FlowMessageWriter writer = new FlowMessageWriter();
@@ -26,6 +27,11 @@ public final class SampleJoiner {
   private final Map<FlowId, FlowRecord> flows = new LinkedHashMap<>();
 
   private long latestExportTimeMs;
+
+  /** Selects the samples that count. */
+  public interface SamplePredicate {
+    boolean acceptSample(int exporter, RecordColumns samples, int row);
+  }
 
   private record FlowId(
       long sourceHigh,
@@ -38,8 +44,10 @@ public final class SampleJoiner {
       int samplingInterval,
       int egressFlag) {}
 
-  private SampleJoiner(MessageList messages, ObjIntConsumer<FlowMessage> consumer) {
+  private SampleJoiner(
+      MessageList messages, SamplePredicate predicate, ObjIntConsumer<FlowMessage> consumer) {
     this.messages = messages;
+    this.predicate = predicate;
     this.consumer = consumer;
   }
 
@@ -48,8 +56,9 @@ public final class SampleJoiner {
    *
    * @param messages sFlow messages, by exporter and in sequence order
    */
-  public static void joinSamples(MessageList messages, ObjIntConsumer<FlowMessage> consumer) {
-    new SampleJoiner(messages, consumer).joinExporters();
+  public static void joinSamples(
+      MessageList messages, SamplePredicate predicate, ObjIntConsumer<FlowMessage> consumer) {
+    new SampleJoiner(messages, predicate, consumer).joinExporters();
   }
 
   private void joinExporters() {
@@ -62,17 +71,20 @@ public final class SampleJoiner {
         continue;
       }
       latestExportTimeMs = Math.max(latestExportTimeMs, message.getExportTimeMs());
-      addSamples();
+      addSamples(exporter);
       if (index + 1 == messages.size() || messages.getExporterSwitch(index + 1) != exporter) {
         writeFlows(exporter);
       }
     }
   }
 
-  private void addSamples() {
+  private void addSamples(int exporter) {
     columns.clear();
     message.appendRecords(columns);
     for (int row = 0; row < columns.size; row++) {
+      if (!predicate.acceptSample(exporter, columns, row)) {
+        continue;
+      }
       FlowId id =
           new FlowId(
               columns.sourceHigh[row],

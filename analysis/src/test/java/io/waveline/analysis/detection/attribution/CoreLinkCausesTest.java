@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.attribution.causes.Congestion;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.analysis.detection.attribution.causes.WideService;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CoreLinkCausesTest {
   private final TestLink link = createCoreLink();
+
+  @Test
+  @ExpectedFailure(bug = "faults-on-some-ports", message = "is a link fault")
+  void findsLatencyOnOnePortOfOneLink() {
+    link.impairFlows(flow -> flow.port == TestLink.PORTS[0], flow -> flow.addLatency(4));
+    assertThat(link.attributeCause().isLinkFault()).as("is a link fault").isTrue();
+  }
 
   @Test
   void attributesAKnownDelayInOneDirectionToCollidingFlows() {
