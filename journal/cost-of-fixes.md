@@ -7,6 +7,12 @@
 | `small` | 9.5 (8.6 to 9.8) | 11.1 (10.9 to 11.2) |
 | `tiny` for 500 s at 10 records a host and second, with 36 host links that lose 10% for 60 s each | 10.5 (10.5 to 10.6) | 16.2 (15.6 to 16.2) |
 
-Stack samples with many faults are mostly in attribution's `HarmSearch` and `FlowModel`. The increase is not divided among the fixes. A cluster's throughput has not been measured again.
+## With many faults
 
-W74's second reproduction needs 110 alarm events published within 20 s. On a loaded machine this build is too slow for that, so it stops before its check.
+The reviews of open alarms ([W63](w63-alarm-review.md)) were the whole increase: 1,056 of 2,482 stack samples, where d35e9d7 had 1,384 in all. Each ran a whole attribution.
+A review now begins with the likelihood of the alarm's own harm, and attributes only if some port's absence would refute it. No alarm is reviewed in its first minute.
+
+The second dataset then took 9.7 s (9.2 to 10.1), against 9.4 s (8.9 to 9.6) for d35e9d7, with 9% more CPU time. Neither `small` nor a cluster's throughput has been measured again.
+A cache of likelihoods between the causes' searches had 6% hits, and was dropped.
+
+W74's second reproduction needs 110 alarm events published within 20 s, and passes on four cores. It has little margin: while other work loaded the machine, d35e9d7 itself took 19.99 s.
