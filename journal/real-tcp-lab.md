@@ -61,7 +61,7 @@ results were first read at that commit. The three earlier runs now have none eit
 
 On a dataset from another lab, a reduced rate behind 16 opaque links adds only about 4% of mildly slow flows. A second burst of them restarted the wait for unexported load, which then ended in a
 pause. Judging the link in that pause named both such faults when it was tried, and changed nothing in 30 paired runs with 1,971 events. At b9e25a8 one of
-them, `a11-s3`, is missed again; the cause was not examined.
+them, `a11-s3`, was missed again, for [another reason](opaque-healthy-rates.md).
 
 ## Design
 

@@ -1,0 +1,37 @@
+# W68: bulk copies in shallow queues of core links (half fixed)
+
+**Found** by the suite `operations`: 11 false alarms in 472 copies that sampling may miss.
+
+**Cause.** `CollidingFlows` needed a known delay of 0.15 ms. A buffer of 1 MB adds 0.08 ms at 100 Gbit/s, so the copy showed only a ceiling, which nothing but a fault explained.
+
+**Fix.** A congested link without a measurable delay teaches that queues are shallow. A mild harm in one direction of a core link then waits for 600 flows or 30 s. It gets an advisory
+if it delays ACKs, or if it shows no loss and its ceiling is the share of so few flows that sampling can miss them. A varying delay beside loss no longer counts as a known queue; it had turned 5% loss into an advisory.
+
+## Measured
+
+Paired with fdae93c on 20 seeds from 9,450,000 of four dense scenarios of 144 to 288 hosts, before the rule on varying delays. Half have buffers of 0.2 to 8 MB.
+
+| | Before | After |
+| --- | --- | --- |
+| False alarms in the runs with 640 copies | 78 | 38 |
+| Of 282 faults of core links inside the promise, mostly mild and one-way: an alarm | 240 | 235 |
+| Only an advisory | 14 | 19 |
+| Nothing | 28 | 28 |
+| Mean time to an alarm | 22.1 s | 23.9 s |
+
+Of the five, one is that loss of 5%, one is a set of [mistraced uplinks](mistraced-uplinks.md), and three are reduced rates below saturation. Their fits are those of copies:
+
+| Event | Fitted delay | Ceiling | Timeouts |
+| --- | --- | --- | --- |
+| 14% of the rate | 0.14 ms | 2.7 ms/MB | None |
+| 2% of the rate | 0.18 ms | 4.9 ms/MB | None |
+| A copy of 14 flows | 0.14 ms | 4.9 ms/MB | None |
+| A copy of 63 flows | 0.22 ms | 2.7 ms/MB | None |
+
+## Failed
+
+- **Without a bound on the copy's flows, and with any delay of ACKs**, 10 of 84 alarms became advisories, among them 1.7% loss. Loss on a link without small flows shows only a low ceiling.
+- **Telling a copy's loss from a fault's.** Most remaining false alarms are copies that lose 0.1 to 0.5%. On 40 such episodes and 31 of loss, the evidence against a fit without loss was 0 to 44 nats for copies,
+  and 1 to 24 for faults up to 0.5%. The evidence for a delay overlapped too: even the healthy direction fits 0.03 to 0.1 ms. An advisory for both would end the alarms for one-way loss up to about 1%.
+
+**Tests.** `ShallowQueueTest`. Its `raisesNoAlarmForABulkCopyThatLosesPackets` is the expected failure `lossy-core-copy`.
