@@ -8,7 +8,10 @@ The search for an unused index started at the member id modulo 250.
 
 ## Fix
 
-It starts at the member's rank among the holders. It advances by 31, so that a used index does not lead to that of the next rank.
+The start also depends on the quotient, and a member skips the indexes of the possible holders with lower ids. Starting at the rank among the holders was tried first.
+An independent model testing that fix lost records: a removal shifts the ranks, so a repair took the index of a stopped holder.
+
+Two ids can still have the same start, such as 39 and 250. The index of the higher one then depends on the members, and can equal that of a stopped holder after further changes of them.
 
 ## Cost
 
@@ -16,4 +19,4 @@ None. Equal fragments from earlier builds expire with the retention.
 
 ## Test
 
-`CopyRecoveryTest.repairsDifferentFragmentsOnMembersWhoseIdsDifferByAThousand`.
+`CopyRecoveryTest.repairsDifferentFragmentsOnMembersWhoseIdsDifferByAThousand` and `FragmentReaderTest`.

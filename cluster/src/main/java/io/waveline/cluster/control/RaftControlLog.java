@@ -342,7 +342,8 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private void handleRaftMessage(Envelope envelope, RaftMessage message) {
     int senderId = NodeId.getMemberId(message.getSender());
     if (!fence.filterMessage(message, envelope)
-        || (RaftTransport.isRequest(message) && !reachability.filterRequest(senderId))) {
+        || (RaftTransport.isRequest(message)
+            && !reachability.filterRequest(senderId, envelope.stamp().timeMs()))) {
       return;
     }
     copies.requestPass(envelope.requestedPassIndex());

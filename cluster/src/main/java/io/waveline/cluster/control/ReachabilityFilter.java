@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Drops the Raft requests of a peer to which this node cannot connect. Responses use the peer's own
  * connection, so such a leader would keep its majority, but receive no proposal or report.
+ *
+ * <p>It may also be the only possible leader, so its requests are dropped only for the time of an
+ * election: at first, and then periodically.
  */
 final class ReachabilityFilter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReachabilityFilter.class);
@@ -21,6 +24,8 @@ final class ReachabilityFilter {
   private static final int MAX_FAILED_PROBES = 2;
 
   private static final long PROBE_REQUEST_PERIOD_MS = 10_000;
+  private static final long REJECTION_DURATION_MS = 15_000;
+  private static final long REJECTION_PERIOD_MS = 300_000;
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
@@ -28,6 +33,7 @@ final class ReachabilityFilter {
   /** Has an entry for each peer that must be probed. */
   private final Map<Integer, Integer> failedProbeCounts = new HashMap<>();
 
+  private final Map<Integer, Long> rejectionStartTimesMs = new HashMap<>();
   private final BitSet activeProbeIds = new BitSet();
   private long nextProbeRequestMs = Long.MIN_VALUE;
 
@@ -36,8 +42,11 @@ final class ReachabilityFilter {
     this.messenger = messenger;
   }
 
-  /** Returns whether Raft may handle a request from {@code peerId}. */
-  boolean filterRequest(int peerId) {
+  /**
+   * Returns whether Raft may handle a request from {@code peerId}. The periods follow {@code
+   * peerTimeMs}, the peer's clock, so that they coincide on all its followers.
+   */
+  boolean filterRequest(int peerId, long peerTimeMs) {
     if (messenger.hasFailedConnection(peerId)) {
       scheduleProbe(peerId);
     }
@@ -49,7 +58,14 @@ final class ReachabilityFilter {
       activeProbeIds.set(peerId);
       messenger.probeConnection(peerId, succeeded -> recordProbe(peerId, succeeded));
     }
-    return failedCount < MAX_FAILED_PROBES;
+    if (failedCount < MAX_FAILED_PROBES) {
+      return true;
+    }
+    long nowMs = loop.getMonotonicMs();
+    long durationMs = messenger.scaleTimeout(REJECTION_DURATION_MS);
+    long periodMs = messenger.scaleTimeout(REJECTION_PERIOD_MS);
+    long elapsedMs = nowMs - rejectionStartTimesMs.computeIfAbsent(peerId, _ -> nowMs);
+    return (elapsedMs < periodMs ? elapsedMs : Math.floorMod(peerTimeMs, periodMs)) >= durationMs;
   }
 
   /** Makes the next request from {@code peerId} start a probe. */
@@ -72,12 +88,13 @@ final class ReachabilityFilter {
     activeProbeIds.clear(peerId);
     if (succeeded) {
       failedProbeCounts.remove(peerId);
+      rejectionStartTimesMs.remove(peerId);
       return;
     }
     messenger.sendReply(peerId, Channel.CONTROL, new byte[] {MessageType.PROBE_FAILURE});
     if (failedProbeCounts.merge(peerId, 1, Integer::sum) == MAX_FAILED_PROBES) {
       LOGGER.warn(
-          "node {} sends requests, but its peer port is unreachable; node {} does not accept it as leader until that changes",
+          "node {} sends requests, but its peer port is unreachable; node {} tries to elect another leader",
           peerId,
           messenger.getLocalId());
     }

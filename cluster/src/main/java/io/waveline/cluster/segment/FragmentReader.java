@@ -4,15 +4,18 @@ import io.waveline.cluster.blob.ErasureCode;
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Reads the fragments of one segment from all members that may hold one, and decodes it. */
 final class FragmentReader {
-  /** Exceeds the rank of a holder, and is coprime to the number of spare indexes. */
-  private static final int INDEX_STRIDE = 31;
+  /** Skips the indexes of neighbouring ids, and is coprime to the number of spare indexes. */
+  private static final int INDEX_STRIDE = 39;
 
   private final EventLoop loop;
   private final SegmentId id;
@@ -35,14 +38,25 @@ final class FragmentReader {
   }
 
   /**
-   * Returns an index that no source had. Each {@code holderRank} has its own sequence of
-   * candidates, since others may repair at the same time.
+   * Returns an index that no source had. Others of {@code holderIds} may repair at the same time or
+   * be down, so each id has its own index, and of two with the same one the lower id keeps it.
    */
-  int selectUnusedIndex(int holderRank) {
+  int selectUnusedIndex(int memberId, List<Integer> holderIds) {
+    Set<Integer> usedIndexes = new HashSet<>();
+    holderIds.stream()
+        .filter(holderId -> holderId < memberId)
+        .sorted()
+        .forEachOrdered(holderId -> usedIndexes.add(findIndex(holderId, usedIndexes)));
+    usedIndexes.addAll(contentByIndex.keySet());
+    return findIndex(memberId, usedIndexes);
+  }
+
+  private static int findIndex(int memberId, Set<Integer> usedIndexes) {
     int spareCount = ErasureCode.MAX_FRAGMENT_COUNT - SegmentFragment.HOLDER_COUNT;
-    return IntStream.range(0, spareCount)
-        .map(step -> SegmentFragment.HOLDER_COUNT + (holderRank + step * INDEX_STRIDE) % spareCount)
-        .filter(index -> !contentByIndex.containsKey(index))
+    int firstStep = memberId / spareCount;
+    return IntStream.range(firstStep, firstStep + spareCount)
+        .map(step -> SegmentFragment.HOLDER_COUNT + (memberId + step * INDEX_STRIDE) % spareCount)
+        .filter(index -> !usedIndexes.contains(index))
         .findFirst()
         .orElseThrow();
   }

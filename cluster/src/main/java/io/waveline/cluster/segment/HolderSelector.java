@@ -103,14 +103,9 @@ final class HolderSelector {
     return getRing().selectHolders(originId, isEligible, limit);
   }
 
-  /**
-   * Returns this node's position among all members, live or not, in the origin's order of holders.
-   */
-  int getLocalRank(int originId) {
-    return Math.max(
-        0,
-        selectHolders(originId, _ -> true, Integer.MAX_VALUE)
-            .indexOf(membership.getLocalMember().id()));
+  /** Returns the members, live or not, that may hold a fragment from {@code originId}. */
+  List<Integer> listFragmentCandidates(int originId) {
+    return selectHolders(originId, _ -> true, 4 * SegmentFragment.HOLDER_COUNT);
   }
 
   List<Integer> listAliveNeighbours() {

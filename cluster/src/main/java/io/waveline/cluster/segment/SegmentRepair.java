@@ -167,7 +167,8 @@ final class SegmentRepair {
         segment ->
             SegmentFragment.encodeFragments(
                     List.of(segment),
-                    reader.selectUnusedIndex(selector.getLocalRank(id.originId())))
+                    reader.selectUnusedIndex(
+                        localId, selector.listFragmentCandidates(id.originId())))
                 .getFirst()
                 .parts();
     SegmentId repairedId = selector.selectRepairedId(id);

@@ -30,6 +30,18 @@ class InboundFirewallTest {
     assertThat(cluster.getAnalyzer(0).getControlLog().getTerm()).isEqualTo(term);
   }
 
+  @Test
+  void keepsALeaderThatAcceptsNoConnectionsIfNoOtherCanBeElected() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    cluster.getMachine(2).kill();
+    cluster.simulation.getNetwork().blockInboundConnections(PipelineCluster.getHost(0));
+    cluster.simulation.getNetwork().resetConnections(PipelineCluster.getHost(0));
+
+    cluster.simulation.runFor(45_000);
+
+    assertThat(cluster.listRunningIds()).allMatch(id -> cluster.getAnalyzer(id).isReady());
+  }
+
   private static void publishWithBlockedNode(PipelineCluster cluster, int id) {
     TestSender sender = cluster.startSender();
     sender.sendWindows(0, 2);
