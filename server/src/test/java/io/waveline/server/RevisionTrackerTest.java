@@ -2,6 +2,7 @@ package io.waveline.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class RevisionTrackerTest {
@@ -33,5 +34,16 @@ class RevisionTrackerTest {
 
     assertThat(tracker.getRevisionAt(99)).isEqualTo(1);
     assertThat(tracker.getRevisionAt(101)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W23", message = "revision after a short pause")
+  void datesARequestBeforeAPauseOfLessThanTwoSeconds() {
+    tracker.recordSample(2, 100 * NS_PER_MS);
+    tracker.recordSample(3, 1_300 * NS_PER_MS);
+
+    assertThat(tracker.getRevisionAt(1_310 * NS_PER_MS))
+        .as("revision after a short pause")
+        .isEqualTo(2);
   }
 }
