@@ -15,4 +15,4 @@ A review now begins with the likelihood of the alarm's own harm, and attributes 
 The second dataset then took 9.7 s (9.2 to 10.1), against 9.4 s (8.9 to 9.6) for d35e9d7, with 9% more CPU time. Neither `small` nor a cluster's throughput has been measured again.
 A cache of likelihoods between the causes' searches had 6% hits, and was dropped.
 
-W74's second reproduction needs 110 alarm events published within 20 s, and passes on four cores. It has little margin: while other work loaded the machine, d35e9d7 itself took 19.99 s.
+W74's second reproduction needs 110 alarm events published within 20 s. On four cores of a loaded machine, its control took 18.1 and 19.5 s for that, and with d35e9d7 18.7 and 20.1 s in alternating runs. Either can therefore still stop before the check.
