@@ -50,10 +50,10 @@ before its end. d35e9d7 had 2 false alarms in its 1,296 events, both from bulk c
 
 ## Open
 
+[Host links](w68-host-links.md) has the later work on pauses, incasts, filters and policers.
+
 | Cause | What the recorded episodes show | Next step |
 | --- | --- | --- |
-| Repeated pauses of a host | They fit flapping by 95 to 293 nats. The simulator silences the host, much as for a dead link | The expected failure `BlockingCausesTest.raisesNoAlarmForRepeatedPausesOfTheHost` has the records of the test of flapping. An advisory for both would end all alarms for flapping host links. The retries of the host's own connections are unused |
-| An idle timeout near 1 s or above 4 s, in an overlay | It fits flapping: a retransmitted SYN takes exactly 1 s, and longer records are censored | An exact wait would also fit lost SYNs; not tried |
 | Bulk copies on core links | The queue's delay was not yet known, or below 0.15 ms, or the fit took both directions with a share of 75% | [Half of them are gone](shallow-core-queues.md) |
 | A bulk copy on a host link, by waiting | Waiting gave 5 of the 11 nats, and the prior against a large window 6. That prior ignores the buffer's size, although a window is about the buffer over the number of flows | In six further cases, waiting won after 21 to 40 s, and the queue became known or showed a ceiling within 45 to 90 s. Their own evidence, 2.8 to 6.2 nats, is within that of 25 latency faults, 1.0 to 10.4. Without both, most latency on host links is an advisory; see [W66](w66-latency-near-queue-delay.md) |
 | An incast with 8% loss and timeouts of 26 ms | Its sampled load was 26%, and the queue's fit jumped by 18 nats between two windows | The rival's search is unstable beside `TIMEOUT_CEILING` |
