@@ -27,6 +27,8 @@ No run has port counters. A fault counts if it got an alarm within 120 s, whethe
 | 125 pausing hosts and 125 flapping links | From 61 to 2 | From 83 to 72; the median time from 27 to 37.5 s |
 | 400 incasts with large blocks and 1 to 10% loss | From 1 to 1 | |
 | 385 filters, restarts and policers, on hosts with one main port | From 12 to 14, all policers | Partial blackholes from 21 to 18 of 30, flapping from 11 to 9 of 22, loss 13 of 38 in both |
+| 385 such events in an overlay | Filters and idle timeouts from 12 to 0, policers from 18 to 19 | From 40 to 42 of 90; the median time of flapping from 25 to 45 s |
+| 140 operations beside faults of host links | 0 in both | Flapping from 37 to 33 of 56, other faults from 104 to 106 of 184 |
 
 | Calibration seeds, with earlier forms of the fixes | False alarms | Faults with an alarm |
 | --- | --- | --- |
@@ -51,6 +53,7 @@ with an advisory is attributed in every window. The runs with one main port took
 | A policer that drops packets of most of a host's flows | Its records are those of loss. The other ports supported the fault by a median of 15 nats under policers, and 16 under faults. `BlockingCausesTest.raisesNoAlarmForAPolicerOnAllFlowsOfTheHost` is expected to fail |
 | Bulk copies whose latency wins by waiting | 7 in 141, in runs that had no incast to teach the queue's size. Nothing was changed |
 | Pauses of 20 s with gaps of 1 s, in an overlay | Unjoined late answers probably pass for retransmissions |
+| An incast with 3% loss and timeouts of 26 ms | It alarmed before and after, on a fresh seed, and was not examined. Its blocks are too fast for `IncastCollapse` |
 | A burst incast on a link that is usually 40% full | The load did not rise, and arrivals rose by only 39% |
 | A host that is twice as slow | A window limit fits better than the factor, in 2 of 239 events. An allowance of 0.05 nats a flow removed both in replay; it has no test and is not in |
 | A lossy receive queue; a shaper in both directions | One alarm each, in 125 and 115 events |
