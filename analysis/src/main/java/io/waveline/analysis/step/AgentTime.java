@@ -21,6 +21,11 @@ record AgentTime(long captureMs, long uptimeMs) {
     return uptimeMs != 0;
   }
 
+  /** Returns the time of the agent's boot, which is too late by the delay of the capture. */
+  long getBootMs() {
+    return captureMs - uptimeMs;
+  }
+
   /** Returns the signed difference of the uptimes, or 0 if one is unknown. */
   int measureUptimeSince(AgentTime other) {
     return isKnown() && other.isKnown() ? (int) (uptimeMs - other.uptimeMs) : 0;
@@ -37,7 +42,7 @@ record AgentTime(long captureMs, long uptimeMs) {
   boolean isBootedAfter(AgentTime earlier) {
     return isKnown()
         && earlier.uptimeMs >= MIN_UPTIME_BEFORE_REBOOT_MS
-        && captureMs - uptimeMs >= earlier.captureMs - CAPTURE_TOLERANCE_MS;
+        && getBootMs() >= earlier.captureMs - CAPTURE_TOLERANCE_MS;
   }
 
   void writeTo(BinaryWriter writer, AgentTime base) {

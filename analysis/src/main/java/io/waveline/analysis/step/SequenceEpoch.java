@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The counted datagrams of an sFlow stream between two restarts of its numbering: all their
@@ -56,6 +57,13 @@ final class SequenceEpoch {
     return Collections.binarySearch(
             fingerprints, datagram, Comparator.comparingLong(Fingerprint::sequence))
         >= 0;
+  }
+
+  /** Returns the first retained fingerprint that is not less than {@code datagram}. */
+  Optional<Fingerprint> findNextFingerprint(Fingerprint datagram) {
+    int result = Collections.binarySearch(fingerprints, datagram);
+    int index = result < 0 ? -result - 1 : result;
+    return index < fingerprints.size() ? Optional.of(fingerprints.get(index)) : Optional.empty();
   }
 
   long measureDistance(long sequence) {

@@ -9,8 +9,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The epochs of one sFlow sub-agent, which tell its new datagrams from copies of counted ones. */
 final class SflowStream {
@@ -77,13 +79,13 @@ final class SflowStream {
         reusedSequences.add(datagram.getSequence());
       }
     }
-    boolean hasLateCopy = datagrams.stream().anyMatch(epoch::isLateCopy);
+    Predicate<SflowDatagram> followsReboot = createRebootPredicate(epoch, datagrams);
     return datagram -> {
       long sequence = datagram.getSequence();
       if (!epoch.sequences.contains(sequence)
           || epoch.canCompare(datagram.fingerprint())
           || datagram.time().isInSameBootAfter(epoch.getLatestTime())
-          || (!hasLateCopy && epoch.precedesBootOf(datagram))) {
+          || followsReboot.test(datagram)) {
         return false;
       }
       // Otherwise the nearest number of known origin decides.
@@ -92,6 +94,37 @@ final class SflowStream {
           && measureDistance(sequence, copiedSequences)
               <= measureDistance(sequence, reusedSequences);
     };
+  }
+
+  /**
+   * Selects those of {@code datagrams} whose times show a reboot after {@code epoch}, unless the
+   * others contradict it. A delayed copy from the first seconds of the epoch has such times too.
+   */
+  private static Predicate<SflowDatagram> createRebootPredicate(
+      SequenceEpoch epoch, List<SflowDatagram> datagrams) {
+    List<SflowDatagram> candidates = datagrams.stream().filter(epoch::precedesBootOf).toList();
+    if (candidates.isEmpty() || candidates.stream().anyMatch(epoch::isLateCopy)) {
+      return _ -> false;
+    }
+    if (candidates.stream().anyMatch(datagram -> epoch.canCompare(datagram.fingerprint()))) {
+      return epoch::precedesBootOf;
+    }
+    long continuedUntilMs =
+        datagrams.stream()
+            .map(SflowDatagram::time)
+            .filter(time -> time.isInSameBootAfter(epoch.getLatestTime()))
+            .mapToLong(AgentTime::captureMs)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    Set<Fingerprint> fingerprints =
+        datagrams.stream().map(SflowDatagram::fingerprint).collect(Collectors.toSet());
+    return datagram ->
+        epoch.precedesBootOf(datagram)
+            && datagram.time().getBootMs() >= continuedUntilMs
+            && epoch
+                .findNextFingerprint(datagram.fingerprint())
+                .filter(fingerprints::contains)
+                .isEmpty();
   }
 
   /** A successor that passed the epoch's head during an outage has become part of the epoch. */

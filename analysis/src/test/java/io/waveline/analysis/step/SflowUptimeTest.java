@@ -6,6 +6,7 @@ import io.waveline.analysis.step.SflowStream.Novelty;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Uses messages with uptime, and the smallest number of recent fingerprints. */
@@ -49,6 +51,31 @@ class SflowUptimeTest {
     Numbering numbering = new Numbering(0, 0, 200);
     captureDatagrams(numbering, 1, 3_000, 0);
     captureDatagrams(numbering, 1, 3_000, 3_600_000);
+
+    assertEachCountsOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, 310, 76000", "5000, 1000, 76000", "3700, 1000, 75000"})
+  void countsNoCopyFromARelayThatPausedJustAfterTheBoot(
+      int lastSequence, int lastCopiedSequence, long resumeMs) {
+    captureWithPausedPartner(lastSequence, lastCopiedSequence, resumeMs);
+
+    assertEachCountsOnce();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W5", message = "misclassified datagrams")
+  void countsNoIsolatedCopyFromTheBootOfAnAgentThatIsNowSilent() {
+    captureWithPausedPartner(3_700, 310, 75_000);
+
+    assertEachCountsOnce();
+  }
+
+  @Test
+  void countsARebootedAgentWhoseRelayHasASlowClock() {
+    captureDatagrams(new Numbering(0, 0, 20), 1, 3_700, 0);
+    captureDatagrams(new Numbering(74_500, 0, 20), 1, 1_000, -4_000);
 
     assertEachCountsOnce();
   }
@@ -94,6 +121,15 @@ class SflowUptimeTest {
         .containsExactly(Novelty.COPY);
   }
 
+  /** The copies start at number 290, and the next retained fingerprint is that of 320. */
+  private void captureWithPausedPartner(int lastSequence, int lastCopiedSequence, long resumeMs) {
+    Numbering numbering = new Numbering(0, 0, 20);
+    captureDatagrams(numbering, 1, lastSequence, 0);
+    for (int sequence = 290; sequence <= lastCopiedSequence; sequence++) {
+      captureDatagrams(numbering, sequence, sequence, resumeMs - numbering.intervalMs() * sequence);
+    }
+  }
+
   private void captureDatagrams(
       Numbering numbering, int firstSequence, int lastSequence, long delayMs) {
     for (int sequence = firstSequence; sequence <= lastSequence; sequence++) {
@@ -133,6 +169,6 @@ class SflowUptimeTest {
       stream.writeTo(writer);
       stream = SflowStream.readFrom(new BinaryReader(writer.toByteArray()));
     }
-    assertThat(misclassified).isEmpty();
+    assertThat(misclassified).as("misclassified datagrams").isEmpty();
   }
 }
