@@ -12,7 +12,7 @@ Link events were allowed no disorder, unlike route lines.
 
 ## Fix
 
-They may be 10 s out of order too. Such an event is dated 1 ms after the previous one. Sorting was rejected: whether an event can still be sorted in depends on
+They may be 10 s out of order too. Such an event is dated 1 ms after the newest one. Sorting was rejected: whether an event can still be sorted in depends on
 when it arrives, so a restart would state other routes for the same times.
 
 ## Cost

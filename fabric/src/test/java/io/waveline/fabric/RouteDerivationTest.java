@@ -166,6 +166,18 @@ final class RouteDerivationTest {
   }
 
   @Test
+  void eventsOutOfOrderDoNotPostponeLaterOnes() throws IOException {
+    feed.convertEvents(
+        openEvents(
+            (DOWN_EVENT + DOWN_EVENT.replace("5000", "4999")).repeat(1_000)
+                + DOWN_EVENT.replace("5000", "5002").replace("t1", "t2")));
+
+    assertThat(openFeed(output.toString(UTF_8)).readThrough(9_000).getUpdates())
+        .extracting(RouteUpdate::timeMs)
+        .containsOnly(0L, 5_000L, 5_002L);
+  }
+
+  @Test
   void refusesUnknownLinkAndState() {
     assertThatThrownBy(() -> feed.convertEvents(openEvents(DOWN_EVENT.replace("s2", "s3"))))
         .hasMessage("events:1: unknown link 't1-s3'");

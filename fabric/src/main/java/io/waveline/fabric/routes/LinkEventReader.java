@@ -18,6 +18,7 @@ public final class LinkEventReader implements Closeable {
   private final TimedJsonLines lines;
   private final Topology topology;
   private final Map<Integer, LinkEvent> latestByLink = new HashMap<>();
+  private long newestTimeMs;
   private long previousTimeMs;
   private @Nullable String linkId;
   private @Nullable String state;
@@ -28,8 +29,8 @@ public final class LinkEventReader implements Closeable {
   }
 
   /**
-   * Returns null at the end of the input. An event that is older than the previous one is dated 1
-   * ms after it, and does not change the state that a newer event gave its link.
+   * Returns null at the end of the input. An event that is older than an earlier one is dated 1 ms
+   * after the newest, and does not change the state that a newer event gave its link.
    */
   public @Nullable LinkEvent readEvent() throws IOException {
     linkId = null;
@@ -75,7 +76,9 @@ public final class LinkEventReader implements Closeable {
             link,
             new LinkEvent(lines.getStatedTimeMs(), link, isUp),
             (known, added) -> known.timeMs() > added.timeMs() ? known : added);
-    previousTimeMs = lines.getTimeMs() < previousTimeMs ? previousTimeMs + 1 : lines.getTimeMs();
+    long timeMs = lines.getTimeMs();
+    newestTimeMs = Math.max(newestTimeMs, timeMs);
+    previousTimeMs = Math.max(previousTimeMs, timeMs < newestTimeMs ? newestTimeMs + 1 : timeMs);
     return new LinkEvent(previousTimeMs, link, latest.isUp());
   }
 }
