@@ -21,7 +21,7 @@ group, and leave the prefixes of the state in between: W35 again. `IntermediateR
 event by event while the feed is idle, and restates every route that changed.
 
 The burst now gives 50,672 lines, and watermarks at most 2.6 s apart. After a restart the idle pass took 70 s and wrote 4 million lines in one
-batch, with watermarks at most 4.3 s apart.
+batch, with watermarks at most 4.3 s apart. restart-after-switch-outage.md has since bounded that pass.
 
 Rejected:
 

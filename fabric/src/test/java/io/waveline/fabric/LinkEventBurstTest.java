@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.Test;
 final class LinkEventBurstTest {
   private static final int RACK_COUNT = 64;
   private static final int EVENT_COUNT = 16;
+  private static final int LARGE_RACK_COUNT = 2_048;
+  private static final int LARGE_EVENT_COUNT = 160;
   private static final long START_MS = 5_000;
 
   @Test
@@ -35,20 +38,38 @@ final class LinkEventBurstTest {
 
   @Test
   void restartWithdrawsThePrefixesOfARunThatEndedWithinTheBurst() throws Exception {
-    Topology topology = createTopology(25_000);
+    assertRestartRestoresTables(createTopology(25_000), EVENT_COUNT);
+  }
+
+  @Test
+  void restartAfterALargeBurstWritesABoundedNumberOfLines() throws Exception {
+    Topology topology = createTopology(25_000, LARGE_RACK_COUNT);
+
+    assertThat(deriveFeed(topology, LARGE_EVENT_COUNT, 8_000).getUpdateCount()).isLessThan(250_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "split-large-burst", message = "tables after the restart")
+  void restartWithdrawsThePrefixesOfARunThatEndedWithinALargeBurst() throws Exception {
+    assertRestartRestoresTables(createTopology(25_000, LARGE_RACK_COUNT), LARGE_EVENT_COUNT);
+  }
+
+  private static void assertRestartRestoresTables(Topology topology, int eventCount)
+      throws Exception {
     RoutingHistory history = new RoutingHistory();
     history.apply(deriveFeed(topology, 7, 0));
 
-    history.apply(deriveFeed(topology, EVENT_COUNT, 8_000));
+    history.apply(deriveFeed(topology, eventCount, 8_000));
 
     history.advanceWatermark(9_000);
     ShortestPathRoutes routes = new ShortestPathRoutes(topology);
-    for (int rack = 0; rack < EVENT_COUNT; rack++) {
+    for (int rack = 0; rack < eventCount; rack++) {
       routes.setLinkState(topology.findLink(rack + "-0"), false);
     }
     RoutingHistory expected = new RoutingHistory();
     expected.apply(RouteBatch.of(routes.deriveUpdates(0), 0));
     assertThat(history.getView(topology, 9_000, 9_000).getDigest())
+        .as("tables after the restart")
         .isEqualTo(expected.getView(topology, 0, 0).getDigest());
   }
 
@@ -80,20 +101,24 @@ final class LinkEventBurstTest {
         .readRequest(_ -> {});
   }
 
-  /** The switches after the racks and two spines have no links. */
   private static Topology createTopology(int switchCount) {
+    return createTopology(switchCount, RACK_COUNT);
+  }
+
+  /** The switches after the racks and two spines have no links. */
+  private static Topology createTopology(int switchCount, int rackCount) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int index = 0; index < switchCount; index++) {
       builder.addDevice(
           new Device("s" + index, "switch", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
     }
-    for (int rack = 0; rack < RACK_COUNT; rack++) {
+    for (int rack = 0; rack < rackCount; rack++) {
       builder
           .addDevice(Device.ofHost("h" + rack, "", IpAddress.ofIpv4(0x0a00_0001 + (rack << 8))))
           .addLink(new Link("edge" + rack, "h" + rack, 1, "s" + rack, 9, 25));
       for (int spine = 0; spine < 2; spine++) {
         builder.addLink(
-            new Link(rack + "-" + spine, "s" + rack, spine, "s" + (RACK_COUNT + spine), rack, 100));
+            new Link(rack + "-" + spine, "s" + rack, spine, "s" + (rackCount + spine), rack, 100));
       }
     }
     return builder.build();

@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
  * nor those after it have. That takes one derivation for each event, so it is done in steps.
  */
 final class IntermediateRoutes {
+  /**
+   * A group that changes more routes is not restated. The outage of one switch of a large fabric
+   * passes through millions of prefixes, which fit neither in this heap nor in an analyzer's.
+   */
+  private static final int MAX_ROUTE_COUNT = 250_000;
+
   private final Topology topology;
   private final Deque<List<LinkEvent>> groups = new ArrayDeque<>();
   private final Map<String, Map<Prefix, int[]>> changesByDevice = new LinkedHashMap<>();
@@ -61,6 +67,13 @@ final class IntermediateRoutes {
       changesByDevice
           .computeIfAbsent(update.deviceName(), _ -> new LinkedHashMap<>())
           .put(update.prefix(), update.nextHops());
+    }
+    if (changesByDevice.values().stream().mapToInt(Map::size).sum() > MAX_ROUTE_COUNT) {
+      for (LinkEvent skipped : groups.getFirst().subList(appliedCount, groups.getFirst().size())) {
+        routes.setLinkState(skipped.link(), skipped.isUp());
+      }
+      changesByDevice.clear();
+      return finishGroup(event.timeMs());
     }
     return appliedCount < groups.getFirst().size() ? List.of() : finishGroup(event.timeMs());
   }
