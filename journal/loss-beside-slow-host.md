@@ -52,6 +52,9 @@ The fresh runs are the first 11 of `faults-on-operations`, `faults-among-operati
 The checkpoint has the section `slow_hosts`. A slow host can take two attributions in a window, and runs of host events took about 12% longer. The advisory of a learned host ended 50 to 55 s
 after the host recovered, but after 285 s for a quiet host with a factor of 2.5.
 
+An independent model showed that the advisory stayed open for over 800 s if the host recovered soon after it was learned, because the step of the offsets had left no outliers
+whose end could show. Fewer outliers than a healthy host's now restore the reference (`endsTheAdvisoryOfAHostThatRecoversSoonAfterItWasLearned`).
+
 Of four hosts that were 15 times slower, the quietest had only an advisory for its loss. The advisory of a host that slows in the analyzer's first two minutes can end and return while the host is slow.
 
 **Test.** `SlowHostTest`.

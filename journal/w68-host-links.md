@@ -7,7 +7,7 @@ hardest parameter ranges, beside the faults that resemble them. The counts there
 
 | Event | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| An incast with 5 to 9% loss and 200 ms timeouts | Its blocks took up to 90 s, so the exported load was 16 to 42% when loss won | `IncastCollapse` waits until the load of the slowest incast would show, unless too few long flows were sampled | `IncastTest` |
+| An incast with 5 to 9% loss and 200 ms timeouts | Its blocks took up to 90 s, so the exported load was 16 to 42% when loss won | `IncastCollapse` waits until the load of the slowest incast would show, unless too few long flows were sampled. It does not apply from an active timeout of 30 s on, where an independent model showed that it hid faults of a minute | `IncastTest` |
 | Bursts of an incast, in near misses | The noise of each second's sampled load counted against congestion | A harm that hits no more flows than the mean load explains is no evidence | None of its own |
 | Repeated pauses | No cause described them | `RepeatedPauses` loses to flows that the host starts during an outage, to their retransmissions after it, or to a port that is down. Otherwise there is an advisory | `BlockingCausesTest.raisesNoAlarmForRepeatedPausesOfTheHost`, `SwitchAttributionTest.repeatedOutagesOfAServerRaiseAnAlarmOnlyIfItsPortGoesDown` |
 | An idle timeout near 1 s in an overlay | Each tunneled connection counted twice, at one time, which fitted flapping | `ReverseRecords` joins the two directions | `LinkSampleTest` |

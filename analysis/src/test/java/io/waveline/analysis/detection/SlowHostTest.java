@@ -97,6 +97,12 @@ class SlowHostTest {
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
+  @Test
+  void endsTheAdvisoryOfAHostThatRecoversSoonAfterItWasLearned() {
+    assertThat(listAdvisoryChanges(fabric.runWindows(124, SLOW_HOST).runWindows(48, HEALTHY)))
+        .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
+  }
+
   @ParameterizedTest
   @MethodSource("listFaults")
   void endsAnAlarmBesideASlowHostOnlyAfterTheRepair(Consumer<Flow> fault) {

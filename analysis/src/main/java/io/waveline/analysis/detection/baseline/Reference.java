@@ -236,6 +236,9 @@ final class Reference {
 
   /** Advances {@link #endScores}, and returns whether the outliers of a direction have ceased. */
   private boolean detectEnd(int link, LearnedWindow window) {
+    // Under offsets that fit it, a slow host has the outliers of a healthy one.
+    double minRate =
+        window.hasLearnedAdvisory().test(link) ? window.model().getFabricRate(Severity.MILD) : 0;
     for (int direction = 0; direction < 2; direction++) {
       float recordCount = window.counts().getExposure(link, direction, Severity.MILD);
       float outlierCount = 0;
@@ -243,7 +246,9 @@ final class Reference {
         outlierCount += window.counts().getOutlierCount(link, direction, band);
       }
       double expectedCount =
-          recordCount * recentOutlierCounts[direction] / (recentRecordCounts[direction] + 1);
+          Math.max(
+              recordCount * minRate,
+              recordCount * recentOutlierCounts[direction] / (recentRecordCounts[direction] + 1));
       double logRatio =
           (LASTING_SHARE - ENDED_SHARE) * expectedCount
               - outlierCount * FastLog.log(LASTING_SHARE / ENDED_SHARE);

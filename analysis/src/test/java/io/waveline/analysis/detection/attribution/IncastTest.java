@@ -49,6 +49,16 @@ class IncastTest {
         .noneMatch(alternative -> alternative.cause() instanceof IncastCollapse);
   }
 
+  @Test
+  void waitsForNoIncastIfSlicesWouldComeTooLate() {
+    link.maxSliceLatencyMs = 60_000;
+    link.onsetMs = TestLink.NOW_MS - 20_000;
+    link.impairFlows(flow -> !flow.isUpward, IncastTest::addTimeouts);
+
+    assertThat(link.attributeCause().alternatives())
+        .noneMatch(alternative -> alternative.cause() instanceof IncastCollapse);
+  }
+
   private static void addTimeouts(Flow flow) {
     flow.isExported = flow.packets < 200;
     flow.losePackets(0.08);

@@ -19,6 +19,9 @@ public final class IncastCollapse implements Cause {
   /** Limits the wait for a notable rise of the load to 30 s after the first slices are due. */
   private static final double MAX_BLOCK_MS = 30_000 / Congestion.NOTABLE_SHARE;
 
+  /** With later slices, the wait would outlast a fault of one minute, which must be named. */
+  private static final long MAX_SLICE_LATENCY_MS = 30_000;
+
   @Override
   public String getName() {
     return "an incast whose flows wait for timeouts";
@@ -35,6 +38,7 @@ public final class IncastCollapse implements Cause {
         || fault.getSymptom() != Symptom.LOSS
         || fault.fit().harm().scope() == Scope.UP
         || fault.flows().isPacketSampled()
+        || suspect.load().sliceLatencyMs() >= MAX_SLICE_LATENCY_MS
         || suspect.load().samplingInterval() == 1) {
       return Optional.empty();
     }
