@@ -35,6 +35,9 @@ inner ones now proves its second whole, and those three are within 2 points. An 
 
 `LastSecondLoss` needs messages in all five seconds. `TruncatedFlushes` compares a flush in the last second with earlier ones, if it ends with a full message.
 
+On 2,456 windows of `evaluate coverage events week --first-seed 9500000 --seeds 2` at 2dd6fd6, none below 93% was complete. The worst errors were +3.9 points, in a run's first
+window, and -3.2.
+
 ## Tests
 
 `SheddingTest`, and in `CoverageStatusTest`: `countsALossThatBeginsInTheLastSecond`, `countsALossThatBeginsWithASurge`, `countsALossThatBeginsWithinAFlushInTheLastSecond`,

@@ -97,9 +97,12 @@ class SlowHostTest {
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
-  @Test
-  void endsTheAdvisoryOfAHostThatRecoversSoonAfterItWasLearned() {
-    assertThat(listAdvisoryChanges(fabric.runWindows(124, SLOW_HOST).runWindows(48, HEALTHY)))
+  @ParameterizedTest
+  @ValueSource(ints = {101, 110})
+  void endsTheAdvisoryOfAHostThatRecoversSoonAfterItWasLearned(int slowWindowCount) {
+    assertThat(
+            listAdvisoryChanges(
+                fabric.runWindows(slowWindowCount, slowHost(40)).runWindows(48, HEALTHY)))
         .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
   }
 
