@@ -10,7 +10,7 @@ public enum Channel {
   INDEX(64 << 20),
   CLOCK(1 << 20),
   /** Carries one request, which tests whether a new connection works. */
-  PROBE(1 << 10);
+  PROBE(1 << 20);
 
   private final int maxQueuedBytes;
 
@@ -18,7 +18,10 @@ public enum Channel {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  /** Returns the backlog of one connection from which further messages are dropped. */
+  /**
+   * Returns the backlog of one connection from which further messages are dropped. It includes the
+   * handshake.
+   */
   int getMaxQueuedBytes() {
     return maxQueuedBytes;
   }

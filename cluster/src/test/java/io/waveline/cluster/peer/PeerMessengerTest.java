@@ -2,6 +2,7 @@ package io.waveline.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.control.Member;
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
@@ -9,6 +10,7 @@ import io.waveline.runtime.simulation.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +54,18 @@ class PeerMessengerTest {
     }
     assertThat(received).isSorted().doesNotHaveDuplicates().contains(0, 39);
     assertThat(sender.isSuspected(1)).isFalse();
+  }
+
+  @Test
+  void probeSucceedsWithTheHighestMemberIdInTheHandshake() {
+    BitSet followerIds = new BitSet();
+    followerIds.set(Member.MAX_ID);
+    sender.getHistoryFilter().observeLeaders(() -> followerIds, (_, _) -> {});
+
+    sender.probeConnection(1, succeeded -> outcomes.add("succeeded: " + succeeded));
+    simulation.runFor(100);
+
+    assertThat(outcomes).containsExactly("succeeded: true");
   }
 
   @Test
