@@ -29,6 +29,7 @@ final class FollowerTracker {
   private final BitSet disconnectedIds = new BitSet();
   private BitSet silentIds = new BitSet();
   private Optional<List<LiveMember>> liveMembers = Optional.empty();
+  private long silentIdsVersion;
   private long majorityContactMs;
   private long majorityReachedMs = NEVER;
 
@@ -58,6 +59,11 @@ final class FollowerTracker {
   /** Returns a set that is never modified. */
   BitSet getSilentIds() {
     return silentIds;
+  }
+
+  /** Returns the number of changes of {@link #getSilentIds}. */
+  long getSilentIdsVersion() {
+    return silentIdsVersion;
   }
 
   boolean hasMajority() {
@@ -123,6 +129,7 @@ final class FollowerTracker {
     boolean firstAnswersEnded = loop.getMonotonicMs() - timeoutMs / 4 >= majorityReachedMs;
     boolean allKnown = true;
     List<LiveMember> live = new ArrayList<>();
+    BitSet previousSilentIds = silentIds;
     silentIds = new BitSet();
     for (Member member : directory.getMembers()) {
       Contact contact = contacts.get(member.id());
@@ -150,6 +157,9 @@ final class FollowerTracker {
         allKnown &= disconnected;
         silentIds.set(member.id(), disconnected || (warmUpEnded && !isResponsive(member.id())));
       }
+    }
+    if (!silentIds.equals(previousSilentIds)) {
+      silentIdsVersion++;
     }
     // A minority can commit nothing, and is usually just this node reconnecting.
     if ((warmUpEnded || allKnown)

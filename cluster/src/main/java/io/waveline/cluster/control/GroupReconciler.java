@@ -36,6 +36,8 @@ final class GroupReconciler {
   /** The members that were silent when this leader last requested a pass over the copies. */
   private BitSet silentIdsAtPass = new BitSet();
 
+  private long silentIdsVersionAtPass;
+
   GroupReconciler(
       EventLoop loop,
       RaftHost raft,
@@ -161,7 +163,9 @@ final class GroupReconciler {
 
   /** An earlier pass has counted on the copies of members that are now silent. */
   private void requestPassIfMembersFailed() {
-    if (!followers.getSilentIds().equals(silentIdsAtPass)) {
+    if (followers.getSilentIdsVersion() != silentIdsVersionAtPass
+        && !(followers.getSilentIds().isEmpty() && silentIdsAtPass.isEmpty())) {
+      silentIdsVersionAtPass = followers.getSilentIdsVersion();
       silentIdsAtPass = followers.getSilentIds();
       copies.requestPass(state.commitIndex());
     }

@@ -139,6 +139,24 @@ class CopyRecoveryTest {
   }
 
   @Test
+  void copiesSegmentsBeforeARemovalWhenTheSameMembersFailAgain() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    List<Integer> failingIds = List.of(4, 5);
+    failingIds.forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(1_000);
+    removeAndStop(cluster, 0, 6);
+    failingIds.forEach(cluster::startNode);
+    cluster.simulation.runFor(20_000);
+    publishWindows(cluster);
+    failingIds.forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(1_000);
+
+    removeAndStop(cluster, 0, 3);
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
   void copiesSegmentsBeforeTheirLastLiveHolderIsRemoved() {
     PipelineCluster cluster = new PipelineCluster(6);
     publishWindows(cluster);
