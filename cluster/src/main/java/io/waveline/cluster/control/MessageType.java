@@ -26,8 +26,14 @@ final class MessageType {
    */
   static final int GROUP_QUERY = 6;
 
-  /** Tells the receiver that the sender gets its requests, but cannot connect to it. */
+  /**
+   * Tells the receiver that the sender gets its requests, but cannot connect to it, and whether
+   * that has happened repeatedly.
+   */
   static final int PROBE_FAILURE = 7;
+
+  /** Asks the receiver to drop the sender's requests for the time of an election. */
+  static final int REJECTION_REQUEST = 9;
 
   /** Asks the receiver to test whether it can connect to the sender. */
   static final int PROBE_REQUEST = 8;

@@ -64,6 +64,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private final PairAdmission pairAdmission;
   private final CopyTracker copies;
   private final ReachabilityFilter reachability;
+  private final RejectionCoordinator rejections;
   private final PendingRemovals pendingRemovals;
   private @Nullable Leadership leadership;
   private View view;
@@ -114,6 +115,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
     pairAdmission = new PairAdmission(messenger, store, raft, directory, witnesses);
     copies = new CopyTracker(loop, store);
     reachability = new ReachabilityFilter(loop, messenger);
+    rejections = new RejectionCoordinator(loop, messenger);
     pendingRemovals = new PendingRemovals(loop, messenger, raft, directory);
     view = createView();
   }
@@ -330,7 +332,11 @@ public final class RaftControlLog<R> implements ControlLog<R> {
       case MessageType.HANDOVER -> raft.succeedLeader(reader.readVarInt());
       case MessageType.ADMISSION -> handleAdmissionRequest(message);
       case MessageType.PROBE_REQUEST -> reachability.scheduleProbe(message.senderId());
+      case MessageType.REJECTION_REQUEST -> reachability.restartRejection(message.senderId());
       case MessageType.PROBE_FAILURE -> {
+        if (reader.readBoolean() && isVoter(message.senderId())) {
+          rejections.recordReport(message.senderId(), getMajoritySize());
+        }
         if (leadership != null) {
           reachability.requestProbes(getMembers());
         }

@@ -2,6 +2,7 @@ package io.waveline.cluster.control;
 
 import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.peer.PeerMessenger;
+import io.waveline.common.BinaryWriter;
 import io.waveline.runtime.EventLoop;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * connection, so such a leader would keep its majority, but receive no proposal or report.
  *
  * <p>It may also be the only possible leader, so its requests are dropped only for the time of an
- * election: at first, and then periodically.
+ * election: at first, then periodically, and when its {@link RejectionCoordinator} requests it.
  */
 final class ReachabilityFilter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReachabilityFilter.class);
@@ -68,6 +69,11 @@ final class ReachabilityFilter {
     return (elapsedMs < periodMs ? elapsedMs : Math.floorMod(peerTimeMs, periodMs)) >= durationMs;
   }
 
+  /** Makes the next request from {@code peerId} start a rejection, if it is still unreachable. */
+  void restartRejection(int peerId) {
+    rejectionStartTimesMs.remove(peerId);
+  }
+
   /** Makes the next request from {@code peerId} start a probe. */
   void scheduleProbe(int peerId) {
     failedProbeCounts.putIfAbsent(peerId, 0);
@@ -91,8 +97,15 @@ final class ReachabilityFilter {
       rejectionStartTimesMs.remove(peerId);
       return;
     }
-    messenger.sendReply(peerId, Channel.CONTROL, new byte[] {MessageType.PROBE_FAILURE});
-    if (failedProbeCounts.merge(peerId, 1, Integer::sum) == MAX_FAILED_PROBES) {
+    int failedCount = failedProbeCounts.merge(peerId, 1, Integer::sum);
+    messenger.sendReply(
+        peerId,
+        Channel.CONTROL,
+        new BinaryWriter()
+            .writeByte(MessageType.PROBE_FAILURE)
+            .writeBoolean(failedCount >= MAX_FAILED_PROBES)
+            .toByteArray());
+    if (failedCount == MAX_FAILED_PROBES) {
       LOGGER.warn(
           "node {} sends requests, but its peer port is unreachable; node {} tries to elect another leader",
           peerId,

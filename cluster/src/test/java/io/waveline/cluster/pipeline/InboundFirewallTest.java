@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,64 @@ class InboundFirewallTest {
     cluster.simulation.runFor(45_000);
 
     assertThat(cluster.listRunningIds()).allMatch(id -> cluster.getAnalyzer(id).isReady());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 20_000, 55_000, 320_000})
+  void replacesABlockedLeaderWhenAFollowerReturns(int downtimeMs) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    cluster.getMachine(2).kill();
+    blockLeader(cluster);
+    cluster.simulation.runFor(downtimeMs);
+
+    cluster.startNode(2);
+
+    assertLeaderIsReplaced(cluster, 30_000);
+  }
+
+  @Test
+  void replacesABlockedLeaderAfterAPartitionBetweenItsFollowers() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(List.of(PipelineCluster.getHost(1)), List.of(PipelineCluster.getHost(2)));
+    blockLeader(cluster);
+    cluster.simulation.runFor(45_000);
+    assertThat(cluster.getLeaderId()).isZero();
+
+    cluster.simulation.getNetwork().heal();
+    cluster.simulation.getNetwork().blockInboundConnections(PipelineCluster.getHost(0));
+
+    assertLeaderIsReplaced(cluster, 60_000);
+  }
+
+  @Test
+  void doesNotInterruptTheOnlyElectableLeaderAgainWithinFiveMinutes() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    cluster.getMachine(2).kill();
+    blockLeader(cluster);
+    cluster.simulation.runFor(45_000);
+
+    assertThat(cluster.simulation.runUntil(() -> !cluster.getAnalyzer(1).isReady(), 240_000))
+        .isFalse();
+  }
+
+  private static void blockLeader(PipelineCluster cluster) {
+    cluster.simulation.getNetwork().blockInboundConnections(PipelineCluster.getHost(0));
+    cluster.simulation.getNetwork().resetConnections(PipelineCluster.getHost(0));
+  }
+
+  private static void assertLeaderIsReplaced(PipelineCluster cluster, long timeoutMs) {
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> cluster.getAnalyzer(1).getControlLog().getLeaderId().orElse(0) != 0,
+                timeoutMs))
+        .isTrue();
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 2);
+    cluster.waitUntil(sender::isResolved);
+    cluster.assertOfflineDigests(1, 2);
   }
 
   private static void publishWithBlockedNode(PipelineCluster cluster, int id) {
