@@ -51,7 +51,7 @@ class IncastTest {
 
   @Test
   void waitsForNoIncastIfSlicesWouldComeTooLate() {
-    link.maxSliceLatencyMs = 60_000;
+    link.sliceLatencyMs = 60_000;
     link.onsetMs = TestLink.NOW_MS - 20_000;
     link.impairFlows(flow -> !flow.isUpward, IncastTest::addTimeouts);
 

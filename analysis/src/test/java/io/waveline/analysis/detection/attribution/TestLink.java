@@ -34,6 +34,7 @@ final class TestLink {
   int samplingInterval = 4096;
   boolean isLoadComplete = true;
   boolean hasArrivalSurge;
+  long sliceLatencyMs = 12_000;
   long maxSliceLatencyMs = 12_000;
   double downwardUtilization = 0.05;
   double downwardArrivalRatio = 1;
@@ -162,7 +163,7 @@ final class TestLink {
             List.of(
                 describeDirection(0.05, 1),
                 describeDirection(downwardUtilization, downwardArrivalRatio)),
-            12_000,
+            sliceLatencyMs,
             isLoadComplete,
             queueDepths,
             samplingInterval),
