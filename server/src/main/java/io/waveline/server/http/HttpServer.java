@@ -142,6 +142,7 @@ public final class HttpServer implements Closeable {
     config.jetty.threadPool = threads;
     config.jetty.addConnector(
         (server, httpConfig) -> {
+          httpConfig.addCustomizer(new ChunkedEncodingCustomizer());
           ServerConnector connector = createConnector(server, httpConfig, credentials);
           connector.setHost(address.host());
           connector.setPort(address.port());

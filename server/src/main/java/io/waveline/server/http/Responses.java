@@ -2,7 +2,6 @@ package io.waveline.server.http;
 
 import io.javalin.http.Context;
 import io.waveline.common.Json;
-import io.waveline.server.UnavailableException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
@@ -47,7 +46,7 @@ final class Responses {
   }
 
   /**
-   * Sends up to {@code limit} entries in bounded memory. If a later chunk is unavailable, the
+   * Sends up to {@code limit} entries in bounded memory. If a later chunk fails to load, the
    * connection is aborted, so that the client cannot take a prefix for the whole result.
    */
   static <T> void streamLines(
@@ -62,7 +61,7 @@ final class Responses {
         chunk = source.loadChunk(chunk.getLast(), (int) Math.min(remaining, CHUNK_SIZE));
         writeLines(context, chunk, toJson);
       }
-    } catch (UnavailableException failure) {
+    } catch (RuntimeException failure) {
       ServletContextRequest.getServletContextRequest(context.req())
           .getServletChannel()
           .abort(failure);
