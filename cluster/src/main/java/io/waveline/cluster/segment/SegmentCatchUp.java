@@ -68,10 +68,12 @@ final class SegmentCatchUp {
     for (int peerId : peerIds) {
       transport.listAllCopies(
           peerId,
-          ids -> {
+          copies -> {
             needsListing = false;
             failureStartTimesMs.remove(peerId);
-            ids.stream()
+            repair.markDuplicateFragments(copies);
+            copies.stream()
+                .map(ListedCopy::id)
                 .filter(repair::needsCopy)
                 .forEach(id -> sourceIds.computeIfAbsent(id, _ -> new ArrayDeque<>()).add(peerId));
             finishListing();

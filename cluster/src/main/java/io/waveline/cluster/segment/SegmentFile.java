@@ -29,12 +29,23 @@ record SegmentFile(Disk disk, String directory, long number) {
   private static final String SUFFIX = ".seg";
 
   /** The position of a segment's content in a file. */
-  record Entry(SegmentId id, SegmentFile file, long offset, int length) {}
+  record Entry(SegmentId id, SegmentFile file, long offset, int length, int fragmentIndex) {}
 
   /** A segment's content: the concatenation of {@code parts}, without its first bytes. */
   record Content(SegmentId id, List<byte[]> parts, int skippedBytes) {
     int getLength() {
       return parts.stream().mapToInt(part -> part.length).sum() - skippedBytes;
+    }
+
+    int getFragmentIndex() {
+      int offset = skippedBytes + SegmentFragment.INDEX_OFFSET;
+      for (byte[] part : parts) {
+        if (id.kind() == SegmentKind.CODED_DATA && offset < part.length) {
+          return Byte.toUnsignedInt(part[offset]);
+        }
+        offset -= part.length;
+      }
+      return ListedCopy.NO_FRAGMENT;
     }
   }
 
@@ -77,11 +88,17 @@ record SegmentFile(Disk disk, String directory, long number) {
             || reader.readLong() != number) {
           break;
         }
-        Entry entry =
-            new Entry(SegmentId.readFrom(reader), this, offset + HEADER_BYTES, reader.readInt());
-        offset = entry.offset() + entry.length();
+        SegmentId id = SegmentId.readFrom(reader);
+        int length = reader.readInt();
+        long contentOffset = offset + HEADER_BYTES;
+        offset = contentOffset + length;
         if (offset <= size) {
-          entries.add(entry);
+          int fragmentIndex =
+              id.kind() == SegmentKind.CODED_DATA && length > SegmentFragment.INDEX_OFFSET
+                  ? Byte.toUnsignedInt(
+                      file.read(contentOffset + SegmentFragment.INDEX_OFFSET, 1)[0])
+                  : ListedCopy.NO_FRAGMENT;
+          entries.add(new Entry(id, this, contentOffset, length, fragmentIndex));
         }
       }
     }
@@ -98,7 +115,8 @@ record SegmentFile(Disk disk, String directory, long number) {
         header.writeLong(computeChecksum(header.getBuffer()));
         output.write(header.getBuffer(), 0, HEADER_BYTES);
         offset += HEADER_BYTES;
-        entries.add(new Entry(content.id(), this, offset, content.getLength()));
+        entries.add(
+            new Entry(content.id(), this, offset, content.getLength(), content.getFragmentIndex()));
         int skippedBytes = content.skippedBytes();
         for (byte[] part : content.parts()) {
           output.write(part, skippedBytes, part.length - skippedBytes);

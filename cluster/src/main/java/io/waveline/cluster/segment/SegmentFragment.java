@@ -20,6 +20,9 @@ record SegmentFragment(int index, int segmentLength, byte[] content) {
 
   private static final int HASH_BYTES = 2 * Long.BYTES;
 
+  /** The offset of the index, one byte, in the stored form. */
+  static final int INDEX_OFFSET = HASH_BYTES;
+
   /** Returns the stored form of the fragments with these indexes. */
   static List<SegmentContent> encodeFragments(List<byte[]> segment, int... indexes) {
     int length = segment.stream().mapToInt(part -> part.length).sum();

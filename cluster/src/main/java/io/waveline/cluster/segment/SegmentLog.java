@@ -65,6 +65,7 @@ final class SegmentLog {
   private final List<FileState> files = new ArrayList<>();
   private final Map<SegmentId, Entry> entries = new LinkedHashMap<>();
   private final Set<SegmentId> unreadableIds = new HashSet<>();
+  private final Set<SegmentId> duplicateFragmentIds = new HashSet<>();
   private final Deque<Append> queue = new ArrayDeque<>();
   private @Nullable FileState openFile;
   private long attemptCount;
@@ -187,7 +188,24 @@ final class SegmentLog {
   }
 
   List<SegmentId> listSegments() {
-    return entries.keySet().stream().filter(id -> !unreadableIds.contains(id)).toList();
+    return listCopies().stream().map(ListedCopy::id).toList();
+  }
+
+  List<ListedCopy> listCopies() {
+    return entries.values().stream()
+        .filter(entry -> !unreadableIds.contains(entry.id()))
+        .map(entry -> new ListedCopy(entry.id(), entry.fragmentIndex()))
+        .toList();
+  }
+
+  /** Makes a local fragment that equals {@code peerCopy} count as missing. It stays readable. */
+  void markIfDuplicate(ListedCopy peerCopy) {
+    Entry entry = entries.get(peerCopy.id());
+    if (entry != null
+        && entry.fragmentIndex() != ListedCopy.NO_FRAGMENT
+        && entry.fragmentIndex() == peerCopy.fragmentIndex()) {
+      duplicateFragmentIds.add(entry.id());
+    }
   }
 
   long getStoredBytes() {
@@ -202,7 +220,9 @@ final class SegmentLog {
         storedBytes > maxBytes - maxBytes / 4
             || freeBytes < retention.minFreeBytes() + 2 * getFileSizeLimit();
     FileState oldest = files.isEmpty() ? null : files.getFirst();
-    return (!entries.containsKey(id) || unreadableIds.contains(id))
+    return (!entries.containsKey(id)
+            || unreadableIds.contains(id)
+            || duplicateFragmentIds.contains(id))
         && !isTooOld(id.windowStartMs())
         && (!nearLimit || (oldest != null && id.windowStartMs() > oldest.lastWindowMs));
   }
@@ -345,6 +365,7 @@ final class SegmentLog {
     for (Entry entry : added) {
       entries.put(entry.id(), entry);
       unreadableIds.remove(entry.id());
+      duplicateFragmentIds.remove(entry.id());
       file.entries.add(entry);
       file.lastWindowMs = Math.max(file.lastWindowMs, entry.id().windowStartMs());
       file.size += SegmentFile.HEADER_BYTES + entry.length();
@@ -375,6 +396,7 @@ final class SegmentLog {
     files.remove(file);
     file.entries.forEach(entry -> entries.remove(entry.id(), entry));
     unreadableIds.retainAll(entries.keySet());
+    duplicateFragmentIds.retainAll(entries.keySet());
     storedBytes -= file.size;
   }
 

@@ -93,9 +93,10 @@ final class SegmentRepair {
   /** Offers the segments of the windows before {@code nextWindowMs}, which are committed. */
   void sendOffers(long nextWindowMs) {
     Map<Integer, List<Integer>> holdersByOrigin = new HashMap<>();
-    Map<Integer, List<SegmentId>> idsByPeer = new TreeMap<>();
+    Map<Integer, List<ListedCopy>> copiesByPeer = new TreeMap<>();
     for (SegmentKind kind : List.of(SegmentKind.DATA, SegmentKind.INDEX)) {
-      for (SegmentId id : logs.apply(kind).listSegments()) {
+      for (ListedCopy copy : logs.apply(kind).listCopies()) {
+        SegmentId id = copy.id();
         if (id.windowStartMs() < nextWindowMs) {
           List<Integer> holderIds =
               holdersByOrigin.computeIfAbsent(id.originId(), this::selectHolders);
@@ -104,18 +105,26 @@ final class SegmentRepair {
                   0,
                   Math.min(
                       holderIds.size(), selector.selectRepairedId(id).kind().getHolderCount()))) {
-            idsByPeer.computeIfAbsent(holderId, _ -> new ArrayList<>()).add(id);
+            copiesByPeer.computeIfAbsent(holderId, _ -> new ArrayList<>()).add(copy);
           }
         }
       }
     }
-    idsByPeer.remove(localId);
-    idsByPeer.forEach(transport::offerCopies);
+    copiesByPeer.remove(localId);
+    copiesByPeer.forEach(transport::offerCopies);
   }
 
-  void acceptOffer(int peerId, List<SegmentId> ids) {
-    offers.put(peerId, new ArrayList<>(ids));
+  /** Of two holders with the same fragment, the one with the higher id replaces it. */
+  void acceptOffer(int peerId, List<ListedCopy> copies) {
+    if (peerId < localId) {
+      markDuplicateFragments(copies);
+    }
+    offers.put(peerId, new ArrayList<>(copies.stream().map(ListedCopy::id).toList()));
     fetchNextCopy();
+  }
+
+  void markDuplicateFragments(List<ListedCopy> peerCopies) {
+    peerCopies.forEach(logs.apply(SegmentKind.CODED_DATA)::markIfDuplicate);
   }
 
   private List<Integer> selectHolders(int originId) {
@@ -163,6 +172,7 @@ final class SegmentRepair {
     FragmentReader reader = new FragmentReader(loop, id);
     Set<Integer> sourceIds = new TreeSet<>(selector.listPossibleHolders(id));
     sourceIds.add(peerId);
+    sourceIds.add(localId);
     Function<byte[], List<byte[]>> encoder =
         segment ->
             SegmentFragment.encodeFragments(

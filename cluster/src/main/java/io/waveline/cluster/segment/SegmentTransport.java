@@ -55,7 +55,7 @@ final class SegmentTransport {
   }
 
   /** Starts serving peers. {@code onOffer} gets a peer's id and the segments it offers. */
-  void start(BiConsumer<Integer, List<SegmentId>> onOffer) {
+  void start(BiConsumer<Integer, List<ListedCopy>> onOffer) {
     messenger.setHandler(Channel.SEGMENT, message -> handleMessage(message, onOffer));
     messenger.setHandler(Channel.INDEX, message -> handleMessage(message, onOffer));
   }
@@ -101,20 +101,20 @@ final class SegmentTransport {
     requestList(
         peerId,
         createHeader(LIST).writeLong(windowStartMs),
-        onResult,
+        copies -> onResult.accept(copies.stream().map(ListedCopy::id).toList()),
         () -> onResult.accept(List.of()));
   }
 
   /** Passes all data and index segments that a peer has to {@code onResult}. */
-  void listAllCopies(int peerId, Consumer<List<SegmentId>> onResult, Runnable onFailure) {
+  void listAllCopies(int peerId, Consumer<List<ListedCopy>> onResult, Runnable onFailure) {
     requestList(peerId, createHeader(LIST_ALL), onResult, onFailure);
   }
 
   private void requestList(
-      int peerId, BinaryWriter request, Consumer<List<SegmentId>> onResult, Runnable onFailure) {
+      int peerId, BinaryWriter request, Consumer<List<ListedCopy>> onResult, Runnable onFailure) {
     sendQuery(
         peerId,
-        response -> onResult.accept(response.createReader().readList(SegmentId::readFrom)),
+        response -> onResult.accept(response.createReader().readList(ListedCopy::readFrom)),
         onFailure,
         request.toByteArray());
   }
@@ -172,27 +172,27 @@ final class SegmentTransport {
         query);
   }
 
-  void offerCopies(int peerId, List<SegmentId> ids) {
+  void offerCopies(int peerId, List<ListedCopy> copies) {
     messenger.send(
         peerId,
         Channel.SEGMENT,
-        createHeader(OFFER).writeList(ids, SegmentId::writeTo).toByteArray());
+        createHeader(OFFER).writeList(copies, ListedCopy::writeTo).toByteArray());
   }
 
-  private void handleMessage(PeerMessage message, BiConsumer<Integer, List<SegmentId>> onOffer) {
+  private void handleMessage(PeerMessage message, BiConsumer<Integer, List<ListedCopy>> onOffer) {
     BinaryReader reader = message.createReader().requireVersion("segment message", VERSION);
     int type = reader.readByte();
     switch (type) {
       case WRITE -> handleWrite(message, reader);
       case READ -> handleRead(message, SegmentId.readFrom(reader));
-      case OFFER -> onOffer.accept(message.senderId(), reader.readList(SegmentId::readFrom));
+      case OFFER -> onOffer.accept(message.senderId(), reader.readList(ListedCopy::readFrom));
       case LIST -> handleList(message, reader.readLong());
       case FORWARD -> handleForward(message, reader.readVarInt(), reader.readBytes());
       case LIST_ALL ->
           respondWithList(
               message,
               Stream.of(SegmentKind.DATA, SegmentKind.INDEX)
-                  .flatMap(kind -> logs.apply(kind).listSegments().stream())
+                  .flatMap(kind -> logs.apply(kind).listCopies().stream())
                   .toList());
       default -> throw new InvalidInputException("unknown segment message type " + type);
     }
@@ -222,15 +222,15 @@ final class SegmentTransport {
   }
 
   private void handleList(PeerMessage message, long windowStartMs) {
-    List<SegmentId> ids =
-        logs.apply(SegmentKind.DATA).listSegments().stream()
-            .filter(id -> id.windowStartMs() == windowStartMs)
+    List<ListedCopy> copies =
+        logs.apply(SegmentKind.DATA).listCopies().stream()
+            .filter(copy -> copy.id().windowStartMs() == windowStartMs)
             .toList();
-    respondWithList(message, ids);
+    respondWithList(message, copies);
   }
 
-  private static void respondWithList(PeerMessage message, List<SegmentId> ids) {
-    message.respond(new BinaryWriter().writeList(ids, SegmentId::writeTo).toByteArray());
+  private static void respondWithList(PeerMessage message, List<ListedCopy> copies) {
+    message.respond(new BinaryWriter().writeList(copies, ListedCopy::writeTo).toByteArray());
   }
 
   private void handleRead(PeerMessage message, SegmentId id) {

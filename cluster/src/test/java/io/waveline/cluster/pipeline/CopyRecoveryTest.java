@@ -10,6 +10,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,6 +181,38 @@ class CopyRecoveryTest {
       ids.forEach(id -> replaceDisk(cluster, id));
       ids.forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
     }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  /** The ids 39 and 250 start their searches for an unused index at the same one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesAFragmentThatEqualsThatOfAnAbsentHolder(boolean restartsHolder) {
+    PipelineCluster cluster = new PipelineCluster(5);
+    cluster.addMember(250);
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).getControlLog().isVoter(250));
+    publishErasureCodedWindows(cluster);
+    replaceDisk(cluster, 250);
+    cluster.waitUntil(cluster.getAnalyzer(250)::isReady);
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(
+            List.of(PipelineCluster.getHost(250)),
+            Stream.of(0, 1, 2, 3, 4, 39).map(PipelineCluster::getHost).toList());
+    cluster.simulation.runFor(10_000);
+    cluster.addMember(39);
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).getControlLog().isVoter(39));
+    removeAndStop(cluster, 0, 4);
+
+    cluster.simulation.getNetwork().heal();
+    if (restartsHolder) {
+      cluster.getMachine(250).kill();
+      cluster.startNode(250);
+    }
+    cluster.simulation.runFor(restartsHolder ? 8_000 : 45_000);
+    List.of(2, 3).forEach(id -> cluster.getMachine(id).kill());
 
     assertWindowsVerify(cluster, 0);
   }
