@@ -114,7 +114,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
             refusal::complete);
     pairAdmission = new PairAdmission(messenger, store, raft, directory, witnesses);
     copies = new CopyTracker(loop, store);
-    reachability = new ReachabilityFilter(loop, messenger);
+    reachability = new ReachabilityFilter(loop, messenger, this);
     rejections = new RejectionCoordinator(loop, messenger);
     pendingRemovals = new PendingRemovals(loop, messenger, raft, directory);
     view = createView();

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
  * connection, so such a leader would keep its majority, but receive no proposal or report.
  *
  * <p>It may also be the only possible leader, so its requests are dropped only for the time of an
- * election: at first, then periodically, and when its {@link RejectionCoordinator} requests it.
+ * election: at first, then periodically, and when its {@link RejectionCoordinator} requests it. A
+ * peer that opens reversed connections works as a leader, so only that request applies.
  */
 final class ReachabilityFilter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReachabilityFilter.class);
@@ -30,15 +31,18 @@ final class ReachabilityFilter {
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
+  private final Membership membership;
 
   /** Has an entry for each peer that must be probed. */
   private final Map<Integer, Integer> failedProbeCounts = new HashMap<>();
 
   private final Map<Integer, Long> rejectionStartTimesMs = new HashMap<>();
+  private final Map<Integer, Long> rejectionRequestTimesMs = new HashMap<>();
   private final BitSet activeProbeIds = new BitSet();
   private long nextProbeRequestMs = Long.MIN_VALUE;
 
-  ReachabilityFilter(EventLoop loop, PeerMessenger messenger) {
+  ReachabilityFilter(EventLoop loop, PeerMessenger messenger, Membership membership) {
+    this.membership = membership;
     this.loop = loop;
     this.messenger = messenger;
   }
@@ -64,6 +68,10 @@ final class ReachabilityFilter {
     }
     long nowMs = loop.getMonotonicMs();
     long durationMs = messenger.scaleTimeout(REJECTION_DURATION_MS);
+    if (messenger.usesReversedConnections(peerId)) {
+      Long requestMs = rejectionRequestTimesMs.get(peerId);
+      return requestMs == null || nowMs - requestMs >= durationMs;
+    }
     long periodMs = messenger.scaleTimeout(REJECTION_PERIOD_MS);
     long elapsedMs = nowMs - rejectionStartTimesMs.computeIfAbsent(peerId, _ -> nowMs);
     return (elapsedMs < periodMs ? elapsedMs : Math.floorMod(peerTimeMs, periodMs)) >= durationMs;
@@ -72,6 +80,7 @@ final class ReachabilityFilter {
   /** Makes the next request from {@code peerId} start a rejection, if it is still unreachable. */
   void restartRejection(int peerId) {
     rejectionStartTimesMs.remove(peerId);
+    rejectionRequestTimesMs.put(peerId, loop.getMonotonicMs());
   }
 
   /** Makes the next request from {@code peerId} start a probe. */
@@ -90,6 +99,16 @@ final class ReachabilityFilter {
     }
   }
 
+  /** A working leader is not interrupted for an election that the others cannot hold alone. */
+  private boolean shouldReplace(int peerId) {
+    return !messenger.usesReversedConnections(peerId)
+        || membership.getMembers().stream()
+                .map(Member::id)
+                .filter(id -> id != peerId && !messenger.isSuspected(id))
+                .count()
+            >= membership.getMajoritySize();
+  }
+
   private void recordProbe(int peerId, boolean succeeded) {
     activeProbeIds.clear(peerId);
     if (succeeded) {
@@ -98,16 +117,17 @@ final class ReachabilityFilter {
       return;
     }
     int failedCount = failedProbeCounts.merge(peerId, 1, Integer::sum);
-    messenger.sendReply(
-        peerId,
-        Channel.CONTROL,
+    byte[] report =
         new BinaryWriter()
             .writeByte(MessageType.PROBE_FAILURE)
-            .writeBoolean(failedCount >= MAX_FAILED_PROBES)
-            .toByteArray());
+            .writeBoolean(failedCount >= MAX_FAILED_PROBES && shouldReplace(peerId))
+            .toByteArray();
+    messenger.sendReply(peerId, Channel.CONTROL, report);
+    // The duplicate tests whether a reversed connection works.
+    messenger.send(peerId, Channel.CONTROL, report);
     if (failedCount == MAX_FAILED_PROBES) {
       LOGGER.warn(
-          "node {} sends requests, but its peer port is unreachable; node {} tries to elect another leader",
+          "node {} sends requests, but its peer port is unreachable from node {}",
           peerId,
           messenger.getLocalId());
     }

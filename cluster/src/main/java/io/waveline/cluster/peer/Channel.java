@@ -1,5 +1,8 @@
 package io.waveline.cluster.peer;
 
+import io.waveline.common.BinaryReader;
+import io.waveline.common.InvalidInputException;
+
 /** A class of traffic. Each has its own connection to a peer, so none can delay another. */
 public enum Channel {
   CONTROL(8 << 20),
@@ -16,6 +19,15 @@ public enum Channel {
 
   Channel(int maxQueuedBytes) {
     this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  static Channel readFrom(BinaryReader reader) {
+    String name = reader.readString();
+    try {
+      return valueOf(name);
+    } catch (IllegalArgumentException _) {
+      throw new InvalidInputException("unknown peer channel '" + name + "'");
+    }
   }
 
   /**

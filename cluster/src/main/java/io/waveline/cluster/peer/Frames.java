@@ -18,6 +18,9 @@ final class Frames {
   /** Has only the type and content; see {@link FrameSplitter}. */
   static final int FRAGMENT = 4;
 
+  /** Asks the node that opened the connection to open a reversed one. The content is a channel. */
+  static final int REVERSAL_REQUEST = 5;
+
   private Frames() {}
 
   static byte[][] encode(int type, long requestId, long historyId, byte[]... content) {

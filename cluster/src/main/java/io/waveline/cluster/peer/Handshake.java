@@ -10,6 +10,7 @@ import java.util.BitSet;
  * The first frame of a connection, sent by the node that opened it.
  *
  * @param followerIds the members, if the sender is the leader of a majority of them
+ * @param reversed whether the receiver requested this connection, and sends a handshake on it next
  */
 record Handshake(
     String clusterId,
@@ -18,7 +19,8 @@ record Handshake(
     Endpoint senderAddress,
     int receiverId,
     Channel channel,
-    BitSet followerIds) {
+    BitSet followerIds,
+    boolean reversed) {
   private static final int VERSION = 4;
 
   byte[] encode() {
@@ -31,6 +33,7 @@ record Handshake(
         .writeVarLong(receiverId)
         .writeString(channel.name())
         .writeBytes(followerIds.toByteArray())
+        .writeBoolean(reversed)
         .toByteArray();
   }
 
@@ -43,8 +46,9 @@ record Handshake(
           reader.readVarInt(),
           Endpoint.parse(reader.readString()),
           reader.readVarInt(),
-          Channel.valueOf(reader.readString()),
-          BitSet.valueOf(reader.readBytes()));
+          Channel.readFrom(reader),
+          BitSet.valueOf(reader.readBytes()),
+          reader.readBoolean());
     } catch (IllegalArgumentException failure) {
       throw new InvalidInputException("invalid peer handshake: " + failure.getMessage());
     }

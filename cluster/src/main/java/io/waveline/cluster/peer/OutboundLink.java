@@ -8,6 +8,7 @@ import io.waveline.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ final class OutboundLink implements Connection.Handler {
     /** Gets what the peer sent with {@link PeerMessenger#sendReply}. */
     void onReply(PeerMessage reply);
 
+    void onReversalRequest(Channel channel);
+
+    /** Reports an established connection, which the peer opened if {@code reversed}. */
+    void onConnected(boolean reversed);
+
     void onClosed(boolean failed);
   }
 
@@ -59,12 +65,14 @@ final class OutboundLink implements Connection.Handler {
   private long answerDeadlineMs;
   private long bytesSincePing;
 
+  /** With {@code requestReversal}, the link uses a {@link ReversibleConnection}. */
   OutboundLink(
       Environment environment,
       Endpoint address,
       Handshake handshake,
       HistoryFilter historyFilter,
       int timeoutFactor,
+      @Nullable BooleanSupplier requestReversal,
       Observer observer) {
     this.timeoutFactor = timeoutFactor;
     this.loop = environment.loop();
@@ -74,14 +82,30 @@ final class OutboundLink implements Connection.Handler {
     this.historyFilter = historyFilter;
     this.nextPingMs = loop.getMonotonicMs();
     this.answerDeadlineMs = nextPingMs + timeoutFactor * HANDSHAKE_TIMEOUT_MS;
+    int timeoutMs = timeoutFactor * Connection.CONNECT_TIMEOUT_MS;
     this.connection =
-        environment.network().connect(address, timeoutFactor * Connection.CONNECT_TIMEOUT_MS, this);
+        requestReversal == null
+            ? environment.network().connect(address, timeoutMs, this)
+            : new ReversibleConnection(environment, address, timeoutMs, this, requestReversal);
     this.splitter = new FrameSplitter(connection);
     connection.send(handshake.encode());
   }
 
   long getQueuedBytes() {
     return connection.getQueuedBytes();
+  }
+
+  /** Returns the handler of a connection that the peer opened, or null if it is not needed. */
+  Connection.@Nullable Handler acceptReversal(Connection accepted, Endpoint peerAddress) {
+    return connection instanceof ReversibleConnection reversible && address.equals(peerAddress)
+        ? reversible.acceptReversal(accepted)
+        : null;
+  }
+
+  void abandonReversal() {
+    if (connection instanceof ReversibleConnection reversible) {
+      reversible.abandonReversal();
+    }
   }
 
   boolean send(long requestId, byte[]... content) {
@@ -124,6 +148,8 @@ final class OutboundLink implements Connection.Handler {
 
   @Override
   public void onConnected(Connection source) {
+    observer.onConnected(
+        source instanceof ReversibleConnection reversible && reversible.isReversed());
     answerDeadlineMs = NO_DEADLINE;
     sendPingIfDue(loop.getMonotonicMs());
   }
@@ -146,6 +172,8 @@ final class OutboundLink implements Connection.Handler {
     observer.onAnswer();
     if (type == Frames.PONG) {
       answerDeadlineMs = NO_DEADLINE;
+    } else if (type == Frames.REVERSAL_REQUEST) {
+      observer.onReversalRequest(Channel.readFrom(reader));
     } else if (type == Frames.MESSAGE) {
       observer.onReply(
           new PeerMessage(handshake.receiverId(), frame, reader.getPosition(), _ -> {}));

@@ -1,6 +1,7 @@
 package io.waveline.cluster.peer;
 
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
@@ -8,15 +9,18 @@ import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,7 @@ public final class PeerMessenger {
   private final Map<Integer, Endpoint> addresses = new HashMap<>();
   private final Map<Integer, Long> lastFailureMs = new HashMap<>();
   private final Set<LinkKey> failedLinks = new HashSet<>();
+  private final Set<Integer> reversedPeerIds = new HashSet<>();
   private final Map<LinkKey, OutboundLink> outboundLinks = new LinkedHashMap<>();
   private final Set<InboundLink> inboundLinks = new LinkedHashSet<>();
   private final Map<LinkKey, InboundLink> currentInboundLinks = new HashMap<>();
@@ -169,7 +174,12 @@ public final class PeerMessenger {
             .anyMatch(channel -> failedLinks.contains(new LinkKey(peerId, channel)));
   }
 
-  /** Passes whether the peer answers on a new connection to {@code onResult}. */
+  /** Returns whether the peer had to open the latest connection to it, and none failed since. */
+  public boolean usesReversedConnections(int peerId) {
+    return reversedPeerIds.contains(peerId);
+  }
+
+  /** Passes whether the peer answers on a new direct connection to {@code onResult}. */
   public void probeConnection(int peerId, Consumer<Boolean> onResult) {
     sendRequest(
         peerId,
@@ -220,17 +230,63 @@ public final class PeerMessenger {
             new OutboundLink(
                 environment,
                 address,
-                new Handshake(
-                    clusterId,
-                    historyFilter.getLocalId(),
-                    localId,
-                    localAddress,
-                    peerId,
-                    channel,
-                    historyFilter.getFollowerIds()),
+                createHandshake(key, false),
                 historyFilter,
                 getTimeoutFactor(),
-                createObserver(key)));
+                isReversible(key) ? () -> requestReversal(key) : null,
+                createObserver(key, address)));
+  }
+
+  private Handshake createHandshake(LinkKey key, boolean reversed) {
+    return new Handshake(
+        clusterId,
+        historyFilter.getLocalId(),
+        localId,
+        localAddress,
+        key.peerId(),
+        key.channel(),
+        historyFilter.getFollowerIds(),
+        reversed);
+  }
+
+  private boolean isReversible(LinkKey key) {
+    return key.channel() != Channel.PROBE
+        && (usesReversedConnections(key.peerId()) || hasFailedConnection(key.peerId()));
+  }
+
+  /** Returns false if the peer has no connection to this node that could carry the request. */
+  private boolean requestReversal(LinkKey key) {
+    Optional<InboundLink> link = findOpenInboundLink(key.peerId());
+    byte[][] content = {new BinaryWriter().writeString(key.channel().name()).toByteArray()};
+    link.ifPresent(open -> open.sendFrame(key.channel(), Frames.REVERSAL_REQUEST, 0, content));
+    return link.isPresent();
+  }
+
+  private Optional<InboundLink> findOpenInboundLink(int peerId) {
+    return Arrays.stream(Channel.values())
+        .map(channel -> currentInboundLinks.get(new LinkKey(peerId, channel)))
+        .filter(link -> link != null && inboundLinks.contains(link))
+        .max(Comparator.comparingLong(link -> link.lastFrameMs));
+  }
+
+  private void abandonReversals(int peerId) {
+    for (Channel channel : Channel.values()) {
+      OutboundLink link = outboundLinks.get(new LinkKey(peerId, channel));
+      if (link != null) {
+        link.abandonReversal();
+      }
+    }
+  }
+
+  private void openReversedConnection(LinkKey key, Endpoint address) {
+    InboundLink link =
+        new InboundLink(
+            handler ->
+                environment
+                    .network()
+                    .connect(address, getTimeoutFactor() * Connection.CONNECT_TIMEOUT_MS, handler));
+    link.connection.send(createHandshake(key, true).encode());
+    inboundLinks.add(link);
   }
 
   /** What a live peer says about its own address outranks what the control log said. */
@@ -243,7 +299,7 @@ public final class PeerMessenger {
         : addresses.get(peerId);
   }
 
-  private OutboundLink.Observer createObserver(LinkKey key) {
+  private OutboundLink.Observer createObserver(LinkKey key, Endpoint address) {
     return new OutboundLink.Observer() {
       @Override
       public void onAnswer() {
@@ -258,9 +314,24 @@ public final class PeerMessenger {
       }
 
       @Override
+      public void onReversalRequest(Channel channel) {
+        openReversedConnection(new LinkKey(key.peerId(), channel), address);
+      }
+
+      @Override
+      public void onConnected(boolean reversed) {
+        if (reversed) {
+          reversedPeerIds.add(key.peerId());
+        } else {
+          reversedPeerIds.remove(key.peerId());
+        }
+      }
+
+      @Override
       public void onClosed(boolean failed) {
         outboundLinks.remove(key);
-        if (failed) {
+        if (failed && (key.channel() != Channel.PROBE || !usesReversedConnections(key.peerId()))) {
+          reversedPeerIds.remove(key.peerId());
           lastFailureMs.put(key.peerId(), loop.getMonotonicMs());
           failedLinks.add(key);
           failureListeners.getOrDefault(key.channel(), _ -> {}).accept(key.peerId());
@@ -305,7 +376,7 @@ public final class PeerMessenger {
   }
 
   private Connection.Handler acceptConnection(Connection connection) {
-    InboundLink link = new InboundLink(connection);
+    InboundLink link = new InboundLink(_ -> connection);
     inboundLinks.add(link);
     return link;
   }
@@ -323,13 +394,20 @@ public final class PeerMessenger {
     private @Nullable Handshake handshake;
     private long lastFrameMs = loop.getMonotonicMs();
 
-    InboundLink(Connection connection) {
-      this.connection = connection;
+    /** Gets all events once the connection has turned out to be a reversed one. */
+    private Connection.@Nullable Handler outboundHandler;
+
+    InboundLink(Function<Connection.Handler, Connection> connectionFactory) {
+      this.connection = connectionFactory.apply(this);
       this.splitter = new FrameSplitter(connection);
     }
 
     @Override
     public void onFrame(Connection source, byte[] received) {
+      if (outboundHandler != null) {
+        outboundHandler.onFrame(source, received);
+        return;
+      }
       lastFrameMs = loop.getMonotonicMs();
       if (handshake == null) {
         acceptHandshake(Handshake.decode(received));
@@ -367,6 +445,11 @@ public final class PeerMessenger {
     @Override
     public void onClosed(Connection source, String reason) {
       inboundLinks.remove(this);
+      if (outboundHandler != null) {
+        outboundHandler.onClosed(source, reason);
+      } else if (handshake != null && findOpenInboundLink(handshake.senderId()).isEmpty()) {
+        abandonReversals(handshake.senderId());
+      }
     }
 
     /** Closes a connection whose peer vanished; a live peer closes its idle connections sooner. */
@@ -381,6 +464,10 @@ public final class PeerMessenger {
     private void acceptHandshake(Handshake received) {
       received.requireReceiver(clusterId, localId);
       historyFilter.requireCompatible(received);
+      if (received.reversed()) {
+        acceptReversal(received);
+        return;
+      }
       // What is still in transit on an abandoned connection must not overtake newer messages.
       InboundLink replaced =
           currentInboundLinks.put(new LinkKey(received.senderId(), received.channel()), this);
@@ -391,6 +478,16 @@ public final class PeerMessenger {
       handshake = received;
       addresses.put(received.senderId(), received.senderAddress());
       lastFailureMs.remove(received.senderId());
+    }
+
+    private void acceptReversal(Handshake received) {
+      inboundLinks.remove(this);
+      OutboundLink link = outboundLinks.get(new LinkKey(received.senderId(), received.channel()));
+      outboundHandler =
+          link == null ? null : link.acceptReversal(connection, received.senderAddress());
+      if (outboundHandler == null) {
+        connection.close();
+      }
     }
 
     void sendFrame(Channel channel, int type, long requestId, byte[][] parts) {

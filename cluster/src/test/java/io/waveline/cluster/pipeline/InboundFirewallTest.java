@@ -3,8 +3,10 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InboundFirewallTest {
@@ -82,6 +84,45 @@ class InboundFirewallTest {
 
     assertThat(cluster.simulation.runUntil(() -> !cluster.getAnalyzer(1).isReady(), 240_000))
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1, 0", "3, 0, 1", "5, 1, 0", "5, 0, 1", "5, 1, 2", "5, 2, 1"})
+  void bareMajorityKeepsPublishingAcrossAOneWayCut(int nodeCount, int sourceId, int targetId) {
+    PipelineCluster cluster = new PipelineCluster(nodeCount);
+    IntStream.range(nodeCount / 2 + 1, nodeCount).forEach(id -> cluster.getMachine(id).kill());
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+    cluster
+        .simulation
+        .getNetwork()
+        .blockNewConnections(PipelineCluster.getHost(sourceId), PipelineCluster.getHost(targetId));
+    cluster.simulation.getNetwork().resetConnections(PipelineCluster.getHost(targetId));
+
+    int windowCount = 10;
+    for (int window = 1; window < windowCount; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.simulation.runFor(window == 1 ? 10_000 : 5_000);
+      assertThat(sender.isResolved()).as("acknowledgement of window %d", window).isTrue();
+    }
+
+    cluster.assertOfflineDigests(1, windowCount);
+  }
+
+  @Test
+  void replacesALeaderThatNeitherAcceptsNorOpensConnections() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    cluster.simulation.getNetwork().blockInboundConnections(PipelineCluster.getHost(0));
+    for (int id = 1; id < 3; id++) {
+      cluster
+          .simulation
+          .getNetwork()
+          .blockNewConnections(PipelineCluster.getHost(0), PipelineCluster.getHost(id));
+    }
+    cluster.startSender().sendWindows(0, 2);
+
+    assertLeaderIsReplaced(cluster, 30_000);
   }
 
   private static void blockLeader(PipelineCluster cluster) {

@@ -17,6 +17,7 @@ public final class SimulatedNetwork {
 
   private final Simulation simulation;
   private final Set<Direction> blockedDirections = new HashSet<>();
+  private final Set<Direction> blockedConnectDirections = new HashSet<>();
   private final Set<String> inboundBlockedHosts = new HashSet<>();
   private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
   private final Map<String, Integer> siteByHost = new HashMap<>();
@@ -86,7 +87,13 @@ public final class SimulatedNetwork {
     inboundBlockedHosts.add(host);
   }
 
+  /** Makes new connections from {@code sourceHost} to {@code targetHost} time out. */
+  public void blockNewConnections(String sourceHost, String targetHost) {
+    blockedConnectDirections.add(new Direction(sourceHost, targetHost));
+  }
+
   public void heal() {
+    blockedConnectDirections.clear();
     inboundBlockedHosts.clear();
     blockedDirections.clear();
     retryStalledConnections();
@@ -108,6 +115,7 @@ public final class SimulatedNetwork {
   boolean canConnect(SimulatedMachine client, SimulatedMachine server) {
     return isOpen(client, server)
         && isOpen(server, client)
+        && !blockedConnectDirections.contains(new Direction(client.getHost(), server.getHost()))
         && !inboundBlockedHosts.contains(server.getHost());
   }
 
