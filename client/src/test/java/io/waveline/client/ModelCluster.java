@@ -44,6 +44,7 @@ public final class ModelCluster {
 
   public final Map<MessageId, Integer> recordCountByMessage = new HashMap<>();
   public final List<RouteUpdate> routeUpdates = new ArrayList<>();
+  public List<IpAddress> exporters = List.of(LISTED_EXPORTER, LISTED_AGENT);
   public String clusterId = "model";
   public long historyId = 1;
   public long wallClockMs;
@@ -96,7 +97,7 @@ public final class ModelCluster {
           new Placement.Shard(
               nodes.indexOf(owner),
               isUnchanged ? previous.sinceAttempt() : attempt,
-              shards.isEmpty() ? List.of(LISTED_EXPORTER, LISTED_AGENT) : List.of()));
+              shards.isEmpty() ? exporters : List.of()));
     }
     placement = new Placement(attempt, 0, nodes, shards);
     heldBatches.removeIf(held -> !isCurrent(held.batch()));
@@ -123,6 +124,10 @@ public final class ModelCluster {
 
   public List<Frame.Heartbeat> listHeartbeats() {
     return List.copyOf(heartbeats.values());
+  }
+
+  public void forgetSenders() {
+    heartbeats.clear();
   }
 
   public void forgetConnections() {

@@ -3,9 +3,14 @@ package io.waveline.client.relay;
 import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Placement;
 import io.waveline.common.IpAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
-/** The switches from which a relay accepts messages: those of the placement, and scheduled ones. */
-record Inventory(Placement placement, Frame.Exporters exporters) {
+/**
+ * The switches from which a relay accepts messages: those of the placement, scheduled ones, and
+ * {@link FormerExporters}.
+ */
+record Inventory(Placement placement, Frame.Exporters exporters, Frame.Exporters formerExporters) {
   /** Includes a switch that is only scheduled, so that its templates are known in time. */
   boolean isKnown(long addressHigh, long addressLow) {
     return isListedAt(addressHigh, addressLow, Long.MAX_VALUE);
@@ -15,7 +20,21 @@ record Inventory(Placement placement, Frame.Exporters exporters) {
     if (placement.isListed(addressHigh, addressLow)) {
       return true;
     }
-    Long fromMs = exporters.fromMsByExporter().get(new IpAddress(addressHigh, addressLow));
+    IpAddress address = new IpAddress(addressHigh, addressLow);
+    return isListedIn(exporters, address, timeMs) || isListedIn(formerExporters, address, timeMs);
+  }
+
+  Frame.Exporters listExporters() {
+    Map<IpAddress, Long> fromMsByExporter = new LinkedHashMap<>(formerExporters.fromMsByExporter());
+    fromMsByExporter.putAll(exporters.fromMsByExporter());
+    for (Placement.Shard shard : placement.getShards()) {
+      shard.exporters().forEach(address -> fromMsByExporter.put(address, Long.MIN_VALUE));
+    }
+    return new Frame.Exporters(exporters.version(), fromMsByExporter);
+  }
+
+  private static boolean isListedIn(Frame.Exporters listed, IpAddress address, long timeMs) {
+    Long fromMs = listed.fromMsByExporter().get(address);
     return fromMs != null && fromMs <= timeMs;
   }
 }

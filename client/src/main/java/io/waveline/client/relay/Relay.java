@@ -42,6 +42,7 @@ public final class Relay implements Closeable {
   private static final String TEMPLATES_FILE = "templates";
   private static final String PLACEMENT_FILE = "placement";
   private static final String EXPORTERS_FILE = "exporters";
+  private static final String FORMER_EXPORTERS_FILE = "former-exporters";
   private static final String SENDER_ID_FILE = "sender-id";
 
   /** Has a checksum, unlike a chunk's version. Its own format must never change. */
@@ -105,6 +106,8 @@ public final class Relay implements Closeable {
   private volatile @Nullable Placement placement;
   private volatile RelayStatus status;
   private volatile Frame.Exporters exporters;
+  private volatile FormerExporters formerExporters;
+  private FormerExporters savedFormerExporters;
   private @Nullable Placement savedPlacement;
   private long savedExportersVersion;
   private final ProgressTimers progress = new ProgressTimers(System.nanoTime() / 1_000_000);
@@ -167,6 +170,9 @@ public final class Relay implements Closeable {
         readFrame(disk, EXPORTERS_FILE) instanceof Frame.Exporters listed
             ? listed
             : Frame.Exporters.NONE;
+    byte[] former = StateFiles.read(disk, FORMER_EXPORTERS_FILE);
+    savedFormerExporters = former == null ? FormerExporters.NONE : FormerExporters.decode(former);
+    formerExporters = savedFormerExporters;
     byte[] previousSenderId = StateFiles.read(disk, SENDER_ID_FILE);
     locator = new ClusterLocator(disk, discovery);
     if (saved == null) {
@@ -287,10 +293,15 @@ public final class Relay implements Closeable {
   }
 
   private void decodeBlock(DatagramBlock block) {
-    Placement inventory = placement;
+    Inventory inventory = getInventory();
     if (inventory != null) {
-      intake.processBlock(block, measureSystemOffsetUs(), new Inventory(inventory, exporters));
+      intake.processBlock(block, measureSystemOffsetUs(), inventory);
     }
+  }
+
+  private @Nullable Inventory getInventory() {
+    Placement current = placement;
+    return current == null ? null : new Inventory(current, exporters, formerExporters.exporters());
   }
 
   private BlockingSender createSender() {
@@ -379,11 +390,17 @@ public final class Relay implements Closeable {
       savedSenderId = senderId;
     }
     Placement current = placement;
+    Frame.Exporters listed = exporters;
+    // Read after, and saved before, the inventory that replaces them.
+    FormerExporters former = formerExporters;
+    if (!former.equals(savedFormerExporters)) {
+      StateFiles.write(disk, FORMER_EXPORTERS_FILE, former.encode());
+      savedFormerExporters = former;
+    }
     if (current != null && !current.equals(savedPlacement)) {
       StateFiles.write(disk, PLACEMENT_FILE, FrameCodec.encode(new Frame.PlacementReply(current)));
       savedPlacement = current;
     }
-    Frame.Exporters listed = exporters;
     if (listed.version() != savedExportersVersion) {
       StateFiles.write(disk, EXPORTERS_FILE, FrameCodec.encode(listed));
       savedExportersVersion = listed.version();
@@ -470,6 +487,20 @@ public final class Relay implements Closeable {
     @Override
     public void onCommitted(long committedMs) {
       intake.recordCommit(committedMs);
+      FormerExporters former = formerExporters;
+      formerExporters = former.applyCommit(committedMs);
+    }
+
+    @Override
+    public void onHistory(long historyId) {
+      if (historyId != formerExporters.historyId()) {
+        Inventory inventory = getInventory();
+        formerExporters =
+            new FormerExporters(
+                historyId,
+                System.currentTimeMillis(),
+                inventory == null ? Frame.Exporters.NONE : inventory.listExporters());
+      }
     }
 
     @Override

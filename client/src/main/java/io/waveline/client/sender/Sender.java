@@ -422,6 +422,9 @@ public final class Sender {
   private void bindHistory(String clusterId, long historyId) {
     long previousId = getHistoryId();
     binding.bindHistory(clusterId, historyId);
+    if (historyId != previousId && historyId != Frame.NO_HISTORY) {
+      listener.onHistory(historyId);
+    }
     if (previousId == historyId || previousId == Frame.NO_HISTORY) {
       return;
     }

@@ -28,6 +28,9 @@ public interface SenderListener {
     onRoutesRefused(reason);
   }
 
+  /** Reports each history that the sender follows, before its placements, switches and commits. */
+  default void onHistory(long historyId) {}
+
   /** Reports the placement of each newer attempt. */
   default void onPlacement(Placement placement) {}
 

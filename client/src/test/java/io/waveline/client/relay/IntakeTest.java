@@ -221,7 +221,10 @@ class IntakeTest {
       exporter.addRecord(record, START_US + monotonicUs);
       exporter.flush(START_US + monotonicUs);
       block.seal(monotonicUs);
-      intake.processBlock(block, START_US + clockErrorUs, new Inventory(INVENTORY, exporters));
+      intake.processBlock(
+          block,
+          START_US + clockErrorUs,
+          new Inventory(INVENTORY, exporters, Frame.Exporters.NONE));
     }
     for (SpoolChunk chunk = spool.poll(); chunk != null; chunk = spool.poll()) {
       watermarkMs = Math.max(watermarkMs, chunk.getWatermarkMs());

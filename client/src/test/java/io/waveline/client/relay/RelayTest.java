@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -239,6 +240,47 @@ class RelayTest {
 
     assertThat(clusterRuntime.call(() -> cluster.receivedBatchCount > 0))
         .isEqualTo(expectsDelivery);
+  }
+
+  @Test
+  void acceptsSwitchesThatABackupLacksUntilTheRestoredClusterHasCaughtUp() throws Exception {
+    spoolRecords();
+    stopCluster();
+    cluster.historyId++;
+    cluster.exporters = List.of(ModelCluster.LISTED_AGENT);
+    cluster.routeWatermarkMs = 0;
+    startCluster();
+    Path placementFile = directory.resolve("relay/placement");
+    byte[] formerPlacement = Files.readAllBytes(placementFile);
+    List<Datagram> datagrams = new ArrayList<>();
+    ExportEncoder exporter = createExporter(datagrams);
+    exporter.addTemplates(System.currentTimeMillis() * 1000);
+    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      for (int start = 0; start < 2; start++) {
+        try (Relay relay = startRelay("relay")) {
+          waitUntil(() -> !Arrays.equals(Files.readAllBytes(placementFile), formerPlacement));
+          exportRecords(exporter);
+          sendDatagrams(socket, datagrams, relay);
+        }
+        assertThat(directory.resolve("relay/status.json"))
+            .content()
+            .doesNotContain(Intake.UNKNOWN_EXPORTER);
+      }
+      stopCluster();
+      cluster.forgetSenders();
+      cluster.routeWatermarkMs = Long.MAX_VALUE;
+      startCluster();
+
+      try (Relay relay = startRelay("relay")) {
+        waitUntil(() -> getAckedRecordCount(relay) == 3 * FLOW_COUNT);
+        waitUntil(
+            () -> {
+              exportRecords(exporter);
+              sendDatagrams(socket, datagrams, relay);
+              return relay.getStatus().statuses().containsKey(Intake.UNKNOWN_EXPORTER);
+            });
+      }
+    }
   }
 
   @Test
