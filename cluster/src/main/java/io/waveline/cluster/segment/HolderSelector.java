@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /** Combines the {@link HolderRing} with what this node knows of its members' health. */
 final class HolderSelector {
@@ -122,9 +123,17 @@ final class HolderSelector {
         SegmentFragment.HOLDER_COUNT);
   }
 
-  /** Returns the live members that an origin's writes or a repair may have chosen. */
+  /**
+   * Returns the live members that an origin's writes or a repair may have chosen. The attempt may
+   * not list them yet.
+   */
   List<Integer> listPossibleHolders(SegmentId id) {
-    return selectHolders(id.originId(), this::isLive, 2 * id.kind().getHolderCount());
+    return Stream.<IntPredicate>of(this::isLive, membership::isProbablyAlive)
+        .flatMap(
+            isEligible ->
+                selectHolders(id.originId(), isEligible, 2 * id.kind().getHolderCount()).stream())
+        .distinct()
+        .toList();
   }
 
   /** Selects holders for a new segment: the origin and the chosen ones first, then the fastest. */

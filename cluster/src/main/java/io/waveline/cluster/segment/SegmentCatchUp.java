@@ -130,11 +130,12 @@ final class SegmentCatchUp {
 
   private void fetchFromNextSource(SegmentId id, Deque<Integer> peerIds, boolean allExpired) {
     repair.fetchCopy(
-        peerIds.remove(),
+        List.copyOf(peerIds),
         id,
         succeeded -> {
+          peerIds.remove();
           if (repair.needsCopy(id)) {
-            if (!peerIds.isEmpty()) {
+            if (!peerIds.isEmpty() && id.kind() != SegmentKind.CODED_DATA) {
               fetchFromNextSource(id, peerIds, allExpired && succeeded);
               return;
             }

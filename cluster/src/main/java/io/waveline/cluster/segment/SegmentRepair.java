@@ -146,7 +146,7 @@ final class SegmentRepair {
       if (isDue && needsCopy(id) && !activeIds.contains(id)) {
         fetching = true;
         fetchStartMs = loop.getMonotonicMs();
-        fetchCopy(peerId, id, succeeded -> finishFetch(peerId, succeeded));
+        fetchCopy(List.of(peerId), id, succeeded -> finishFetch(peerId, succeeded));
       }
     }
   }
@@ -157,8 +157,9 @@ final class SegmentRepair {
 
   /**
    * Passes true to {@code onFinished} if the copy is synced here, or its sources no longer have it.
+   * A whole copy is read from the first of {@code peerIds}, and fragments from all.
    */
-  void fetchCopy(int peerId, SegmentId id, Consumer<Boolean> onFinished) {
+  void fetchCopy(List<Integer> peerIds, SegmentId id, Consumer<Boolean> onFinished) {
     activeIds.add(id);
     Consumer<Boolean> onStored =
         succeeded -> {
@@ -166,12 +167,13 @@ final class SegmentRepair {
           onFinished.accept(succeeded);
         };
     if (id.kind() != SegmentKind.CODED_DATA) {
-      transport.readCopy(peerId, id, result -> storeCopy(id, result, List::of, onStored));
+      transport.readCopy(
+          peerIds.getFirst(), id, result -> storeCopy(id, result, List::of, onStored));
       return;
     }
     FragmentReader reader = new FragmentReader(loop, id);
     Set<Integer> sourceIds = new TreeSet<>(selector.listPossibleHolders(id));
-    sourceIds.add(peerId);
+    sourceIds.addAll(peerIds);
     sourceIds.add(localId);
     Function<byte[], List<byte[]>> encoder =
         segment ->

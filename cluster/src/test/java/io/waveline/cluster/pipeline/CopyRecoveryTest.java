@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.cluster.control.ControlCluster;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.TopologyBuilder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -180,6 +186,30 @@ class CopyRecoveryTest {
       cluster.simulation.getNetwork().setLatencyMs(50, 50);
       ids.forEach(id -> replaceDisk(cluster, id));
       ids.forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+    }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void fetchesFragmentsBeforeItHasLoadedTheTopology() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    publishErasureCodedWindows(cluster);
+    TopologyBuilder builder = new TopologyBuilder();
+    builder
+        .addDevice(new Device("t", "tor", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0))
+        .addDevice(Device.ofHost("h", "", IpAddress.ofIpv4(0x0a00_0001)))
+        .addLink(new Link("edge", "h", 1, "t", 1, 25));
+    new ClusterWrites(cluster)
+        .setTopology(builder.build(), PipelineCluster.getWindowStartMs(WINDOW_COUNT));
+    cluster.simulation.runFor(3_000);
+    // The running nodes have decoded the topology, and the restarted ones cannot load it.
+    String path = "blobs/" + cluster.getAnalyzer(0).getState().getTopologyHash(Long.MAX_VALUE);
+    cluster.listRunningIds().forEach(id -> cluster.getMachine(id).getDisk().delete(path));
+
+    for (int id = 1; id <= 3; id++) {
+      replaceDisk(cluster, id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
     }
 
     assertWindowsVerify(cluster, 0);
