@@ -202,6 +202,16 @@ final class RouteRetentionTest {
   }
 
   @Test
+  void tablesThatFollowTheirOwnWithdrawalReplaceTheRestoredRoutes() {
+    restoreBackup();
+
+    commitBatch(
+        2_000, createUpdate(1_500, DEFAULT_PREFIX), createUpdate(1_500, DEFAULT_PREFIX, 11, 12));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
+  }
+
+  @Test
   void updateThatWasMovedFromTheFutureDoesNotReplaceALaterOne() {
     commitBatch(1_000, createUpdate(3_600_000, DEFAULT_PREFIX, 11));
 

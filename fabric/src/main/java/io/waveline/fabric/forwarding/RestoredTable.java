@@ -21,7 +21,8 @@ import java.util.Map;
  *
  * @param timeMs when the earliest line takes effect
  * @param coversRestoredRoutes whether the prefixes of the lines contain half of the restored ones
- * @param hasRepeatedRoute whether the first line of a prefix repeats its restored route
+ * @param hasRepeatedRoute whether the first line that is in force for a prefix repeats its restored
+ *     route
  * @param impliedUpdates withdrawals of the omitted routes. Until {@code timeMs}, the routes that
  *     differ are unknown, because the time of their change is.
  */
@@ -36,8 +37,14 @@ record RestoredTable(
       RouteSlot slot, List<Prefix> restored, RouteColumns columns, int[] rows, long watermarkMs) {
     Map<Prefix, NextHops> table = new LinkedHashMap<>();
     long timeMs = Long.MAX_VALUE;
+    long firstTimeMs = 0;
     for (int row : rows) {
-      table.putIfAbsent(columns.prefixes.get(row), columns.nextHops.get(row));
+      if (!table.containsKey(columns.prefixes.get(row))) {
+        firstTimeMs = columns.timesMs.get(row);
+      }
+      if (columns.timesMs.get(row) == firstTimeMs) {
+        table.put(columns.prefixes.get(row), columns.nextHops.get(row));
+      }
       timeMs = Math.min(timeMs, Math.max(watermarkMs + 1, columns.timesMs.get(row)));
     }
     List<Prefix> omitted = restored.stream().filter(prefix -> !table.containsKey(prefix)).toList();
