@@ -16,6 +16,7 @@ import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.Refusal;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,7 @@ final class Intake implements AdmissionSink {
 
   /**
    * Drains {@code block}; the system clock is {@code systemOffsetUs} ahead of the monotonic one.
+   * {@link Spool#writeDeferredChunks} must follow the last of the blocks that are queued.
    */
   void processBlock(DatagramBlock block, long systemOffsetUs, Inventory inventory) {
     latestInventory = inventory;
@@ -104,7 +106,7 @@ final class Intake implements AdmissionSink {
       admitDatagram(datagram, inventory);
     }
     admission.advanceTo(block.getEndUs() + clock.getOffsetUs());
-    spoolMessages();
+    spoolMessages(spool::appendDeferred);
     if (block.getEndUs() - lastTemplateSaveUs > TEMPLATE_SAVE_INTERVAL_US && snapshotTemplates()) {
       lastTemplateSaveUs = block.getEndUs();
     }
@@ -116,7 +118,7 @@ final class Intake implements AdmissionSink {
   /** Spools the data that still waits for its templates. */
   void finish() {
     admission.finish();
-    spoolMessages();
+    spoolMessages(spool::append);
     snapshotTemplates();
   }
 
@@ -240,12 +242,12 @@ final class Intake implements AdmissionSink {
     }
   }
 
-  private void spoolMessages() {
+  private void spoolMessages(Consumer<SpoolChunk> appender) {
     long watermarkMs =
         Math.min(
             admission.getWatermarkMs(), clock.isConfirmed() ? Long.MAX_VALUE : knownWindowEndMs);
     if (messages.size() > 0 || watermarkMs != spooledWatermarkMs) {
-      spool.append(SpoolChunk.encode(watermarkMs, lastExportTimeMs, messages));
+      appender.accept(SpoolChunk.encode(watermarkMs, lastExportTimeMs, messages));
       messages.clear();
       spooledWatermarkMs = watermarkMs;
       lastExportTimeMs = Frame.NO_TIME;

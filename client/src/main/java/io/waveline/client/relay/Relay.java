@@ -290,6 +290,9 @@ public final class Relay implements Closeable {
       decodeBlock(block);
       receiver.recycleBlock(block);
     }
+    if (!receiver.hasQueuedBlock()) {
+      spool.writeDeferredChunks();
+    }
   }
 
   private void decodeBlock(DatagramBlock block) {

@@ -6,12 +6,14 @@ import io.waveline.common.Windows;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class Spool {
   private static final long MAX_MEMORY_BYTES = 32 << 20;
   private static final int MIN_FILE_COUNT = 16;
   private static final long WRITE_TIMEOUT_MS = 2_000;
+  private static final long MAX_WRITE_BYTES = 4 << 20;
   private static final long STALL_CHECK_INTERVAL_MS = 20;
 
   /** A file that the reader has finished is sealed after this many chunks, so that it can go. */
@@ -76,6 +79,8 @@ final class Spool {
   private long nextFileNumber;
   private long diskBytes;
   private long memoryBytes;
+  private long deferredBytes;
+  private long writeDurationMs;
   private long droppedBytes;
   private long firstUnsyncedFileNumber;
   private boolean isWriteFailing;
@@ -103,22 +108,45 @@ final class Spool {
     }
   }
 
-  /** Blocks if the disk is stalled and the memory is full of chunks that the reader has not had. */
-  synchronized void append(SpoolChunk chunk) {
+  /**
+   * Blocks if the disk is stalled and the memory is full of chunks that the reader has not had. The
+   * write may wait for {@link #writeDeferredChunks}, so that queued chunks share one.
+   */
+  synchronized void appendDeferred(SpoolChunk chunk) {
     memoryChunks.add(chunk);
     memoryBytes += chunk.data().length;
-    writeMemoryChunks();
+    deferredBytes += chunk.data().length;
+    if (deferredBytes > MAX_MEMORY_BYTES / 2) {
+      writeDeferredChunks();
+    }
     while (memoryBytes > MAX_MEMORY_BYTES) {
       if (!readMemoryChunks.isEmpty()) {
         SpoolChunk oldest = readMemoryChunks.removeFirst();
         recordEviction(oldest.getLastExportTimeMs(), releaseChunk(oldest));
-      } else if (isWriteTimedOut && awaitReaderOrDisk()) {
+      } else if (canAwaitDisk() && awaitReaderOrDisk()) {
         writeMemoryChunks();
       } else {
         droppedBytes += releaseChunk(memoryChunks.removeFirst());
       }
     }
     notifyAll();
+  }
+
+  synchronized void append(SpoolChunk chunk) {
+    appendDeferred(chunk);
+    writeDeferredChunks();
+  }
+
+  /** Writes the chunks that were appended since the last write. */
+  synchronized void writeDeferredChunks() {
+    if (deferredBytes == 0) {
+      return;
+    }
+    if (writeDurationMs > STALL_CHECK_INTERVAL_MS) {
+      // Consecutive slow writes would keep the lock from the reader.
+      var _ = awaitReaderOrDisk();
+    }
+    writeMemoryChunks();
   }
 
   /** Returns the next chunk, or null after {@link #stopReader}. */
@@ -166,15 +194,16 @@ final class Spool {
   /** Lets the file of the chunk that was read last be deleted without that chunk's outcome. */
   synchronized void discardLastChunk() {
     SpoolFile file = unreadFiles.peekFirst();
-    if (file != null) {
-      file.lastExportTimeMs = file.previousExportTimeMs;
-    } else if (!readMemoryChunks.isEmpty()) {
+    if (!readMemoryChunks.isEmpty()) {
       releaseChunk(readMemoryChunks.removeLast());
+    } else if (file != null) {
+      file.lastExportTimeMs = file.previousExportTimeMs;
     }
   }
 
   /** Separates the chunks so far from those that the stepped clock will date. */
   synchronized void markClockStep() {
+    writeMemoryChunks();
     sealOutput();
     Stream.concat(readFiles.stream(), unreadFiles.stream())
         .forEach(file -> file.precedesClockStep = true);
@@ -244,7 +273,7 @@ final class Spool {
   void close() throws IOException {
     synchronized (this) {
       writeMemoryChunks();
-      while (isWriteTimedOut && memoryBytes > 0 && awaitReaderOrDisk()) {
+      while (canAwaitDisk() && memoryBytes > 0 && awaitReaderOrDisk()) {
         writeMemoryChunks();
       }
       long evictedBytes = evictedBytesByWindow.values().stream().mapToLong(Long::longValue).sum();
@@ -283,21 +312,59 @@ final class Spool {
     }
   }
 
+  private boolean canAwaitDisk() {
+    return !isWriteFailing || isWriteTimedOut;
+  }
+
+  /** Leaves the chunks in memory that a slow disk has not taken within the write timeout. */
   private void writeMemoryChunks() {
-    while (!readMemoryChunks.isEmpty() && tryWrite(readMemoryChunks.getFirst())) {
-      releaseChunk(readMemoryChunks.removeFirst());
-      // The reader has had this chunk and all before it.
-      var _ = poll();
-    }
-    while (readMemoryChunks.isEmpty()
-        && !memoryChunks.isEmpty()
-        && tryWrite(memoryChunks.getFirst())) {
-      releaseChunk(memoryChunks.removeFirst());
+    long startNs = System.nanoTime();
+    deferredBytes = 0;
+    writeDurationMs = 0;
+    while (memoryBytes > 0 && writeDurationMs < WRITE_TIMEOUT_MS) {
+      List<SpoolChunk> chunks = selectNextWrite();
+      if (!tryWrite(chunks)) {
+        return;
+      }
+      for (SpoolChunk chunk : chunks) {
+        if (readMemoryChunks.isEmpty()) {
+          releaseChunk(memoryChunks.removeFirst());
+        } else {
+          releaseChunk(readMemoryChunks.removeFirst());
+          // The reader has had this chunk and all before it.
+          unreadFiles.getLast().nextChunk = chunk;
+          var _ = poll();
+        }
+      }
+      writeDurationMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     }
   }
 
-  private boolean tryWrite(SpoolChunk chunk) {
-    int length = chunk.data().length;
+  private List<SpoolChunk> selectNextWrite() {
+    List<SpoolChunk> chunks = new ArrayList<>();
+    long remainingBytes = Math.min(MAX_WRITE_BYTES, maxBytes / MIN_FILE_COUNT);
+    for (Deque<SpoolChunk> queue : List.of(readMemoryChunks, memoryChunks)) {
+      for (SpoolChunk chunk : queue) {
+        remainingBytes -= chunk.data().length;
+        if (remainingBytes < 0 && !chunks.isEmpty()) {
+          return chunks;
+        }
+        chunks.add(chunk);
+      }
+    }
+    return chunks;
+  }
+
+  private static byte[] concatenateChunks(List<SpoolChunk> chunks) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(chunks.stream().mapToInt(chunk -> chunk.data().length).sum());
+    chunks.forEach(chunk -> buffer.put(chunk.data()));
+    return buffer.array();
+  }
+
+  private boolean tryWrite(List<SpoolChunk> chunks) {
+    byte[] data = chunks.size() == 1 ? chunks.getFirst().data() : concatenateChunks(chunks);
+    int length = data.length;
     try {
       if (output != null
           && output.file().size >= Math.min(MAX_FILE_BYTES, maxBytes / MIN_FILE_COUNT)) {
@@ -311,12 +378,12 @@ final class Spool {
       }
       OpenFile target = output != null ? output : openOutput();
       long position = target.file().size;
-      worker.runAction(() -> target.handle().write(position, chunk.data(), 0, length));
+      worker.runAction(() -> target.handle().write(position, data, 0, length));
       if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
-        target.file().nextChunk = chunk;
+        target.file().nextChunk = chunks.getFirst();
       }
       target.file().size += length;
-      target.file().chunkCount++;
+      target.file().chunkCount += chunks.size();
       diskBytes += length;
       isWriteFailing = false;
     } catch (IOException failure) {

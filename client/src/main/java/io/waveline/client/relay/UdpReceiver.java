@@ -113,6 +113,10 @@ final class UdpReceiver implements Closeable {
     return filledBlocks.poll(2L * BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
 
+  boolean hasQueuedBlock() {
+    return !filledBlocks.isEmpty();
+  }
+
   /** Returns the blocks that remain after receiving has stopped. */
   List<DatagramBlock> drainBlocks() {
     List<DatagramBlock> blocks = new ArrayList<>();

@@ -7,12 +7,14 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -169,6 +171,46 @@ class SpoolTest {
     writer.join();
 
     assertThat(readWatermarks(spool)).isEqualTo(listRange(0, 34));
+  }
+
+  @Test
+  void writesQueuedChunksTogetherAndPassesEachOnce() throws IOException {
+    AtomicInteger writeCount = new AtomicInteger();
+    Disk countingDisk =
+        createProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              Object result = method.invoke(disk, arguments);
+              return result instanceof Disk.File file ? countWrites(file, writeCount) : result;
+            });
+    Spool spool = new Spool(countingDisk, 64 << 20);
+    List<Long> watermarks = new ArrayList<>();
+    for (long timeMs : listRange(0, 20)) {
+      spool.appendDeferred(SpoolChunk.encode(timeMs, timeMs, new BinaryWriter()));
+      if (timeMs == 7) {
+        watermarks.addAll(readWatermarks(spool));
+      }
+    }
+
+    spool.writeDeferredChunks();
+
+    assertThat(writeCount).hasValue(1);
+    watermarks.addAll(readWatermarks(spool));
+    assertThat(watermarks).isEqualTo(listRange(0, 20));
+    assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).isEqualTo(listRange(0, 20));
+  }
+
+  private static Disk.File countWrites(Disk.File file, AtomicInteger writeCount) {
+    return createProxy(
+        Disk.File.class,
+        (_, method, arguments) -> {
+          writeCount.addAndGet(method.getName().equals("write") ? 1 : 0);
+          return method.invoke(file, arguments);
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private Disk createStalledDisk(CountDownLatch recovery) {
