@@ -26,6 +26,7 @@ import io.waveline.flow.admission.Refusal;
 import io.waveline.flow.admission.Refusal.Reason;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -356,9 +357,11 @@ class TemplateDecodingTest {
         concat(buildIpfixOptionsTemplate(301, 149, 4, 34, 4), buildSet(301, encode(4, 0, 256)));
     sendAtSecond(
         0, 0, buildIpfixOptionsTemplate(300, 10, 4, 34, 4), buildSet(300, encode(4, 7, 4096)));
-    for (int second : new int[] {5000, 8000, 9000}) {
+    for (int second = 5000; second <= 9000; second += 20) {
       sendAtSecond(second, 0, domainOptions);
-      sendAtSecond(second, dataDomain, records);
+      if (List.of(5000, 8000, 9000).contains(second)) {
+        sendAtSecond(second, dataDomain, records);
+      }
     }
     assertThat(sink.records).extracting("samplingInterval").containsExactly(4096, 4096, 256);
   }
@@ -372,11 +375,24 @@ class TemplateDecodingTest {
   void intervalExpiresIfOnlyTemplatesAreRefreshed(
       int dataDomain, int firstSecond, int validSecond, int expiredSecond) {
     sendAtSecond(0, 0, EXPORTER_OPTIONS);
-    for (int second : new int[] {firstSecond, validSecond, expiredSecond}) {
+    for (int second = firstSecond; second <= expiredSecond; second += 20) {
+      sendAtSecond(second, dataDomain, OCTETS_TEMPLATE);
+      if (List.of(firstSecond, validSecond, expiredSecond).contains(second)) {
+        sendAtSecond(second + 1, dataDomain, DATA);
+      }
+    }
+    assertThat(sink.records).extracting("samplingInterval").containsExactly(64, 64, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3590", "1, 3590", "0, 40000", "1, 40000"})
+  void keepsAnIntervalThroughAnOutageBetweenTwoTemplates(int dataDomain, int outageSeconds) {
+    sendAtSecond(0, 0, EXPORTER_OPTIONS);
+    for (int second : new int[] {10, 30, 30 + outageSeconds, 50 + outageSeconds}) {
       sendAtSecond(second, dataDomain, OCTETS_TEMPLATE);
       sendAtSecond(second + 1, dataDomain, DATA);
     }
-    assertThat(sink.records).extracting("samplingInterval").containsExactly(64, 64, 0);
+    assertThat(sink.records).extracting("samplingInterval").containsExactly(64, 64, 64, 64);
   }
 
   @ParameterizedTest

@@ -17,18 +17,28 @@ final class IntervalExpiry {
   /** Applies to an exporter that was not heard, so that its intervals outlast an outage. */
   private static final long LIFETIME_US = 86_400_000_000L;
 
+  /** A longer time between two definitions may be an outage, so it counts as only this long. */
+  private static final long MAX_COUNTED_GAP_US = 600_000_000L;
+
   private static final int MAX_ENTRY_COUNT = 1 << 21;
 
   /** By session: the capture time of the latest announcement of any interval. */
   private final Long2LongOpenHashMap announcementTimesUs = new Long2LongOpenHashMap();
 
-  /** By session and key: the capture time of the first definitions since the key's announcement. */
-  private final Long2LongOpenHashMap omissionTimesUs = new Long2LongOpenHashMap();
+  /** By session and key: the definitions without the key since its announcement. */
+  private final Long2ObjectOpenHashMap<Omission> omissions = new Long2ObjectOpenHashMap<>();
 
   /** By session and key with a conflict: the value of all announcements since a capture time. */
   private final Long2ObjectOpenHashMap<Agreement> agreements = new Long2ObjectOpenHashMap<>();
 
   private record Agreement(long interval, long startUs) {}
+
+  private record Omission(long durationUs, long endUs) {
+    Omission extendTo(long captureTimeUs) {
+      return new Omission(
+          durationUs + Math.clamp(captureTimeUs - endUs, 0, MAX_COUNTED_GAP_US), captureTimeUs);
+    }
+  }
 
   /** Removes the conflicts of shared options on which all domains agree again. */
   ExporterOptions removeExpiredConflicts(
@@ -56,8 +66,8 @@ final class IntervalExpiry {
     if (options.equals(ExporterOptions.EMPTY)) {
       return options;
     }
-    if (omissionTimesUs.size() + announcementTimesUs.size() >= MAX_ENTRY_COUNT) {
-      omissionTimesUs.clear();
+    if (omissions.size() + announcementTimesUs.size() >= MAX_ENTRY_COUNT) {
+      omissions.clear();
       announcementTimesUs.clear();
     }
     long ageUs = captureTimeUs - announcementTimesUs.getOrDefault(sessionKey, captureTimeUs);
@@ -67,14 +77,16 @@ final class IntervalExpiry {
     LongArrayList expiredKeys = new LongArrayList();
     for (long key : options.listIntervalKeys()) {
       long entryKey = computeEntryKey(sessionKey, key);
+      Omission previous = omissions.remove(entryKey);
       if (announcedKeys.contains(key)) {
-        omissionTimesUs.remove(entryKey);
-      } else if (ageUs > LIFETIME_US
-          || captureTimeUs - omissionTimesUs.getOrDefault(entryKey, captureTimeUs) > TIMEOUT_US) {
-        omissionTimesUs.remove(entryKey);
+        continue;
+      }
+      Omission omission =
+          previous == null ? new Omission(0, captureTimeUs) : previous.extendTo(captureTimeUs);
+      if (ageUs > LIFETIME_US || omission.durationUs() > TIMEOUT_US) {
         expiredKeys.add(key);
       } else {
-        omissionTimesUs.putIfAbsent(entryKey, captureTimeUs);
+        omissions.put(entryKey, omission);
       }
     }
     return expiredKeys.isEmpty() ? options : options.withoutKeys(expiredKeys);

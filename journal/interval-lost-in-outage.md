@@ -1,0 +1,13 @@
+# An outage of an hour removed a valid sampling interval
+
+Found by an independent model reading the expiry of intervals.
+
+**Symptom.** If the last definitions before an outage and the first after it were templates without options, the records until the next options record had no interval.
+
+**Cause.** The hour without an announcement included the time in which the exporter was not heard.
+
+**Fix.** The time between two messages with definitions counts as at most 10 minutes.
+
+**Cost.** At a template refresh of 30 minutes, which is 30 times the required one, a former interval expires after three hours.
+
+**Test.** `TemplateDecodingTest.keepsAnIntervalThroughAnOutageBetweenTwoTemplates`. Two tests of the expiry sent three templates in an hour, which is the input of an outage; they now send one every 20 s.
