@@ -174,8 +174,8 @@ public final class FlowMessage {
 
   /**
    * Returns the difference between the next message's sequence number and this one's: 1 for NetFlow
-   * v9 and sFlow, otherwise the number of flow and options records. For IPFIX it is a lower bound
-   * if there are undecoded bytes.
+   * v9 and sFlow, or the number of sets if a v9 stream counts those, otherwise the number of flow
+   * and options records. For IPFIX it is a lower bound if there are undecoded bytes.
    */
   public int getSequenceIncrement() {
     return LittleEndian.getUnsignedShort(data, offset + SEQUENCE_INCREMENT_OFFSET);

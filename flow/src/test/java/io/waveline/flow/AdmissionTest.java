@@ -28,11 +28,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
@@ -140,8 +143,8 @@ class AdmissionTest {
     assertThat(sink.records)
         .extracting("octets", "samplingInterval")
         .containsExactly(tuple(1000L, 64));
-    saved[0] = 3;
-    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 3");
+    saved[0] = 4;
+    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 4");
   }
 
   @Test
@@ -177,7 +180,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W6", message = "octets of the record")
   void restoredTemplateDoesNotDecodeAChangedOneOfEqualLength() {
     Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
     previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
@@ -187,6 +189,74 @@ class AdmissionTest {
     admission.accept(createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4)));
 
     assertThat(sink.records).as("octets of the record").extracting("octets").containsExactly(1000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "152, 153", "1, 153", "4, 5", "8, 10"})
+  void restoredTemplateDecodesNothingAfterTwoElementsWereExchanged(int first, int second) {
+    restartAndExchangeElements(first, second);
+    assertThat(sink.records).isEmpty();
+    assertThat(sink.messages).extracting("undecodedBytes").containsExactly(46);
+  }
+
+  @Test
+  void restoredTemplateDecodesUnchangedRecords() {
+    restartAndExchangeElements(1, 1);
+    assertThat(sink.getOctets()).containsExactly(1000L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W6", message = "records with exchanged addresses")
+  void restoredTemplateDecodesNothingAfterTheAddressesWereExchanged() {
+    restartAndExchangeElements(8, 12);
+    assertThat(sink.records).as("records with exchanged addresses").isEmpty();
+  }
+
+  private void restartAndExchangeElements(long first, long second) {
+    long[][] elementsWidthsAndValues = {
+      {8, 4, 0x0a000001},
+      {12, 4, 0x0a000002},
+      {10, 4, 3},
+      {4, 1, 6},
+      {5, 1, 0},
+      {1, 8, 1000},
+      {2, 8, 7},
+      {152, 8, NOW_MS - 900},
+      {153, 8, NOW_MS - 500}
+    };
+    Map<Long, byte[]> values = new LinkedHashMap<>();
+    for (long[] field : elementsWidthsAndValues) {
+      values.put(field[0], encode((int) field[1], field[2]));
+    }
+    long[] definition =
+        Stream.of(elementsWidthsAndValues)
+            .flatMapToLong(field -> Arrays.stream(field, 0, 2))
+            .toArray();
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, definition)));
+    previous.accept(createMessage(0, 0, buildSet(256, values.values().toArray(byte[][]::new))));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    values.put(first, values.put(second, values.get(first)));
+    admission.accept(createMessage(0, 0, buildSet(256, values.values().toArray(byte[][]::new))));
+    admission.finish();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredTemplateDecodesRecordsThatWereAlwaysImpossible(boolean hasVersion2) {
+    byte[] impossibleData = buildSet(256, encode(4, 7, 1000));
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    // Version 2 lacks the list of defects, which is still empty.
+    byte[] version2 = Arrays.copyOf(previous.saveTemplates(), previous.saveTemplates().length - 1);
+    version2[0] = 2;
+    previous.accept(createMessage(0, 0, impossibleData));
+    admission.restoreTemplates(hasVersion2 ? version2 : previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, impossibleData));
+
+    assertThat(sink.getOctets()).containsExactly(7L);
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,9 @@ class ExporterVariantsTest {
 
   private final RecordingSink sink = new RecordingSink();
   private final Admission admission = new Admission(AdmissionSettings.DEFAULTS, sink);
+
+  /** The time of {@link #sendNetflow9}, relative to {@code NOW_SECONDS}. */
+  private int second;
 
   static Stream<Named<IntUnaryOperator>> listProxyPorts() {
     return Stream.of(
@@ -103,12 +107,93 @@ class ExporterVariantsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector E6", message = "octets of both processes")
   void waitsForTheOwnTemplateOfASecondProcessWhoseNumbersAreAhead() {
     sendNetflow9(1000, 1, NETFLOW9_TEMPLATE, DATA);
     sendNetflow9(2000, 900, DATA);
     sendNetflow9(2000, 901, SWAPPED_NETFLOW9_TEMPLATE);
     assertThat(sink.getOctets()).as("octets of both processes").containsExactly(1000L, 3L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "3, 2", "12, 5", "30, 1", "900, 5"})
+  void decodesNothingOfASecondProcessWhileTheFirstContinues(int sequenceOffset, int burstLength) {
+    sendNetflow9(1000, 0, NETFLOW9_TEMPLATE);
+    for (; second < 30; second++) {
+      for (int index = 0; index < burstLength; index++) {
+        sendNetflow9(2000, sequenceOffset + burstLength * second + index, DATA);
+      }
+      for (int index = 0; index < burstLength; index++) {
+        sendNetflow9(1000, 1 + burstLength * second + index, DATA);
+      }
+    }
+    admission.finish();
+    assertThat(sink.getOctets()).hasSize(30 * burstLength).containsOnly(1000L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector E6", message = "octets of both processes")
+  void waitsForTheOwnTemplateOfASecondProcessWhileTheFirstIsIdle() {
+    sendNetflow9(1000, 1, NETFLOW9_TEMPLATE, DATA);
+    sendNetflow9(2000, 900, DATA);
+    second = 10;
+    sendNetflow9(2000, 901, SWAPPED_NETFLOW9_TEMPLATE);
+    assertThat(sink.getOctets()).as("octets of both processes").containsOnlyOnce(1000L);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listProxyPorts")
+  void decodesAllDataBehindAProxyThatChangesItsPortDuringALoss(IntUnaryOperator getPort) {
+    sendNetflow9(getPort.applyAsInt(0), 0, NETFLOW9_TEMPLATE);
+    for (; second < 20; second++) {
+      int sequence = 9 + 3 * second;
+      byte[] otherTemplate = second == 1 ? buildNetflow9Template(257, 1, 4) : NO_SETS;
+      sendNetflow9(getPort.applyAsInt(sequence), sequence, otherTemplate, DATA);
+    }
+    assertThat(sink.getOctets()).hasSize(20).containsOnly(1000L);
+  }
+
+  @Test
+  void decodesTheDataOfANewPortInTimeIfTheFormerOneStaysSilent() {
+    sendNetflow9(1000, 1, NETFLOW9_TEMPLATE);
+    for (; second < 10; second++) {
+      sendNetflow9(2000, 900 + second, DATA);
+    }
+    assertThat(sink.getOctets()).hasSize(10).containsOnly(1000L);
+  }
+
+  @Test
+  void decodesTheDataOfANewPortAfterALateDatagramOfTheFormerOne() {
+    sendNetflow9(1000, 1, NETFLOW9_TEMPLATE);
+    sendNetflow9(2000, 3, DATA);
+    sendNetflow9(1000, 2, DATA);
+    for (; second < 10; second++) {
+      sendNetflow9(2000, 4 + second, DATA);
+    }
+    assertThat(sink.getOctets()).hasSize(12);
+  }
+
+  @Test
+  void decodesReorderedDataBehindAProxyWithANewPortForEachDatagram() {
+    sendNetflow9(1000, 0, NETFLOW9_TEMPLATE);
+    for (int index = 1; index <= 200; index++) {
+      second = index / 10;
+      sendNetflow9(1000 + index, index + (index % 20 == 1 ? 1 : index % 20 == 2 ? -1 : 0), DATA);
+    }
+    admission.finish();
+    assertThat(sink.getOctets()).hasSize(200);
+  }
+
+  /** Every {@code templatePeriod}-th datagram has two sets. A step of 0 stands for their number. */
+  @ParameterizedTest
+  @CsvSource({"4, 0, 2", "4, 1, 1", "4, 2, 1", "1, 2, 1"})
+  void statesTheSetCountAsIncrementOnlyIfTheNumbersFollowIt(
+      int templatePeriod, int step, int expectedIncrement) {
+    for (int index = 0, sequence = 0; index <= 40; index++) {
+      boolean hasTemplate = index % templatePeriod == 0;
+      sendNetflow9(1000, sequence, hasTemplate ? NETFLOW9_TEMPLATE : NO_SETS, DATA);
+      sequence += step > 0 ? step : hasTemplate ? 2 : 1;
+    }
+    assertThat(sink.messages.getLast().getSequenceIncrement()).isEqualTo(expectedIncrement);
   }
 
   @Test
@@ -323,7 +408,9 @@ class ExporterVariantsTest {
   }
 
   private void sendNetflow9(int sourcePort, int sequence, byte[]... sets) {
-    byte[] payload = concat(encode(2, 9, 1), encode(4, 0, NOW_SECONDS, sequence, 0), concat(sets));
-    admission.accept(createDatagram(NOW_US, payload).setSource(EXPORTER, sourcePort));
+    byte[] payload =
+        concat(encode(2, 9, 1), encode(4, 0, NOW_SECONDS + second, sequence, 0), concat(sets));
+    admission.accept(
+        createDatagram(NOW_US + 1_000_000L * second, payload).setSource(EXPORTER, sourcePort));
   }
 }

@@ -32,7 +32,7 @@ public final class CoverageEstimator {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 3);
+  private static final Section STREAMS = new Section("streams", 4);
 
   private static final Section ACTIVITY = new Section("exporter_activity", 2);
 

@@ -2,6 +2,7 @@ package io.waveline.analysis.coverage;
 
 import static io.waveline.analysis.coverage.ActivityModel.WINDOW_SECONDS;
 
+import io.waveline.analysis.coverage.ParallelCounters.Position;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -50,6 +51,7 @@ final class StreamModel {
   /** The recent {@link StreamTally#matchCounts}, with the pairs that span two windows. */
   private final int[] matchCounts = new int[SequenceRule.COUNT];
 
+  private final ParallelCounters counters = new ParallelCounters();
   private int irregularity;
   private int lastSequence;
   private int lastSize;
@@ -135,6 +137,15 @@ final class StreamModel {
           latestRun == null || run.lastSecond() >= latestRun.lastSecond()
               ? tally.runs.get(index)
               : latestRun;
+      if (hasPredecessor) {
+        Position predecessor =
+            counters.selectPredecessor(
+                run,
+                new Position(nextSequence, lastSecond),
+                MAX_RANDOM_GAP_MESSAGES * unitsPerMessage);
+        gap = run.startSequence() - predecessor.nextSequence();
+        lastSecond = predecessor.second();
+      }
       int elapsedSeconds = run.firstSecond() - lastSecond;
       // Small negative gaps cancel positive ones while the rule is being learned. A higher number
       // with an earlier time was sent before a reset.
@@ -175,6 +186,9 @@ final class StreamModel {
     if (latestRun != null) {
       lastSequence = latestRun.lastSequence();
       lastSize = latestRun.lastSize();
+      if (nextSequence - rule.getEnd(lastSequence, lastSize) > 0) {
+        counters.addPosition(new Position(nextSequence, lastSecond));
+      }
       lastSecond = latestRun.lastSecond();
     }
     float windowRate = (float) Math.max(0.01, (double) receivedUnits / WINDOW_SECONDS);
@@ -262,6 +276,7 @@ final class StreamModel {
   void advanceWindow() {
     lastSecond -= WINDOW_SECONDS;
     lastRecordSecond -= hasCarriedRecords() ? WINDOW_SECONDS : 0;
+    counters.advanceWindow();
     earlierRuns = latestRuns;
     latestRuns = List.of();
   }
@@ -289,9 +304,13 @@ final class StreamModel {
       writer.writeByte(count);
     }
     writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
+    counters.writeTo(writer);
   }
 
-  /** Version 1 has the next sequence number and no rule, and version 2 has no source. */
+  /**
+   * Version 1 has the next sequence number and no rule, version 2 has no source, and version 3 has
+   * one counter.
+   */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
     model.lastSequence = reader.readInt();
@@ -312,6 +331,9 @@ final class StreamModel {
       model.sourceIndex = reader.readByte();
       model.recordWindowCount = reader.readByte();
       model.lastRecordSecond = (int) reader.readSignedVarLong();
+    }
+    if (version >= 4) {
+      model.counters.readPositions(reader);
     }
     return model;
   }

@@ -33,6 +33,9 @@ public final class StreamTally {
   /** Among fewer messages of random sizes, the last one is the smallest too often. */
   private static final int MIN_INNER_MESSAGE_COUNT = 10;
 
+  /** Bounds the memory for one message. A datagram of 1,500 bytes has no more flow records. */
+  private static final int MAX_SET_COUNT = 64;
+
   final StreamKey key;
   final SequenceUnit unit;
   final List<MessageRun> runs = new ArrayList<>();
@@ -83,6 +86,12 @@ public final class StreamTally {
     if (records > 0 || (undecoded > 0 && unit != SequenceUnit.UNTIMED_DATAGRAMS)) {
       activeMessageCount++;
       activeSeconds |= 1 << second;
+    }
+    if (unit == SequenceUnit.DATAGRAMS) {
+      // Where numbers count sets, each further set stands for a message without records.
+      for (int offset = 1; offset < Math.min(increment, MAX_SET_COUNT); offset++) {
+        addMessage(sequence + offset, 1, second, 0, 0);
+      }
     }
   }
 

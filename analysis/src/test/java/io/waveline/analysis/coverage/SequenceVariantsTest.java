@@ -10,8 +10,8 @@ import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -216,18 +216,61 @@ class SequenceVariantsTest {
   }
 
   /** The first datagram of each second has a template set before its data set. */
-  @Test
-  @ExpectedFailure(bug = "detector C4", message = "coverage without loss")
-  void followsNumbersThatCountSets() {
-    double coverage = 0;
+  @ParameterizedTest
+  @CsvSource({"-1, 1", "2, 0.8"})
+  void followsNumbersThatCountSets(int lostSecond, double expectedCoverage) {
     for (int sequence = 0; windowIndex < 30; ) {
       for (int index = 0; index < 20; index++) {
-        getTally(0, 0, SequenceUnit.DATAGRAMS).addMessage(sequence, 1, index / 4, 20, 0);
-        sequence += index % 4 == 0 ? 2 : 1;
+        int setCount = index % 4 == 0 ? 2 : 1;
+        if (index / 4 != lostSecond) {
+          getTally(0, 0, SequenceUnit.DATAGRAMS).addMessage(sequence, setCount, index / 4, 20, 0);
+        }
+        sequence += setCount;
       }
-      coverage = advanceWindow(FABRIC).coverage();
+      assertThat(advanceWindow(FABRIC).coverage())
+          .isCloseTo(expectedCoverage, within(lostSecond < 0 ? 0 : 0.02));
     }
-    assertThat(coverage).as("coverage without loss").isEqualTo(1);
+  }
+
+  /** Each further template has {@code share} of the messages of the one before. */
+  @ParameterizedTest
+  @CsvSource({
+    "2, 1, 1, 0",
+    "2, 0.9, 4, 0",
+    "2, 0.3, 1, 0",
+    "2, 0.05, 4, 0",
+    "3, 0.5, 2, 0",
+    "4, 1, 1, 0",
+    "2, 0.3, 4, 0.1"
+  })
+  void followsOneCounterForEachTemplate(
+      int templateCount, double share, int messagesPerSecond, double lossRate) {
+    SplittableRandom random = new SplittableRandom(1);
+    int[][] sequences = new int[EXPORTER_COUNT][templateCount];
+    while (windowIndex < 60) {
+      for (int exporter = 0; exporter < EXPORTER_COUNT; exporter++) {
+        List<int[]> sequencesAndSeconds = new ArrayList<>();
+        for (int index = 0; index < 5 * messagesPerSecond; index++) {
+          int template = random.nextInt(templateCount);
+          while (random.nextDouble() > Math.pow(share, template)) {
+            template = random.nextInt(templateCount);
+          }
+          int sequence = sequences[exporter][template]++;
+          if (windowIndex < 20 || random.nextDouble() >= lossRate) {
+            sequencesAndSeconds.add(new int[] {sequence, index / messagesPerSecond});
+          }
+        }
+        sequencesAndSeconds.sort(Arrays::compare);
+        for (int[] message : sequencesAndSeconds) {
+          getTally(exporter, 0, SequenceUnit.DATAGRAMS)
+              .addMessage(message[0], 1, message[1], 20, 0);
+        }
+      }
+      WindowCoverage coverage = advanceWindow(FABRIC);
+      assertThat(coverage.coverage())
+          .isCloseTo(
+              coverage.recordCount() / (100.0 * messagesPerSecond * EXPORTER_COUNT), within(0.02));
+    }
   }
 
   @Test

@@ -196,7 +196,7 @@ public final class Admission implements DatagramAdmitter {
   /** Decodes a waiting datagram again; returns false if it has to keep waiting. */
   private boolean retryWaiting(WaitingDatagram entry, boolean isLastAttempt) {
     try {
-      FlowMessage message = decoder.decodeAgain(entry.datagram());
+      FlowMessage message = decoder.decodeAgain(entry.datagram(), isLastAttempt);
       if (message.getUndecodedBytes() > 0 && !isLastAttempt) {
         return false;
       }

@@ -30,19 +30,20 @@ public final class DatagramDecoder {
 
   /** Decodes {@code datagram} and retains the templates and options that it defines. */
   public FlowMessage decode(Datagram datagram) throws MalformedDatagramException {
-    return decodeDatagram(datagram, true);
+    return decodeDatagram(datagram, DecodeAttempt.FIRST);
   }
 
   /** Decodes a datagram again after more templates arrived, without changing any state. */
-  public FlowMessage decodeAgain(Datagram datagram) throws MalformedDatagramException {
-    return decodeDatagram(datagram, false);
+  public FlowMessage decodeAgain(Datagram datagram, boolean isLastAttempt)
+      throws MalformedDatagramException {
+    return decodeDatagram(datagram, isLastAttempt ? DecodeAttempt.LAST : DecodeAttempt.RETRY);
   }
 
   public SessionTable getSessions() {
     return sessions;
   }
 
-  private FlowMessage decodeDatagram(Datagram datagram, boolean updatesSession)
+  private FlowMessage decodeDatagram(Datagram datagram, DecodeAttempt attempt)
       throws MalformedDatagramException {
     if (datagram.missingBytes > 0) {
       throw new MalformedDatagramException(
@@ -57,7 +58,7 @@ public final class DatagramDecoder {
     int version = word >>> 16;
     if (version == 10 || version == 9) {
       ExportProtocol protocol = version == 10 ? ExportProtocol.IPFIX : ExportProtocol.NETFLOW9;
-      return templateDecoder.decode(datagram, protocol, updatesSession);
+      return templateDecoder.decode(datagram, protocol, attempt);
     }
     if (version == 5) {
       return netflow5Decoder.decode(datagram);

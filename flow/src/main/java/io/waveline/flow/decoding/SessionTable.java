@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * to one switch except its slot in the table.
  */
 public final class SessionTable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int VERSION_WITHOUT_DEFECTS = 2;
   private static final int VERSION_WITHOUT_COLLECTOR_PORTS = 1;
   private static final int MAX_SESSIONS = 1 << 19;
   private static final int MAX_INTERNED_VALUES = 1 << 14;
@@ -53,6 +54,7 @@ public final class SessionTable {
   private long revision;
   private boolean hasSharedOptions;
   final CollectorPorts collectorPorts = new CollectorPorts();
+  final UsualDefects usualDefects = new UsualDefects();
   final IntervalExpiry intervalExpiry = new IntervalExpiry();
 
   SessionTable() {
@@ -73,6 +75,12 @@ public final class SessionTable {
 
   void recordCollectorPort(long sessionKey, int collectorPort) {
     if (collectorPorts.recordSession(sessionKey, collectorPort)) {
+      revision++;
+    }
+  }
+
+  void learnDefects(Template template, FlowLayout layout, DataSet set) {
+    if (usualDefects.learnDefects(template, layout, set)) {
       revision++;
     }
   }
@@ -185,6 +193,7 @@ public final class SessionTable {
           writer.writeList(keys, (key, _) -> get(key).options().writeTo(writer.writeLong(key)));
         });
     collectorPorts.writeTo(writer);
+    usualDefects.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -194,12 +203,10 @@ public final class SessionTable {
    * @throws InvalidInputException if {@code encoded} is corrupt; no session is then added
    */
   public void restore(byte[] encoded) {
-    boolean hasCollectorPorts =
-        new BinaryReader(encoded).readByte() != VERSION_WITHOUT_COLLECTOR_PORTS;
-    BinaryReader reader =
-        new BinaryReader(encoded)
-            .requireVersion(
-                "template", hasCollectorPorts ? FORMAT_VERSION : VERSION_WITHOUT_COLLECTOR_PORTS);
+    int version =
+        Math.clamp(
+            new BinaryReader(encoded).readByte(), VERSION_WITHOUT_COLLECTOR_PORTS, FORMAT_VERSION);
+    BinaryReader reader = new BinaryReader(encoded).requireVersion("template", version);
     Map<Long, Session> restored = new LinkedHashMap<>();
     for (int tables = reader.readVarInt(); tables > 0; tables--) {
       TemplateTable table = TemplateTable.EMPTY.withTemplates(reader.readList(this::readTemplate));
@@ -207,8 +214,13 @@ public final class SessionTable {
         restored.put(reader.readLong(), new Session(table, ExporterOptions.readFrom(reader)));
       }
     }
-    if (hasCollectorPorts) {
+    if (version > VERSION_WITHOUT_COLLECTOR_PORTS) {
       collectorPorts.readEntries(reader);
+    }
+    if (version > VERSION_WITHOUT_DEFECTS) {
+      usualDefects.readEntries(reader);
+    } else {
+      usualDefects.markIncomplete();
     }
     restored.forEach(this::put);
     validity.markAllRestored();

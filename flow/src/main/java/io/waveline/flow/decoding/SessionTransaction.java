@@ -23,6 +23,7 @@ final class SessionTransaction {
   private Session session = Session.EMPTY;
   private @Nullable ExporterOptions stagedOptions;
   private boolean hasTemplateSet;
+  private boolean hidesSessionTemplates;
   private long exportTimeMs;
   private int sequence;
   private long captureTimeUs;
@@ -43,13 +44,23 @@ final class SessionTransaction {
     stagedOptions = null;
     announcedKeys.clear();
     hasTemplateSet = false;
+    hidesSessionTemplates = false;
+  }
+
+  /**
+   * Decodes only with the message's own templates. The session's are still inherited, but one that
+   * the message redefines applies to no earlier message.
+   */
+  void hideSessionTemplates() {
+    hidesSessionTemplates = true;
   }
 
   @Nullable Template findTemplate(int id) {
     Template template = stagedTemplates.isEmpty() ? null : stagedTemplates.get(id);
-    if (template == null) {
-      template = findReplacedTemplate(id);
+    if (template != null || hidesSessionTemplates) {
+      return template;
     }
+    template = findReplacedTemplate(id);
     return template != null ? template : session.templates().find(id);
   }
 
@@ -99,7 +110,7 @@ final class SessionTransaction {
     replacedTemplates.values().removeIf(entry -> entry.isExpired(captureTimeUs));
     for (Template template : additions) {
       Template previous = session.templates().find(template.id);
-      if (previous != null) {
+      if (previous != null && !hidesSessionTemplates) {
         replacedTemplates.put(template.id, markReplaced(previous));
       }
     }

@@ -118,6 +118,10 @@ final class Template {
     }
   }
 
+  boolean isSpecialized() {
+    return specializedReader != null;
+  }
+
   /** Returns true if the template record at {@code offset} repeats this definition. */
   boolean matches(int otherSetId, byte[] data, int offset, int limit) {
     int end = offset + definition.length;

@@ -24,7 +24,6 @@ import java.util.function.BiConsumer;
  */
 final class TemplateDecoder {
   private static final int SET_HEADER_LENGTH = 4;
-  private static final int NO_STREAM = -1;
 
   private final SessionTable sessions;
   private final SessionTransaction transaction;
@@ -44,7 +43,11 @@ final class TemplateDecoder {
   private Datagram datagram = new Datagram();
   private long sessionKey;
   private boolean usesOwnTemplates;
-  private int trackedStream;
+
+  /** Whether the session's templates may be another process's, so that its data has to wait. */
+  private boolean defersInheritedTemplates;
+
+  private int setCount;
   private long domain;
   private boolean isIpfix;
   private int headerUptimeMs;
@@ -58,7 +61,7 @@ final class TemplateDecoder {
     this.warnings = warnings;
   }
 
-  FlowMessage decode(Datagram datagram, ExportProtocol protocol, boolean updatesSession)
+  FlowMessage decode(Datagram datagram, ExportProtocol protocol, DecodeAttempt attempt)
       throws MalformedDatagramException {
     byte[] data = datagram.data;
     isIpfix = protocol == ExportProtocol.IPFIX;
@@ -74,14 +77,21 @@ final class TemplateDecoder {
     this.datagram = datagram;
     domain = getUnsignedInt(data, body - 4);
     optionsRecordCount = 0;
+    setCount = 0;
+    defersInheritedTemplates = false;
     sharedOptionUpdates.clear();
     sessionKey =
         SessionTable.computeKey(datagram, protocol, domain, datagram.sourcePort)
             + (isIpfix ? datagram.collectorPort : 0);
     sessions.prefetchSession(sessionKey);
     long payloadHash = writer.hashPayload(data, datagram.offset, datagram.length);
-    Session session = findSession(sequence);
+    Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
+    Session session =
+        stream == null ? findIpfixSession() : findNetflow9Session(stream, sequence, attempt);
     transaction.begin(sessionKey, session, exportTimeMs, sequence, datagram.captureTimeUs);
+    if (defersInheritedTemplates) {
+      transaction.hideSessionTemplates();
+    }
 
     writer.start(
         protocol,
@@ -92,49 +102,52 @@ final class TemplateDecoder {
         sequence,
         exportTimeMs);
     int undecodedBytes = readSets(data, body, datagram.offset + length);
-    if (updatesSession && transaction.hasDefinitions()) {
+    if (attempt == DecodeAttempt.FIRST && transaction.hasDefinitions()) {
       commitDefinitions();
     }
-    if (updatesSession && trackedStream != NO_STREAM) {
-      sourcePorts.recordMessage(
-          trackedStream,
-          datagram.sourcePort,
-          sequence,
-          usesOwnTemplates || transaction.hasDefinitions());
+    int increment;
+    if (stream == null) {
+      increment = writer.getRecordCount() + optionsRecordCount;
+    } else if (attempt == DecodeAttempt.FIRST) {
+      increment =
+          stream.recordMessage(
+              datagram, sequence, setCount, usesOwnTemplates || transaction.hasDefinitions());
+    } else {
+      increment = stream.setNumbering.getIncrement(setCount);
     }
-    int increment = isIpfix ? writer.getRecordCount() + optionsRecordCount : 1;
     return writer.finish(payloadHash, increment, undecodedBytes);
   }
 
   /** Returns the session of {@link #sessionKey}, or the one that it inherits. */
-  private Session findSession(int sequence) {
+  private Session findIpfixSession() {
     Session session = sessions.get(sessionKey);
-    usesOwnTemplates = session.hasTemplates();
-    trackedStream = NO_STREAM;
-    if (usesOwnTemplates && (isIpfix || !sourcePorts.isTracked(datagram, domain, sequence))) {
+    if (session.hasTemplates()) {
       return session;
-    }
-    if (!isIpfix) {
-      return findNetflow9Session(sequence);
     }
     var _ = sessions.collectorPorts.recordSession(sessionKey, datagram.collectorPort);
     // Saved templates of the first release have no collector port in their keys.
     return sessions.get(sessionKey - datagram.collectorPort);
   }
 
-  private Session findNetflow9Session(int sequence) {
+  private Session findNetflow9Session(Netflow9Stream stream, int sequence, DecodeAttempt attempt) {
     int port = datagram.sourcePort;
-    trackedStream = sourcePorts.findStream(datagram, domain, sequence);
+    Session ownSession = sessions.get(sessionKey);
     int templatePort =
-        sourcePorts.selectTemplatePort(trackedStream, port, sequence, usesOwnTemplates);
-    usesOwnTemplates &= templatePort == port;
+        stream.selectTemplatePort(
+            port, sequence, ownSession.hasTemplates(), attempt != DecodeAttempt.FIRST);
+    usesOwnTemplates = ownSession.hasTemplates() && templatePort == port;
+    if (usesOwnTemplates) {
+      return ownSession;
+    }
     Session session =
         sessions.get(
             SessionTable.computeKey(datagram, ExportProtocol.NETFLOW9, domain, templatePort));
     if (!session.hasTemplates()) {
       return sessions.findMovedSession(datagram, domain);
     }
-    if (templatePort != port) {
+    defersInheritedTemplates =
+        attempt != DecodeAttempt.LAST && stream.isMoveUnconfirmed(datagram, sequence);
+    if (!defersInheritedTemplates) {
       sessions.putMovedSession(datagram, domain, session);
     }
     return session;
@@ -164,6 +177,7 @@ final class TemplateDecoder {
       requireLength("a set", setLength, limit - set);
       int start = set + SET_HEADER_LENGTH;
       set += setLength;
+      setCount++;
       if (setId >= Template.MIN_ID) {
         Template template = transaction.findTemplate(setId);
         if (template == null || !checkTemplate(template, start, set)) {
@@ -181,11 +195,19 @@ final class TemplateDecoder {
   }
 
   /** Returns whether {@code template} may decode the set, and flags the message if in doubt. */
-  private boolean checkTemplate(Template template, int offset, int limit) {
+  private boolean checkTemplate(Template template, int offset, int limit)
+      throws MalformedDatagramException {
     TemplateValidity.State state =
         sessions.validity.checkDataSet(datagram, domain, template, offset, limit);
     if (state != TemplateValidity.State.CONFIRMED) {
       writer.markTemplateUnconfirmed();
+    }
+    if (state == TemplateValidity.State.RESTORED && template.layout instanceof FlowLayout layout) {
+      prepareDataSet(template, datagram.data, offset, limit);
+      boolean isPlausible = !sessions.usualDefects.hasUnusualDefects(template, layout, dataSet);
+      sessions.validity.recordPlausibility(
+          datagram, domain, template, dataSet.recordCount, isPlausible);
+      return isPlausible;
     }
     return state != TemplateValidity.State.STALE;
   }
@@ -210,6 +232,17 @@ final class TemplateDecoder {
 
   private void readDataSet(Template template, byte[] data, int offset, int limit)
       throws MalformedDatagramException {
+    prepareDataSet(template, data, offset, limit);
+    if (template.layout instanceof FlowLayout layout) {
+      sessions.learnDefects(template, layout, dataSet);
+      template.readFlowRecords(layout, dataSet, writer);
+    } else if (template.layout instanceof OptionsLayout layout) {
+      readOptionsRecords(layout);
+    }
+  }
+
+  private void prepareDataSet(Template template, byte[] data, int offset, int limit)
+      throws MalformedDatagramException {
     dataSet.recordLength = template.getFixedLength();
     if (template.hasVariableLength()) {
       compactRecords(template, data, offset, limit);
@@ -220,9 +253,6 @@ final class TemplateDecoder {
     }
     if (template.layout instanceof FlowLayout layout) {
       resolveOptions(template.id, layout.timing());
-      template.readFlowRecords(layout, dataSet, writer);
-    } else if (template.layout instanceof OptionsLayout layout) {
-      readOptionsRecords(layout);
     }
   }
 

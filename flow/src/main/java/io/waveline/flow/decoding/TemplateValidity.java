@@ -27,11 +27,16 @@ final class TemplateValidity {
   /** Shorter padding is not zero at every exporter. */
   private static final int MIN_CHECKED_PADDING_BYTES = 4;
 
+  /** Fewer records can have possible values by chance. */
+  private static final int MIN_PLAUSIBLE_RECORD_COUNT = 4;
+
   /** What is known of one definition. Receiving it again makes it {@link #CONFIRMED}. */
   enum State {
     CONFIRMED,
     /** Saved by an earlier process. */
     RESTORED,
+    /** Restored, and it has since decoded several records to possible values. */
+    PLAUSIBLE,
     /** Received by this process, but a later data set did not fit it. */
     MISMATCHED,
     /** Expired, or restored and a data set did not fit it. It decodes nothing. */
@@ -67,12 +72,21 @@ final class TemplateValidity {
     if (isExpired(datagram, domain, template)) {
       return State.STALE;
     }
-    if ((state == State.CONFIRMED || state == State.RESTORED)
+    if (state != State.MISMATCHED
+        && state != State.STALE
         && hasPartialRecord(template, datagram.data, offset, limit)) {
-      state = state == State.RESTORED ? State.STALE : State.MISMATCHED;
+      state = state == State.CONFIRMED ? State.MISMATCHED : State.STALE;
       setState(computeKey(datagram, domain, template), state);
     }
     return state;
+  }
+
+  /** Records the result of decoding {@code recordCount} records with a restored template. */
+  void recordPlausibility(
+      Datagram datagram, long domain, Template template, int recordCount, boolean isPlausible) {
+    if (!isPlausible || recordCount >= MIN_PLAUSIBLE_RECORD_COUNT) {
+      setState(computeKey(datagram, domain, template), isPlausible ? State.PLAUSIBLE : State.STALE);
+    }
   }
 
   /** A restored template counts as refreshed at the first data set of this process. */
