@@ -230,7 +230,9 @@ public final class FlowMessage {
         getPayloadHash());
   }
 
-  /** Returns whether the sender decoded records with a template that may be out of date. */
+  /**
+   * Returns whether the sender decoded records with a template or options that may be out of date.
+   */
   public boolean hasUnconfirmedTemplate() {
     return (getFlags() & UNCONFIRMED_TEMPLATE) != 0;
   }

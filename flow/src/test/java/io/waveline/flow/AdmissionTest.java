@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -271,6 +272,35 @@ class AdmissionTest {
     admission.accept(createMessage(0, 0, TEMPLATE, DATA));
 
     assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+  }
+
+  /** Options in domain 1 apply to the whole exporter. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void copyWithARestoredSamplingIntervalLosesUntilItIsAnnouncedAgain(int optionsDomain) {
+    IntFunction<Datagram> createOptions =
+        interval ->
+            createDatagram(
+                NOW_US,
+                buildIpfix(
+                    NOW_SECONDS,
+                    0,
+                    optionsDomain,
+                    buildIpfixOptionsTemplate(300, 144, 4, 34, 4),
+                    buildSet(300, encode(4, 0, interval))));
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    partner.accept(createOptions.apply(1));
+    admission.restoreTemplates(partner.saveTemplates());
+    partner.accept(createOptions.apply(35));
+
+    partner.accept(createMessage(0, 0, TEMPLATE, DATA));
+    admission.accept(createMessage(0, 0, TEMPLATE, DATA));
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+
+    admission.accept(createOptions.apply(35));
+    admission.accept(createMessage(0, 0, TEMPLATE, DATA));
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isZero();
   }
 
   @Test

@@ -4,11 +4,15 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable result of a session's options records: sampling intervals and the boot time. */
 final class ExporterOptions {
-  static final ExporterOptions EMPTY = new ExporterOptions(new Long2LongOpenHashMap());
+  static final ExporterOptions EMPTY =
+      new ExporterOptions(new Long2LongOpenHashMap(), LongSet.of());
 
   // A key is one of these kinds plus, where it has a scope, a 32-bit identifier.
   static final long DOMAIN_INTERVAL = 0;
@@ -43,8 +47,13 @@ final class ExporterOptions {
   /** The interval of every sampler if they all agree, for records that name no sampler. */
   private final int commonSamplerInterval;
 
-  private ExporterOptions(Long2LongOpenHashMap values) {
+  /** The keys whose values an earlier process saved, and that have not been announced since. */
+  private final LongSet restoredKeys;
+
+  private ExporterOptions(Long2LongOpenHashMap values, LongSet restoredKeys) {
     this.values = values;
+    this.restoredKeys =
+        LongOpenHashSet.toSet(restoredKeys.longStream().filter(values::containsKey));
     bootTimeMs = values.get(BOOT_TIME_MS);
     domainInterval = (int) values.get(DOMAIN_INTERVAL);
     hasInterfaceIntervals = values.keySet().longStream().anyMatch(key -> key >>> 32 == 2);
@@ -107,12 +116,19 @@ final class ExporterOptions {
 
   /** Returns these options with {@code updates} applied; this instance if they change nothing. */
   ExporterOptions withUpdates(Long2LongOpenHashMap updates) {
-    if (containsAll(updates)) {
+    if (containsAll(updates) && Collections.disjoint(restoredKeys, updates.keySet())) {
       return this;
     }
     Long2LongOpenHashMap merged = values.clone();
     merged.putAll(updates);
-    return new ExporterOptions(merged.size() > MAX_ENTRIES ? updates.clone() : merged);
+    return new ExporterOptions(
+        merged.size() > MAX_ENTRIES ? updates.clone() : merged,
+        LongOpenHashSet.toSet(restoredKeys.longStream().filter(key -> !updates.containsKey(key))));
+  }
+
+  /** Returns whether the exporter may have changed a value while no process was receiving. */
+  boolean hasRestoredValues(boolean includesBootTime) {
+    return restoredKeys.size() > (!includesBootTime && restoredKeys.contains(BOOT_TIME_MS) ? 1 : 0);
   }
 
   /**
@@ -148,7 +164,7 @@ final class ExporterOptions {
       remaining.remove(key);
       remaining.remove(key | ANNOUNCER);
     }
-    return new ExporterOptions(remaining);
+    return new ExporterOptions(remaining, restoredKeys);
   }
 
   /** Returns true if a value of {@code earlier} is different here. */
@@ -172,12 +188,14 @@ final class ExporterOptions {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       values.put(reader.readVarLong(), reader.readVarLong());
     }
-    return EMPTY.withUpdates(values);
+    return new ExporterOptions(values, values.keySet());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof ExporterOptions options && values.equals(options.values);
+    return other instanceof ExporterOptions options
+        && values.equals(options.values)
+        && restoredKeys.equals(options.restoredKeys);
   }
 
   @Override

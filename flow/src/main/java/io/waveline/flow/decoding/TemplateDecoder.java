@@ -287,6 +287,10 @@ final class TemplateDecoder {
         options.domainInterval == 0 && sessions.hasSharedOptions()
             ? sessions.getSharedOptions(datagram)
             : ExporterOptions.EMPTY;
+    if (options.hasRestoredValues(isIpfix && timing.needsUptimeOrigin())
+        || sharedOptions.hasRestoredValues(false)) {
+      writer.markTemplateUnconfirmed();
+    }
     dataSet.setOptions(options, sharedOptions, templateId, domain);
     resolveUptime(timing, options.bootTimeMs);
     if ((timing.start().isNtp() || timing.end().isNtp())
