@@ -21,15 +21,23 @@ final class Exporter {
   final SwitchExport export;
   private final ExportEncoder encoder;
   private final DatagramQueue queue;
+  private final RecordObserver observer;
   private final List<Timeline.Outage> outages;
   private final SeededRandom random;
   private long nowUs;
   private long nextTemplateUs = Long.MIN_VALUE;
   private long lastFlushUs = Long.MAX_VALUE;
+  private int openRecordCount;
   private boolean isFateDrawn;
   private boolean isLost;
 
-  Exporter(Simulation simulation, int switchIndex, ExportFormat format, DatagramQueue queue) {
+  Exporter(
+      Simulation simulation,
+      int switchIndex,
+      ExportFormat format,
+      DatagramQueue queue,
+      RecordObserver observer) {
+    this.observer = observer;
     this.queue = queue;
     spec = simulation.getScenario().export();
     long seed = SeededRandom.deriveSeed(simulation.getScenario().seed(), "exporters");
@@ -61,6 +69,7 @@ final class Exporter {
     }
     export.encodeRecord(
         record, connectionStartUs + clockOffsetUs, isRepetition, encoder, timeUs + clockOffsetUs);
+    openRecordCount++;
     return !drawLoss();
   }
 
@@ -108,6 +117,8 @@ final class Exporter {
   }
 
   private void sendDatagram(Datagram datagram) {
+    observer.observeDatagram(nowUs + clockOffsetUs, openRecordCount, !drawLoss());
+    openRecordCount = 0;
     if (!drawLoss()) {
       boolean isDelayed = random.nextDouble() < spec.reorderRate();
       queue.addCopy(datagram, nowUs + (isDelayed ? random.nextIndex(MAX_DELAY_US) : 0));

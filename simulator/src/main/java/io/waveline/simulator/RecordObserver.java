@@ -18,8 +18,8 @@ public interface RecordObserver {
   void observeRecord(
       Flow flow, Slice slice, FlowRecord record, long exportTimeUs, boolean isDelivered);
 
-  /** Called for the second record of a slice from a switch that meters in both directions. */
-  default void observeRepetition(long exportTimeUs, boolean isDelivered) {}
+  /** Called for each datagram of a flow export, which can be a second later than its records. */
+  default void observeDatagram(long exportTimeUs, int recordCount, boolean isDelivered) {}
 
   default RecordObserver andThen(RecordObserver next) {
     RecordObserver first = this;
@@ -32,9 +32,9 @@ public interface RecordObserver {
       }
 
       @Override
-      public void observeRepetition(long exportTimeUs, boolean isDelivered) {
-        first.observeRepetition(exportTimeUs, isDelivered);
-        next.observeRepetition(exportTimeUs, isDelivered);
+      public void observeDatagram(long exportTimeUs, int recordCount, boolean isDelivered) {
+        first.observeDatagram(exportTimeUs, recordCount, isDelivered);
+        next.observeDatagram(exportTimeUs, recordCount, isDelivered);
       }
     };
   }

@@ -88,7 +88,7 @@ final class SimulatedSource implements DatagramSource {
       long phaseUs = random.nextIndex((int) SECOND_US);
       long delayUs = (long) (maxDelayUs * random.nextDouble());
       if (simulation.isExporter(index) && partition.containsSwitch(index, network.rackCount)) {
-        exporters[index] = new Exporter(simulation, index, format, queue);
+        exporters[index] = new Exporter(simulation, index, format, queue, observer);
       }
       if (spec.portCounters() && partition.containsSwitch(index, network.rackCount)) {
         counterAgents[index] = new CounterAgent(simulation, index, queue);
@@ -226,9 +226,7 @@ final class SimulatedSource implements DatagramSource {
     boolean isDelivered = exporter.addRecord(record, flow.connectionStartUs, false, nowUs);
     observer.observeRecord(flow, slice, record, nowUs + exporter.clockOffsetUs, isDelivered);
     if (exporter.export.metersBothDirections()) {
-      observer.observeRepetition(
-          nowUs + exporter.clockOffsetUs,
-          exporter.addRecord(record, flow.connectionStartUs, true, nowUs));
+      exporter.addRecord(record, flow.connectionStartUs, true, nowUs);
     }
   }
 

@@ -31,7 +31,6 @@ public final class TruthRecorder implements RecordObserver {
   @Override
   public void observeRecord(
       Flow flow, Slice slice, FlowRecord record, long exportTimeUs, boolean isDelivered) {
-    countRecord(exportTimeUs, isDelivered);
     for (int index = 0; index < slice.hurtingFaults.size(); index++) {
       int faultIndex = slice.hurtingFaults.getInt(index);
       long onsetMs =
@@ -43,14 +42,10 @@ public final class TruthRecorder implements RecordObserver {
   }
 
   @Override
-  public void observeRepetition(long exportTimeUs, boolean isDelivered) {
-    countRecord(exportTimeUs, isDelivered);
-  }
-
-  private void countRecord(long exportTimeUs, boolean isDelivered) {
+  public void observeDatagram(long exportTimeUs, int recordCount, boolean isDelivered) {
     int windowIndex = getWindowIndex(exportTimeUs / 1000);
-    recordCounts[windowIndex]++;
-    lostRecordCounts[windowIndex] += isDelivered ? 0 : 1;
+    recordCounts[windowIndex] += recordCount;
+    lostRecordCounts[windowIndex] += isDelivered ? 0 : recordCount;
   }
 
   public void addAll(TruthRecorder other) {
