@@ -13,6 +13,6 @@ independent model showed (`countsTheSamplesOfAHostWithoutFlowRecords`).
 
 **Rejected.** Ignoring all samples under `flow` would blind a switch that has only sFlow and the wrong mode.
 
-**Cost.** The samples still count for coverage. Under `packet`, they also count in a window in which the switch exports hardly any record.
+**Cost.** The samples still count for coverage.
 
 **Tests.** `SampleJoinerTest.countsSamplesOnlyIfFlowRecordsLackTheirTraffic` and `samplesCountAgainOnlyOnceFlowRecordsHaveLongEnded`.

@@ -22,6 +22,8 @@ import io.waveline.analysis.detection.scoring.ServicePorts;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The detector's part of the checkpoint. Its components are mutable. */
 record DetectorState(
@@ -42,15 +44,15 @@ record DetectorState(
   private static final Section PEERS = new Section("peer_groups", 2);
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
   private static final Section RATES = new Section("fabric_rates", 1);
-  private static final Section EXPORTS = new Section("export_profile", 3);
-  private static final Section SECOND_EXPORTS = new Section("export_profile", 2);
+  private static final Section EXPORTS = new Section("export_profile", 4);
+  private static final int OLDEST_EXPORTS_VERSION = 2;
   private static final Section WATCHLIST = new Section("watchlist", 3);
 
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 2);
   private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
-  private static final Section STOPPED = new Section("stopped_links", 2);
+  private static final Section STOPPED = new Section("stopped_links", 3);
 
   /** A new version must migrate it, or the open advisories would never be superseded. */
   private static final Section ADVISORIES = new Section("advisories", 1);
@@ -75,14 +77,7 @@ record DetectorState(
                 .or(() -> checkpoint.readSection(FIRST_PEERS, PeerModel::readFirstVersion))
                 .orElseGet(PeerModel::new),
             checkpoint.readSection(RATES, FabricRates::readFrom).orElseGet(FabricRates::new),
-            checkpoint
-                .readSection(EXPORTS, reader -> ExportProfile.readFrom(reader, EXPORTS.version()))
-                .or(
-                    () ->
-                        checkpoint.readSection(
-                            SECOND_EXPORTS,
-                            reader -> ExportProfile.readFrom(reader, SECOND_EXPORTS.version())))
-                .orElseGet(ExportProfile::new),
+            readExports(checkpoint),
             checkpoint
                 .readAnyVersion(WATCHLIST, Watchlist::readFrom)
                 .or(
@@ -113,6 +108,18 @@ record DetectorState(
     return previous.getContentHash().equals(topology.getContentHash())
         ? state
         : state.changeTopology(previous, topology, context.startMs());
+  }
+
+  private static ExportProfile readExports(Checkpoint checkpoint) {
+    return IntStream.rangeClosed(OLDEST_EXPORTS_VERSION, EXPORTS.version())
+        .mapToObj(
+            version ->
+                checkpoint.readSection(
+                    new Section(EXPORTS.name(), version),
+                    reader -> ExportProfile.readFrom(reader, version)))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElseGet(ExportProfile::new);
   }
 
   void writeTo(Checkpoint checkpoint, Parallelism parallelism) {

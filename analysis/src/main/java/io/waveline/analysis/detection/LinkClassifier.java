@@ -54,6 +54,10 @@ final class LinkClassifier {
   private final BitSet stoppedLinks;
   private final BitSet busyLinks;
   private final Int2DoubleMap missingCounts;
+  private final SilentLinks silentLinks;
+
+  /** The links with an open alarm or advisory. */
+  private final BitSet impairedLinks = new BitSet();
 
   /** The devices with a masked link, whose other links have many records without a score. */
   private final BitSet maskedDevices = new BitSet();
@@ -74,8 +78,11 @@ final class LinkClassifier {
     stoppedLinks = state.stopped().directedLinks();
     busyLinks = state.stopped().busyLinks();
     missingCounts = state.stopped().missingCounts();
+    silentLinks = state.stopped().silentLinks();
     context = observation.context();
     topology = context.topology();
+    state.watchlist().listOpenAlarms().alarms().forEach(alarm -> impairedLinks.set(alarm.link()));
+    state.watchlist().advisories.listLeadingLinks(topology).forEach(impairedLinks::set);
     observation.maskedLinks().stream()
         .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
         .map(topology::getSourceDevice)
@@ -155,6 +162,9 @@ final class LinkClassifier {
 
   private @Nullable Cause findCause(int link) {
     float observedCount = getObservedCount(2 * link) + getObservedCount(2 * link + 1);
+    // A sample of the traces can miss all records of a link between switches.
+    boolean isSampled = !topology.isHostLink(link) && observation.counts().getTraceStride() > 1;
+    silentLinks.addWindow(link, context.startMs(), observedCount > 0 || isSampled);
     if (observedCount == 0 && !context.routing().isRoutedEitherWay(link)) {
       return stoppedCause == Cause.UNTRACEABLE ? Cause.UNTRACEABLE : Cause.UNROUTED_LINKS;
     }
@@ -168,6 +178,13 @@ final class LinkClassifier {
 
     updateStopped(2 * link);
     updateStopped(2 * link + 1);
+    // An impairment that lets few flows start is no defect of the export.
+    if (impairedLinks.get(link)
+        && topology.isHostLink(link)
+        && isExported(2 * link)
+        && isExported(2 * link + 1)) {
+      return null;
+    }
     if (stoppedLinks.get(2 * link)
         || stoppedLinks.get(2 * link + 1)
         || hasStopped(observedCount, getMeanCount(2 * link) + getMeanCount(2 * link + 1))) {
@@ -186,7 +203,17 @@ final class LinkClassifier {
     if (lacksRecords(2 * link) || lacksRecords(2 * link + 1)) {
       return Cause.ONE_DIRECTION;
     }
+    if (silentLinks.isSilent(link)) {
+      // Its baseline would take minutes to fall below the limit.
+      return Cause.UNCOVERED_LINKS;
+    }
     return positions.isIndistinguishable(link) ? Cause.LINK_SETS : null;
+  }
+
+  private boolean isExported(int directedLink) {
+    int group = getGroup(directedLink);
+    return getObservedCount(directedLink) > 0
+        && !hasStopped(observedByGroup[group], expectedByGroup[group]);
   }
 
   private void updateStopped(int directedLink) {

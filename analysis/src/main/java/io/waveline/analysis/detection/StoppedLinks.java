@@ -13,9 +13,13 @@ import java.util.BitSet;
  * @param busyLinks the directed links whose baseline has ever had enough records to show a stop
  * @param missingCounts by busy directed link without records: those expected since its last one
  */
-record StoppedLinks(BitSet directedLinks, BitSet busyLinks, Int2DoubleSortedMap missingCounts) {
+record StoppedLinks(
+    BitSet directedLinks,
+    BitSet busyLinks,
+    Int2DoubleSortedMap missingCounts,
+    SilentLinks silentLinks) {
   StoppedLinks(BitSet directedLinks, BitSet busyLinks) {
-    this(directedLinks, busyLinks, new Int2DoubleRBTreeMap());
+    this(directedLinks, busyLinks, new Int2DoubleRBTreeMap(), new SilentLinks());
   }
 
   static StoppedLinks readFrom(BinaryReader reader, int version) {
@@ -26,7 +30,13 @@ record StoppedLinks(BitSet directedLinks, BitSet busyLinks, Int2DoubleSortedMap 
         stopped.missingCounts.put(reader.readVarInt(), reader.readFloat());
       }
     }
-    return stopped;
+    return version > 2
+        ? new StoppedLinks(
+            stopped.directedLinks,
+            stopped.busyLinks,
+            stopped.missingCounts,
+            SilentLinks.readFrom(reader))
+        : stopped;
   }
 
   void writeTo(BinaryWriter writer) {
@@ -37,6 +47,7 @@ record StoppedLinks(BitSet directedLinks, BitSet busyLinks, Int2DoubleSortedMap 
             missingCounts.int2DoubleEntrySet(),
             (entry, _) ->
                 writer.writeVarLong(entry.getIntKey()).writeFloat((float) entry.getDoubleValue()));
+    silentLinks.writeTo(writer);
   }
 
   StoppedLinks changeTopology(Topology previous, Topology current) {

@@ -348,16 +348,23 @@ class ExporterBehaviorTest {
         .contains(UPLINK + " raised");
   }
 
-  @Test
-  @ExpectedFailure(bug = "detector E10", message = "measured active timeout")
-  void measuresAShortTimeoutOfASwitchThatRepeatsTheFirstStartTime() {
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "4, false", "10, false", "10, true"})
+  void measuresAShortTimeoutOfASwitchThatRepeatsTheFirstStartTime(
+      int timeoutSeconds, boolean metersTwice) {
     Flow flow = createUplinkFlow();
     long startMs = fabric.getWindowStartMs() - 60_000;
     fabric.rackExport =
         (_, record, writer) -> {
-          int sliceCount = record.startUs == 1000 * startMs ? 5 : 1;
-          for (int slice = 0; slice < sliceCount; slice++) {
+          if (record.startUs != 1000 * startMs) {
             writer.addRecord(record);
+            return;
+          }
+          for (int second = 0; second < 5; second++) {
+            long phase = (record.endUs - record.startUs) / 1_000_000 % timeoutSeconds;
+            if (phase == 0 || (metersTwice && phase == timeoutSeconds - 1)) {
+              writer.addRecord(record);
+            }
             record.endUs -= 1_000_000;
           }
         };
@@ -376,7 +383,7 @@ class ExporterBehaviorTest {
                 .values())
         .extracting(ExporterCorrection::sliceSeconds)
         .as("measured active timeout")
-        .containsExactly(1);
+        .containsExactly(timeoutSeconds);
   }
 
   private void addLongSlice(int rack) {

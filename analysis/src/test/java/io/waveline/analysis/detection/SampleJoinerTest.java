@@ -108,6 +108,19 @@ class SampleJoinerTest {
         .endsWith(50L);
   }
 
+  @Test
+  void countsNoSamplesBetweenTheRecordsOfAPacketSamplingSwitch() {
+    TestFabric fabric = new TestFabric();
+    fabric.samplingMode = SamplingMode.PACKET;
+    for (int window = 0; window < 20; window++) {
+      boolean hasRecords = window % 2 == 0;
+      fabric.isGenerated = flow -> hasRecords || !flow.hasHost(0);
+      assertThat(countSampledFlows(fabric)).as("samples in window %d", window).isZero();
+    }
+    assertThat(IntStream.range(0, 12).mapToObj(_ -> countSampledFlows(fabric)).toList())
+        .endsWith(50L);
+  }
+
   /** Runs a window with samples of 50 flows from the first rack, and returns how many count. */
   private static long countSampledFlows(TestFabric fabric) {
     fabric.extraMessages.add(

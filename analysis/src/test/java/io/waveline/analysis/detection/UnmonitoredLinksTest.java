@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.UnmonitoredLinks.Cause;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.flow.FlowRecord;
 import java.util.Map;
@@ -121,12 +120,26 @@ class UnmonitoredLinksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector H5", message = "causes a minute after the last record")
   void reportsAQuietLinkWhoseRecordsStop() {
     fabric.isGenerated = flow -> !flow.hasHost(0) || flow.key.sourcePort() % 15 == 0;
     assertThat(countLinksAfter(16)).isEmpty();
     fabric.isGenerated = flow -> !flow.hasHost(0);
-    assertThat(countLinksAfter(12)).as("causes a minute after the last record").isNotEmpty();
+    assertThat(countLinksAfter(12))
+        .as("causes a minute after the last record")
+        .isEqualTo(Map.of(Cause.UNCOVERED_LINKS, 1));
+    fabric.isGenerated = _ -> true;
+    assertThat(countLinksAfter(1)).isEmpty();
+  }
+
+  @Test
+  void doesNotBlameTheExportForTheFewFlowsOfAnImpairedLink() {
+    fabric.runWindows(12, HEALTHY);
+    fabric.isGenerated =
+        flow -> !flow.hasHost(0) || flow.key.sourcePort() % 14 == 0 || fabric.verdicts.size() < 20;
+    fabric.runWindows(24, TestFabric.slowFlows(flow -> flow.hasHost(0)));
+    assertThat(fabric.verdicts.getLast().details().diagnostics().unmonitored().groups()).isEmpty();
+    fabric.isGenerated = flow -> !flow.hasHost(0);
+    assertThat(countLinksAfter(1)).isEqualTo(Map.of(Cause.STOPPED_RECORDS, 1));
   }
 
   private static boolean isFirstHost(long address) {

@@ -57,6 +57,8 @@ final class ExporterModel {
   /** Whether the outbound load is impossible at the stated interval. */
   boolean isOverloaded;
 
+  final MeteredSenders meteredSenders;
+
   private final SliceModel slices;
   private final CounterGrowth growth;
   private int flags;
@@ -66,11 +68,13 @@ final class ExporterModel {
   ExporterModel() {
     slices = new SliceModel();
     growth = new CounterGrowth();
+    meteredSenders = new MeteredSenders();
   }
 
   ExporterModel(BinaryReader reader, int version) {
     slices = new SliceModel(reader);
     growth = version < 3 ? new CounterGrowth() : new CounterGrowth(reader);
+    meteredSenders = version < 4 ? new MeteredSenders() : new MeteredSenders(reader);
     flags = reader.readByte();
     longestSeconds = reader.readVarInt();
     mismatchCount = (int) reader.readSignedVarLong();
@@ -85,6 +89,7 @@ final class ExporterModel {
   void writeTo(BinaryWriter writer) {
     slices.writeTo(writer);
     growth.writeTo(writer);
+    meteredSenders.writeTo(writer);
     writer.writeByte(flags).writeVarLong(longestSeconds).writeSignedVarLong(mismatchCount);
     writer.writeFloat(windowCount).writeFloat(intervalFactor).writeBoolean(isOverloaded);
     int columns = 0;
@@ -112,6 +117,7 @@ final class ExporterModel {
     slices.addSample(longest);
     SliceSample random = SliceSample.decodeByIdentity(counts[ExporterCounts.RANDOM_SLICE]);
     slices.addSample(random);
+    slices.addEarlierSlices(random, counts[ExporterCounts.RANDOM_SLICE_DURATIONS]);
     slices.expireSamples(endSecond);
     if (slices.getSliceSeconds() > 0) {
       growth.addSample(longest, counts[ExporterCounts.LONGEST_SLICE_OCTETS]);
@@ -262,6 +268,7 @@ final class ExporterModel {
             | (scalesCounters() ? ExporterCorrection.SCALES_COUNTERS : 0)
             | (hasHosts && omitsOutboundFlows() ? ExporterCorrection.OMITS_OUTBOUND_FLOWS : 0),
         slices.getSliceSeconds(),
-        intervalFactor);
+        intervalFactor,
+        meteredSenders.getSenders());
   }
 }

@@ -60,6 +60,8 @@ public final class ExporterModels {
     models.clear();
     previous.forEach((device, model) -> models.put(mapping.applyAsInt(device), model));
     models.headMap(0).clear();
+    // Ports may have other indexes too.
+    models.values().forEach(model -> model.meteredSenders.clearSenders());
   }
 
   public void learnWindow(CounterMap statistics, WindowContext context) {
@@ -82,9 +84,12 @@ public final class ExporterModels {
         .removeIf(device -> !layout.isExporting(device) && !rows.containsKey((int) device));
     long[] emptyRow = new long[ExporterCounts.COLUMN_COUNT];
     models.forEach(
-        (device, model) ->
-            model.learnWindow(
-                rows.getOrDefault((int) device, emptyRow), context.getEndMs() / 1000));
+        (device, model) -> {
+          long[] row = rows.getOrDefault((int) device, emptyRow);
+          model.learnWindow(row, context.getEndMs() / 1000);
+          model.meteredSenders.learnWindow(
+              device, row[ExporterCounts.REDUNDANT_SAMPLES] > 0, statistics, context);
+        });
     IntervalCheck.updateFactors(models, layout);
   }
 

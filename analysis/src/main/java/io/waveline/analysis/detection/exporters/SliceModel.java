@@ -97,6 +97,25 @@ final class SliceModel {
     pendingSamples.add(new PendingSample(sample, sample.durationSeconds()));
   }
 
+  /**
+   * Measures a timeout shorter than a window from the earlier slices of an added sample's flow.
+   *
+   * @param durationBits a bit for the duration, modulo 64 s, of each of its slices in this window
+   */
+  void addEarlierSlices(SliceSample sample, long durationBits) {
+    // The highest bit is that of a slice one second earlier.
+    long earlierBits = Long.rotateRight(durationBits, sample.durationSeconds()) & ~1L;
+    int gapSeconds = 1 + Long.numberOfLeadingZeros(earlierBits);
+    boolean hasThreeAdjacentEnds = Long.numberOfLeadingZeros(~earlierBits) >= 2;
+    if (earlierBits != 0 && (gapSeconds >= MIN_GAP_SECONDS || hasThreeAdjacentEnds)) {
+      pendingSamples.replaceAll(
+          pending ->
+              pending.sample.equals(sample)
+                  ? new PendingSample(sample, Math.min(pending.gapSeconds, gapSeconds))
+                  : pending);
+    }
+  }
+
   /** {@code gapSeconds} is a multiple of the active timeout, since not every slice is sampled. */
   private void addMeasurement(int gapSeconds) {
     unrepeatedCount = 0;

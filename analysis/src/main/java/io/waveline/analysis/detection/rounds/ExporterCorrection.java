@@ -2,8 +2,10 @@ package io.waveline.analysis.detection.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
 
 /**
  * How the workers read the records of one switch, as learned from earlier windows.
@@ -12,8 +14,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
  * @param sliceSeconds the active timeout of a switch that repeats a flow's first start time in
  *     every slice, and otherwise 0
  * @param intervalFactor multiplies a misstated sampling interval
+ * @param meteredSenders by the index of {@link #getSender}: those whose sFlow samples are redundant
  */
-public record ExporterCorrection(int flags, int sliceSeconds, float intervalFactor) {
+public record ExporterCorrection(
+    int flags, int sliceSeconds, float intervalFactor, BitSet meteredSenders) {
   /** Egress records of flows from the switch's own hosts repeat its ingress records. */
   public static final int REPEATS_OWN_FLOWS = 1;
 
@@ -35,7 +39,14 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
   /** The delta elements have the totals since the flow's first start time. */
   public static final int HAS_TOTAL_COUNTERS = 64;
 
-  public static final ExporterCorrection NONE = new ExporterCorrection(0, 0, 1);
+  public static final ExporterCorrection NONE = new ExporterCorrection(0, 0, 1, new BitSet());
+
+  /** Returns the device at port {@code index - 1}, or for 0 the switch, for all other senders. */
+  public static int getSender(Topology topology, int exporter, int index) {
+    return index == 0
+        ? exporter
+        : topology.getTargetDevice(topology.getEgressLink(exporter, index - 1));
+  }
 
   public boolean hasFlag(int flag) {
     return (flags & flag) != 0;
@@ -61,7 +72,8 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
                 .writeVarLong(entry.getIntKey())
                 .writeByte(entry.getValue().flags)
                 .writeVarLong(entry.getValue().sliceSeconds)
-                .writeFloat(entry.getValue().intervalFactor));
+                .writeFloat(entry.getValue().intervalFactor)
+                .writeBytes(entry.getValue().meteredSenders.toByteArray()));
   }
 
   static Int2ObjectMap<ExporterCorrection> readMap(BinaryReader reader) {
@@ -69,7 +81,11 @@ public record ExporterCorrection(int flags, int sliceSeconds, float intervalFact
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       corrections.put(
           reader.readVarInt(),
-          new ExporterCorrection(reader.readByte(), reader.readVarInt(), reader.readFloat()));
+          new ExporterCorrection(
+              reader.readByte(),
+              reader.readVarInt(),
+              reader.readFloat(),
+              BitSet.valueOf(reader.readBytes())));
     }
     return corrections;
   }

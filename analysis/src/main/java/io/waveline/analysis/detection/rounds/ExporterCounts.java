@@ -88,7 +88,10 @@ public final class ExporterCounts {
   /** The octets of the record behind {@link #LONGEST_SLICE}, as exported. */
   public static final int LONGEST_SLICE_OCTETS = 31;
 
-  public static final int COLUMN_COUNT = 32;
+  /** A bit for the duration, modulo 64 s, of each record of {@link #RANDOM_SLICE}'s flow. */
+  public static final int RANDOM_SLICE_DURATIONS = 32;
+
+  public static final int COLUMN_COUNT = 33;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

@@ -31,7 +31,10 @@ public enum Statistic {
   OUTSIDE_LOAD_BYTES,
 
   /** Scored records of a sample of the flows, by flow hash. */
-  FLOW_SKETCH;
+  FLOW_SKETCH,
+
+  /** The sFlow samples whose traffic the same window's flow records have, by sending device. */
+  METERED_SAMPLES;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

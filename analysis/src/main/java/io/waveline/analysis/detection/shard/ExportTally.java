@@ -93,6 +93,12 @@ final class ExportTally {
       row[ExporterCounts.LONGEST_SLICE] = sample.encodeByDuration();
       row[ExporterCounts.LONGEST_SLICE_OCTETS] = octets;
     }
+    int maxIdentity = SliceSample.decodeByIdentity(row[ExporterCounts.RANDOM_SLICE]).identity();
+    if (sample.identity() >= maxIdentity) {
+      row[ExporterCounts.RANDOM_SLICE_DURATIONS] =
+          (sample.identity() == maxIdentity ? row[ExporterCounts.RANDOM_SLICE_DURATIONS] : 0)
+              | 1L << (sample.durationSeconds() % Long.SIZE);
+    }
     row[ExporterCounts.RANDOM_SLICE] =
         Math.max(row[ExporterCounts.RANDOM_SLICE], sample.encodeByIdentity());
   }
@@ -107,6 +113,10 @@ final class ExportTally {
       exporterRows[device + 1] = row;
     }
     return row;
+  }
+
+  void addMeteredSample(int sender) {
+    statistics.add(Statistic.METERED_SAMPLES.getKey(sender), 1);
   }
 
   void addSketchFlow(int flowHash) {

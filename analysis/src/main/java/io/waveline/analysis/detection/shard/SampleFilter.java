@@ -29,6 +29,9 @@ final class SampleFilter {
 
   private final BitSet samplingSwitches = new BitSet();
 
+  /** The device indexes of {@link ExporterCorrection#meteredSenders}. */
+  private final BitSet meteredSenders = new BitSet();
+
   // The packets that each export stands for, by the device index of getKey.
   private final Int2DoubleOpenHashMap samplePackets = new Int2DoubleOpenHashMap();
   private final Int2DoubleOpenHashMap recordPackets = new Int2DoubleOpenHashMap();
@@ -39,6 +42,11 @@ final class SampleFilter {
     layout = FabricLayout.of(topology);
     this.corrections = corrections;
     this.tally = tally;
+    corrections.forEach(
+        (exporter, correction) ->
+            correction.meteredSenders().stream()
+                .map(index -> ExporterCorrection.getSender(topology, exporter, index))
+                .forEach(meteredSenders::set));
   }
 
   /** Must precede {@link #acceptSample}. */
@@ -66,11 +74,17 @@ final class SampleFilter {
   /** Returns whether a sample counts, and tallies it otherwise. */
   boolean acceptSample(int exporter, RecordColumns samples, int row) {
     int key = getKey(exporter, samples, row);
-    boolean isRedundant =
-        layout.testPacketSampling(exporter) != 0
-            ? recordPackets.get(key) > MIN_PACKET_SHARE * samplePackets.get(key)
-            : recordPackets.get(key) > 0
-                || corrections.get(exporter).hasFlag(ExporterCorrection.HAS_REDUNDANT_SAMPLES);
+    boolean isRedundant;
+    if (layout.testPacketSampling(exporter) == 0) {
+      isRedundant =
+          recordPackets.get(key) > 0
+              || corrections.get(exporter).hasFlag(ExporterCorrection.HAS_REDUNDANT_SAMPLES);
+    } else if (recordPackets.get(key) > MIN_PACKET_SHARE * samplePackets.get(key)) {
+      isRedundant = true;
+      tally.addMeteredSample(key);
+    } else {
+      isRedundant = meteredSenders.get(key);
+    }
     if (isRedundant) {
       tally.getExporterRow(exporter)[ExporterCounts.REDUNDANT_SAMPLES]++;
     }
