@@ -13,7 +13,8 @@ An independent model testing that fix lost records: a removal shifts the ranks, 
 
 Two ids can still have the same start, such as 39 and 250. So can member 0 and an origin's first substitute for a failed holder, which both use index 6.
 No rule avoids the index of an absent holder, with 10,000 ids and 256 indexes. Offers and lists therefore state the indexes, and a fragment that
-a peer has too counts as missing: on the node that catches up, or on the higher id.
+a peer has too counts as missing: on the node that catches up, or on the higher id. That also covers a segment that is written again to other holders after a restart, which
+an independent model testing histories found. A catch-up counts distinct indexes, not holders.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package io.waveline.cluster.segment;
 
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ final class SegmentCatchUp {
 
   private final Map<Integer, List<Integer>> holderIdsByOrigin = new HashMap<>();
   private final Map<SegmentId, Deque<Integer>> sourceIds = new LinkedHashMap<>();
+  private final Map<SegmentId, BitSet> fragmentIndexes = new HashMap<>();
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
   private final Set<Integer> queriedIds = new HashSet<>();
   private int unreachableCount;
@@ -73,9 +75,8 @@ final class SegmentCatchUp {
             failureStartTimesMs.remove(peerId);
             repair.markDuplicateFragments(copies);
             copies.stream()
-                .map(ListedCopy::id)
-                .filter(repair::needsCopy)
-                .forEach(id -> sourceIds.computeIfAbsent(id, _ -> new ArrayDeque<>()).add(peerId));
+                .filter(copy -> repair.needsCopy(copy.id()))
+                .forEach(copy -> addSource(peerId, copy));
             finishListing();
           },
           () -> {
@@ -89,8 +90,17 @@ final class SegmentCatchUp {
     finishListing();
   }
 
+  private void addSource(int peerId, ListedCopy copy) {
+    sourceIds.computeIfAbsent(copy.id(), _ -> new ArrayDeque<>()).add(peerId);
+    if (copy.fragmentIndex() != ListedCopy.NO_FRAGMENT) {
+      fragmentIndexes.computeIfAbsent(copy.id(), _ -> new BitSet()).set(copy.fragmentIndex());
+    }
+  }
+
   /** An origin prefers fast disks, so any segment with too few copies may have been on this one. */
-  private boolean belongsHere(SegmentId id, int copyCount) {
+  private boolean belongsHere(SegmentId id, int sourceCount) {
+    BitSet indexes = fragmentIndexes.get(id);
+    int copyCount = indexes == null ? sourceCount : indexes.cardinality();
     List<Integer> holderIds =
         holderIdsByOrigin.computeIfAbsent(id.originId(), selector::selectAliveHolders);
     int rank = holderIds.indexOf(localId);

@@ -202,7 +202,11 @@ class CopyRecoveryTest {
         .addLink(new Link("edge", "h", 1, "t", 1, 25));
     new ClusterWrites(cluster)
         .setTopology(builder.build(), PipelineCluster.getWindowStartMs(WINDOW_COUNT));
-    cluster.simulation.runFor(3_000);
+    // A snapshot replaces the entries of the attempts that had the configured topology.
+    for (int entry = 0; entry < 450; entry++) {
+      cluster.commitRoutes(0);
+      cluster.simulation.runFor(50);
+    }
     // The running nodes have decoded the topology, and the restarted ones cannot load it.
     String path = "blobs/" + cluster.getAnalyzer(0).getState().getTopologyHash(Long.MAX_VALUE);
     cluster.listRunningIds().forEach(id -> cluster.getMachine(id).getDisk().delete(path));
