@@ -14,8 +14,8 @@ commands read the revision before their first attempt, and the node takes it at 
 was rejected, because two changes can be any short time apart.
 
 A request without `revision` could still wait unread in the socket of a paused node. `RevisionTracker` dates it at its first byte, or at the start of a
-pause of 2 s or more that ended less than a second before. Shorter pauses remain, with an expected failure in `RevisionTrackerTest`: a lower limit would take ordinary
-stalls of the event loop for pauses, and refuse the second of two consecutive changes. A delay in the network or in a proxy cannot be detected: the node gets the same bytes at the same time
+pause of 0.5 s or more that has just ended. During the node's own change the limit is 2 s, or its stall would refuse the second of two consecutive changes.
+Shorter pauses remain, with an expected failure in `RevisionTrackerTest`: a lower limit would take ordinary stalls of the event loop for pauses. A delay in the network or in a proxy cannot be detected: the node gets the same bytes at the same time
 as from a client that sent them after the other change, and must accept those.
 
 ## Cost

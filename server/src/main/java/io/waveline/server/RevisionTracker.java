@@ -9,13 +9,22 @@ import java.util.concurrent.TimeUnit;
  * is used on the event loop, and all times are values of {@link System#nanoTime}.
  */
 final class RevisionTracker {
-  private static final long SAMPLE_PERIOD_MS = 250;
-  private static final long MIN_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+  private static final long SAMPLE_PERIOD_MS = 100;
+  private static final long MIN_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Within this time after a pause, the server reads the requests that waited in its sockets. */
+  /**
+   * Applies to a change that was requested here: it can stall the loop, and the next may follow.
+   */
+  private static final long MIN_OWN_CHANGE_PAUSE_NS = TimeUnit.SECONDS.toNanos(2);
+
+  /**
+   * Within this time after a pause, or half its length if less, the server reads the requests that
+   * waited in its sockets.
+   */
   private static final long BACKLOG_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
   private long revision;
+  private long requestedRevision = -1;
   private long changedNs;
   private long sampledNs;
   private long pauseStartNs;
@@ -35,9 +44,11 @@ final class RevisionTracker {
   }
 
   void recordSample(long presentRevision, long nowNs) {
-    if (nowNs - sampledNs >= MIN_PAUSE_NS) {
+    long pauseNs = nowNs - sampledNs;
+    boolean isOwnChange = requestedRevision == revision;
+    if (pauseNs >= (isOwnChange ? MIN_OWN_CHANGE_PAUSE_NS : MIN_PAUSE_NS)) {
       pauseStartNs = sampledNs;
-      backlogEndNs = nowNs + BACKLOG_DURATION_NS;
+      backlogEndNs = nowNs + Math.min(BACKLOG_DURATION_NS, pauseNs / 2);
     }
     sampledNs = nowNs;
     if (presentRevision != revision) {
@@ -53,6 +64,7 @@ final class RevisionTracker {
   long getRevisionAt(long beginNs) {
     long arrivalNs =
         beginNs - pauseStartNs > 0 && beginNs - backlogEndNs < 0 ? pauseStartNs : beginNs;
-    return revision > 1 && changedNs - arrivalNs > 0 ? revision - 1 : revision;
+    requestedRevision = revision > 1 && changedNs - arrivalNs > 0 ? revision - 1 : revision;
+    return requestedRevision;
   }
 }

@@ -38,6 +38,25 @@ class RevisionTrackerTest {
 
   @Test
   @ExpectedFailure(bug = "W23", message = "revision after a short pause")
+  void datesARequestBeforeAPauseOfLessThanHalfASecond() {
+    tracker.recordSample(2, 100 * NS_PER_MS);
+    tracker.recordSample(3, 400 * NS_PER_MS);
+
+    assertThat(tracker.getRevisionAt(410 * NS_PER_MS))
+        .as("revision after a short pause")
+        .isEqualTo(2);
+  }
+
+  @Test
+  void acceptsTheSuccessorOfAChangeThatStalledThisNode() {
+    tracker.recordSample(2, 100 * NS_PER_MS);
+    assertThat(tracker.getRevisionAt(150 * NS_PER_MS)).isEqualTo(2);
+    tracker.recordSample(3, 1_300 * NS_PER_MS);
+
+    assertThat(tracker.getRevisionAt(1_310 * NS_PER_MS)).isEqualTo(3);
+  }
+
+  @Test
   void datesARequestBeforeAPauseOfLessThanTwoSeconds() {
     tracker.recordSample(2, 100 * NS_PER_MS);
     tracker.recordSample(3, 1_300 * NS_PER_MS);
