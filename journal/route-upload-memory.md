@@ -18,11 +18,16 @@ and one that does so with others is to be repeated. A topology may have 1/24 of 
 With a heap of 256 MiB, requests just below the limit (900,000 lines, 440,000 prefixes, 90,000 devices) were each sent twice and compacted, and windows were
 published afterwards. So were those of a topology of 170,000 hosts. 1,500,000 lines and 900,000 hosts were refused.
 
+The routes of many requests together could still exceed the heap (route-table-memory), again at each restart. `RouteCapacity` now limits the history.
+A running sum of all batches would refuse a feed's restarts, so it only decides when to measure. The measurement compares the batch with the history, and skips repeats.
+With a heap of 256 MiB, seven kinds of input (prefixes, devices, next hops and flaps, in large and small batches) were sent until refused, which took
+1.5 to 2.1 million ordinary routes. Each node then accepted a repeat and 2,100 small batches, and restarted.
+
 ## Cost
 
-32,000,000 lines in one batch need a heap of 8 GiB. The routes of many requests together can still exceed the heap (route-table-memory). Refusing
-them was not built: a repeat, which adds nothing, cannot be told from new routes before it is applied, and a refusal ends the feed.
+32,000,000 lines in one batch need a heap of 8 GiB. A refusal ends the feed, and windows wait until the heap is raised. Each node checks its own heap and
+its own open requests, so analyzers need equal heaps, and large batches that several nodes admit at once can pass the limit.
 
 ## Test
 
-`NodeExitTest.refusesARouteUploadThatExceedsTheHeap`, and the expected failure after it.
+`NodeExitTest.refusesARouteUploadThatExceedsTheHeap`, `refusesRoutesThatExceedTheHeapTogether` and `RouteCapacityTest`.

@@ -2,7 +2,6 @@ package io.waveline.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
@@ -92,7 +91,6 @@ class NodeExitTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "route-table-memory", message = "record of an exhausted heap")
   void refusesRoutesThatExceedTheHeapTogether() throws Exception {
     assertHeapSuffices(40, 30_000);
   }

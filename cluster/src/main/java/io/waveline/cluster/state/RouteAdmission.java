@@ -260,7 +260,22 @@ public final class RouteAdmission {
     } else if (request.payload() instanceof RoutePayload.Empty
         && command.watermarkMs() <= state.getRoutingWatermarkMs()) {
       onResult.accept(CommandResult.ACCEPTED);
-    } else if (request.payload() instanceof RoutePayload.Stored) {
+    } else {
+      routing.reserveCapacity(
+          new RouteCapacity.Check(
+              request.batch(),
+              () -> proposeCommand(command, request, onResult),
+              request.callback()));
+    }
+  }
+
+  private void proposeCommand(Command command, Request request, Consumer<CommandResult> callback) {
+    Consumer<CommandResult> onResult =
+        result -> {
+          routing.releaseCapacity(request.batch());
+          callback.accept(result);
+        };
+    if (request.payload() instanceof RoutePayload.Stored) {
       stateLog.proposeWithBlob(command, request.encoded(), onResult);
     } else {
       stateLog.propose(command, onResult);

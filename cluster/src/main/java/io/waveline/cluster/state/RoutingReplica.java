@@ -41,6 +41,7 @@ public final class RoutingReplica {
   private final RoutingQueries queries;
   private final FeedRegions feedRegions;
   private final UploadBudget uploadBudget = new UploadBudget(Runtime.getRuntime().maxMemory() / 2);
+  private final RouteCapacity capacity;
   private @Nullable Runnable pendingCopy;
   private RoutingHistory history = new RoutingHistory();
   private long appliedEntryCount;
@@ -68,6 +69,7 @@ public final class RoutingReplica {
         new BlobCache<>(
             loop, blobs, 0, blob -> RoutingHistory.decode(Compression.decompress(blob)));
     queries = new RoutingQueries(loop, state, topologies, snapshots, this::copyHistory);
+    capacity = new RouteCapacity(loop, Runtime.getRuntime().maxMemory() / 3 * 2);
     feedRegions = new FeedRegions(state, topologies);
     state.addListener(this::startNextJob);
   }
@@ -131,6 +133,17 @@ public final class RoutingReplica {
     return uploadBudget;
   }
 
+  /** {@link #releaseCapacity} must follow the result of the batch. */
+  void reserveCapacity(RouteCapacity.Check check) {
+    capacity.addCheck(check, appliedEntryCount == state.getRoutes().getEntryCount());
+    startNextJob();
+  }
+
+  void releaseCapacity(RouteBatch batch) {
+    capacity.recordResult(batch);
+    startNextJob();
+  }
+
   FeedRegions getFeedRegions() {
     return feedRegions;
   }
@@ -176,6 +189,7 @@ public final class RoutingReplica {
     RouteLog routes = state.getRoutes();
     if (appliedEntryCount == routes.getEntryCount()) {
       appliedWatermarkMs = routes.getWatermarkMs();
+      capacity.recordCurrentHistory(history.getMaxHeapBytes());
     }
     OptionalLong readyWindowMs =
         requests.stream()
@@ -188,6 +202,11 @@ public final class RoutingReplica {
       createContext(readyWindowMs.getAsLong());
     } else if (appliedEntryCount < routes.getEntryCount()) {
       applyEntries(routes);
+    } else if (capacity.isCheckDue()) {
+      RouteCapacity.Check check = capacity.removeCheck();
+      runJob(
+          () -> RouteCapacity.measureSizes(history, check),
+          sizes -> capacity.finishCheck(check, sizes));
     } else if (snapshotCallback != null) {
       createSnapshot(snapshotCallback);
     } else if (getCurrentTopology() == null) {

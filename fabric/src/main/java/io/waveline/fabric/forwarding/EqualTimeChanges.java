@@ -48,6 +48,12 @@ final class EqualTimeChanges {
     replacementsByPrefix.clear();
   }
 
+  void addTo(HeapEstimate estimate) {
+    replacementsByPrefix.forEach(
+        (prefix, replacements) ->
+            replacements.forEach(entry -> estimate.addReplacement(prefix, entry.replaced())));
+  }
+
   void addRowsTo(RouteColumns columns, String deviceName) {
     replacementsByPrefix.forEach(
         (prefix, replacements) ->

@@ -47,6 +47,12 @@ final class PendingUpdates {
     previous.forEach(entry -> addBatch(entry.batch().moveTimes(limitMs, timeMs)));
   }
 
+  long estimateHeapBytes() {
+    HeapEstimate estimate = new HeapEstimate();
+    entries.forEach(entry -> estimate.addColumns(entry.batch().getColumns()));
+    return estimate.getByteCount();
+  }
+
   void writeTo(BinaryWriter writer) {
     writer.writeList(entries, (entry, _) -> writer.writeBytes(entry.batch().encode()));
   }

@@ -6,6 +6,7 @@ import io.waveline.fabric.IndexGroups;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.FeedScope;
+import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -50,6 +51,7 @@ public final class RoutingHistory {
   private @Nullable FullTableDetector tableDetector;
 
   private long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
+  private long maxHeapBytes;
   private long watermarkMs = Long.MIN_VALUE;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
@@ -77,12 +79,14 @@ public final class RoutingHistory {
     history.watermarkMs = reader.readLong();
     history.retainedFromMs = reader.readLong();
     RouteColumns changes = RouteColumns.readFrom(reader);
+    history.maxHeapBytes = changes.estimateHeapBytes();
     history.groupRows(
         changes,
         (slot, rows, start, end) ->
             slot.routes = slot.routes.merge(changes, rows, start, end, Long.MIN_VALUE));
     if (version >= 2) {
       RouteColumns times = RouteColumns.readFrom(reader);
+      history.maxHeapBytes += times.estimateHeapBytes();
       if (version == 3) {
         times.readStatedTimes(reader);
       }
@@ -94,6 +98,7 @@ public final class RoutingHistory {
     }
     if (version >= 3) {
       history.pendingUpdates.restoreFrom(reader);
+      history.maxHeapBytes += history.pendingUpdates.estimateHeapBytes();
       history.hasAllUpdateTimes = reader.readBoolean();
       history.tableDetector = reader.readBoolean() ? FullTableDetector.readFrom(reader) : null;
       history.nextWithdrawalCheckMs = reader.readLong();
@@ -160,6 +165,7 @@ public final class RoutingHistory {
    * force.
    */
   public void addUpdates(RouteBatch batch) {
+    maxHeapBytes += batch.getColumns().estimateHeapBytes();
     if (batch.isVersion1()) {
       // Logged batches of that version keep the effect that published windows depend on.
       mergeUpdates(batch, null);
@@ -242,6 +248,50 @@ public final class RoutingHistory {
         slot.routes = slot.routes.slice(boundMs, Long.MAX_VALUE);
       }
     }
+  }
+
+  /**
+   * Returns a bound for {@link #estimateHeapBytes}, which counts every update since its last call.
+   */
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
+  }
+
+  /** Returns the heap that this history needs while it is encoded. It reads all rows. */
+  public long estimateHeapBytes() {
+    HeapEstimate estimate = new HeapEstimate();
+    for (RouteSlot slot : slots) {
+      estimate.addDevice(slot.deviceName);
+      slot.updateTimes.addTo(estimate);
+      for (int row = 0; row < slot.routes.size(); row++) {
+        estimate.addRoute(slot.routes.prefixes[row], slot.routes.nextHops[row]);
+      }
+    }
+    maxHeapBytes = estimate.getByteCount() + pendingUpdates.estimateHeapBytes();
+    return maxHeapBytes;
+  }
+
+  /**
+   * Returns by how much {@code batch} would raise {@link #estimateHeapBytes}. Repeats add nothing.
+   */
+  public long estimateGrowthBytes(RouteBatch batch) {
+    HeapEstimate estimate = new HeapEstimate();
+    batch.getDeviceNames().stream()
+        .filter(name -> !slotByDeviceName.containsKey(name))
+        .forEach(estimate::addDevice);
+    RouteColumns columns = batch.getColumns();
+    for (int row = 0; row < columns.size(); row++) {
+      RouteSlot slot = slotByDeviceName.get(columns.deviceNames.get(row));
+      Prefix prefix = columns.prefixes.get(row);
+      NextHops nextHops = columns.nextHops.get(row);
+      if (slot == null
+          || !slot.updateTimes.isRepeat(
+              prefix, columns.getStatedTimeMs(row), nextHops, slot.routes)) {
+        estimate.addRoute(prefix, nextHops);
+        estimate.addUpdateTime(prefix);
+      }
+    }
+    return estimate.getByteCount();
   }
 
   /** Returns the earliest {@code fromMs} of a view. */

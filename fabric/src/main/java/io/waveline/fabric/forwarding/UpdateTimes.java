@@ -157,6 +157,19 @@ final class UpdateTimes {
     timesMs = Arrays.stream(indexes).mapToLong(index -> timesMs[index]).toArray();
   }
 
+  /** Returns whether an update would add neither an entry here nor a row to {@code routes}. */
+  boolean isRepeat(Prefix prefix, long statedTimeMs, NextHops nextHops, DeviceRoutes routes) {
+    int index = Arrays.binarySearch(prefixes, prefix);
+    return index < 0
+        ? statedTimeMs < retainedFromMs
+        : statedTimeMs < timesMs[index] || nextHops.equals(routes.findLatestNextHops(prefix));
+  }
+
+  void addTo(HeapEstimate estimate) {
+    Arrays.stream(prefixes).forEach(estimate::addUpdateTime);
+    equalTimeChanges.addTo(estimate);
+  }
+
   void addRowsTo(RouteColumns columns, String deviceName) {
     for (int index = 0; index < prefixes.length; index++) {
       columns.add(timesMs[index], deviceName, prefixes[index], NextHops.WITHDRAWN);

@@ -29,15 +29,20 @@ public final class RouteColumns {
   /** Has only the rows whose stated time is before their time. */
   private final Int2LongMap statedTimeMsByRow = new Int2LongLinkedOpenHashMap(0);
 
+  private long heapBytes;
   private NextHops lastNextHops = NextHops.WITHDRAWN;
 
   public RouteColumns() {
     this(_ -> {});
   }
 
-  /** {@code onAllocation} gets the bytes of heap that each addition needs, and may throw. */
-  RouteColumns(LongConsumer onAllocation) {
-    this.onAllocation = onAllocation;
+  /** {@code allocationListener} gets the bytes of heap that each addition needs, and may throw. */
+  RouteColumns(LongConsumer allocationListener) {
+    onAllocation =
+        byteCount -> {
+          heapBytes += byteCount;
+          allocationListener.accept(byteCount);
+        };
     timesMs = new DictionaryColumn<>(_ -> onAllocation.accept(VALUE_BYTES));
     deviceNames =
         new DictionaryColumn<>(name -> onAllocation.accept(DEVICE_BYTES + 8L * name.length()));
@@ -71,6 +76,11 @@ public final class RouteColumns {
 
   public int size() {
     return timesMs.size();
+  }
+
+  /** Returns the heap that a node needs for these rows. */
+  public long estimateHeapBytes() {
+    return heapBytes;
   }
 
   /** See {@link RouteUpdate#statedTimeMs}. */
@@ -109,7 +119,7 @@ public final class RouteColumns {
     RouteColumns columns = new RouteColumns(onAllocation);
     try {
       int rowCount = readCount(reader, "update count", maxRowCount);
-      onAllocation.accept(ROW_BYTES * rowCount);
+      columns.onAllocation.accept(ROW_BYTES * rowCount);
       columns.timesMs.readFrom(reader, rowCount, BinaryReader::readLong);
       columns.deviceNames.readFrom(reader, rowCount, BinaryReader::readString);
       columns.prefixes.readFrom(

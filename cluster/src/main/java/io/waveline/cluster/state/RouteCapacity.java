@@ -1,0 +1,129 @@
+package io.waveline.cluster.state;
+
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.runtime.EventLoop;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * Refuses a batch with which the routing history would not fit in this node's heap. Most batches
+ * pass on a bound of both sizes; the others wait for a measurement of the history.
+ */
+final class RouteCapacity {
+  private static final long MEASUREMENT_TIMEOUT_MS = 30_000;
+
+  /** A batch is small below the limit divided by this. Only those may use the last quarter. */
+  private static final int SMALL_BATCH_DIVISOR = 32;
+
+  /** A batch, and the callbacks of which exactly one runs. */
+  record Check(
+      RouteBatch batch, Runnable onAdmitted, Consumer<RouteAdmission.Outcome> onRejected) {}
+
+  /** The estimated heap of the history, and what a batch would add. */
+  record Sizes(long historyBytes, long growthBytes) {}
+
+  private final EventLoop loop;
+  private final long limitBytes;
+  private final SequencedMap<Check, EventLoop.Timer> checks = new LinkedHashMap<>();
+
+  /** The growth by each admitted batch whose proposal has no result yet. */
+  private final IdentityHashMap<RouteBatch, Long> proposedBytes = new IdentityHashMap<>();
+
+  private long unappliedBytes;
+  private long maxHistoryBytes;
+
+  RouteCapacity(EventLoop loop, long limitBytes) {
+    this.loop = loop;
+    this.limitBytes = limitBytes;
+  }
+
+  /**
+   * Admits the batch at once or queues it. {@code isCurrent} is whether the history has all
+   * entries.
+   */
+  void addCheck(Check check, boolean isCurrent) {
+    long batchBytes = check.batch().getColumns().estimateHeapBytes();
+    if (batchBytes == 0
+        || ((isCurrent || isSmall(batchBytes)) && hasRoom(maxHistoryBytes, batchBytes))) {
+      admitBatch(check, batchBytes);
+      return;
+    }
+    checks.put(
+        check,
+        loop.schedule(
+            MEASUREMENT_TIMEOUT_MS,
+            () -> {
+              checks.remove(check);
+              check
+                  .onRejected()
+                  .accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, "", List.of()));
+            }));
+  }
+
+  /** A batch may repeat one that is being proposed, so it is measured after that. */
+  boolean isCheckDue() {
+    return !checks.isEmpty() && isSmall(sumAdmittedBytes());
+  }
+
+  Check removeCheck() {
+    Map.Entry<Check, EventLoop.Timer> first = checks.pollFirstEntry();
+    first.getValue().cancel();
+    return first.getKey();
+  }
+
+  static Sizes measureSizes(RoutingHistory history, Check check) {
+    return new Sizes(history.estimateHeapBytes(), history.estimateGrowthBytes(check.batch()));
+  }
+
+  void finishCheck(Check check, Sizes sizes) {
+    if (hasRoom(sizes.historyBytes(), sizes.growthBytes())) {
+      admitBatch(check, sizes.growthBytes());
+      return;
+    }
+    String refusal =
+        "the routing history needs %d bytes of memory and these routes %d more, but this node's heap allows %d; raise -Xmx on all analyzers"
+            .formatted(
+                sizes.historyBytes() + sumAdmittedBytes(),
+                sizes.growthBytes(),
+                getLimitBytes(sizes.growthBytes()));
+    check.onRejected().accept(RouteAdmission.Outcome.ofRefusal(refusal));
+  }
+
+  /** Records that the proposal of {@code batch} has ended. */
+  void recordResult(RouteBatch batch) {
+    unappliedBytes += Objects.requireNonNullElse(proposedBytes.remove(batch), 0L);
+  }
+
+  /** Records the bound of a history that has all entries of the log. */
+  void recordCurrentHistory(long maxBytes) {
+    maxHistoryBytes = maxBytes;
+    unappliedBytes = 0;
+  }
+
+  private void admitBatch(Check check, long growthBytes) {
+    proposedBytes.put(check.batch(), growthBytes);
+    check.onAdmitted().run();
+  }
+
+  private boolean hasRoom(long historyBytes, long growthBytes) {
+    return historyBytes + sumAdmittedBytes() + growthBytes <= getLimitBytes(growthBytes);
+  }
+
+  private long sumAdmittedBytes() {
+    return unappliedBytes + proposedBytes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private long getLimitBytes(long growthBytes) {
+    return isSmall(growthBytes) ? limitBytes : limitBytes - limitBytes / 4;
+  }
+
+  private boolean isSmall(long byteCount) {
+    return byteCount < limitBytes / SMALL_BATCH_DIVISOR;
+  }
+}

@@ -1,0 +1,117 @@
+package io.waveline.cluster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.runtime.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RouteCapacityTest {
+  private static final int TABLE_SIZE = 10_000;
+
+  private final Simulation simulation = new Simulation(1);
+  private final RouteCapacity capacity =
+      new RouteCapacity(simulation.getMachine("node").start().loop(), 4 << 20);
+  private final RoutingHistory history = new RoutingHistory();
+  private final List<CommandResult> results = new ArrayList<>();
+
+  @Test
+  void refusesNewTablesButAcceptsRepeatsAndChanges() {
+    commitBatch(createBatch("a", TABLE_SIZE, 0));
+    commitBatch(createBatch("b", TABLE_SIZE, 0));
+    assertThat(results).containsExactly(CommandResult.ACCEPTED, CommandResult.REFUSED);
+    results.clear();
+
+    for (int timeMs = 1; timeMs <= 20; timeMs++) {
+      commitBatch(createBatch("a", TABLE_SIZE, 0));
+      commitBatch(createBatch("a", 100, timeMs));
+    }
+
+    assertThat(results).hasSize(40).containsOnly(CommandResult.ACCEPTED);
+  }
+
+  @Test
+  void refusesSmallBatchesOnlyUntilTheirChangesAreDiscarded() {
+    IntStream.range(0, 100).forEach(timeMs -> commitBatch(createBatch("a", 400, timeMs)));
+    assertThat(results).startsWith(CommandResult.ACCEPTED).endsWith(CommandResult.REFUSED);
+
+    history.discardBefore(100);
+    commitBatch(createBatch("a", 400, 100));
+
+    assertThat(results).endsWith(CommandResult.ACCEPTED);
+  }
+
+  @Test
+  void measuresARedundantFeedsTablesAfterThoseThatAreBeingProposed() {
+    RouteBatch first = createBatch("a", TABLE_SIZE, 0);
+    submitBatch(first);
+    submitBatch(createBatch("a", TABLE_SIZE, 0));
+    assertThat(results).containsExactly(CommandResult.ACCEPTED);
+
+    applyBatch(first);
+
+    assertThat(results).containsExactly(CommandResult.ACCEPTED, CommandResult.ACCEPTED);
+  }
+
+  @Test
+  void asksForARepeatIfTheHistoryIsNotMeasuredInTime() {
+    submitBatch(createBatch("a", TABLE_SIZE, 0));
+    submitBatch(createBatch("b", TABLE_SIZE, 0));
+
+    simulation.runFor(31_000);
+
+    assertThat(results).containsExactly(CommandResult.ACCEPTED, CommandResult.UNKNOWN);
+  }
+
+  private void commitBatch(RouteBatch batch) {
+    submitBatch(batch);
+    if (results.getLast() == CommandResult.ACCEPTED) {
+      applyBatch(batch);
+    }
+  }
+
+  private void submitBatch(RouteBatch batch) {
+    capacity.addCheck(
+        new RouteCapacity.Check(
+            batch,
+            () -> results.add(CommandResult.ACCEPTED),
+            outcome -> results.add(outcome.result())),
+        /* isCurrent= */ true);
+    runDueChecks();
+  }
+
+  private void applyBatch(RouteBatch batch) {
+    capacity.recordResult(batch);
+    history.apply(batch);
+    capacity.recordCurrentHistory(history.getMaxHeapBytes());
+    runDueChecks();
+  }
+
+  private void runDueChecks() {
+    while (capacity.isCheckDue()) {
+      RouteCapacity.Check check = capacity.removeCheck();
+      capacity.finishCheck(check, RouteCapacity.measureSizes(history, check));
+    }
+  }
+
+  private static RouteBatch createBatch(String deviceName, int routeCount, int timeMs) {
+    return RouteBatch.of(
+        IntStream.range(0, routeCount)
+            .mapToObj(
+                index ->
+                    new RouteUpdate(
+                        timeMs,
+                        deviceName,
+                        new Prefix(IpAddress.ofIpv4(index), 32),
+                        new int[] {timeMs}))
+            .toList(),
+        timeMs);
+  }
+}
