@@ -27,8 +27,6 @@ import picocli.CommandLine.Spec;
     description =
         "Saves a running cluster's feeds, history, baselines, routes, topology and settings in one file.")
 final class BackupCommand implements Callable<Integer> {
-  private static final int MAX_ATTEMPT_COUNT = 3;
-
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
 
@@ -67,19 +65,14 @@ final class BackupCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Starts again with a newer state if the cluster has deleted a blob in the meantime. */
   private static ClusterState writeArchive(ClusterClient client, Path archive) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      byte[] snapshot = client.get("/api/v1/backup/state");
-      try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(archive))) {
-        return Backup.writeArchive(
-            snapshot, hash -> client.get("/api/v1/backup/blobs/" + hash), output);
-      } catch (InvalidInputException refusal) {
-        if (attempt == MAX_ATTEMPT_COUNT) {
-          throw refusal;
-        }
-      }
-    }
+    return StateDownload.readState(
+        client,
+        (snapshot, blobs) -> {
+          try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(archive))) {
+            return Backup.writeArchive(snapshot, blobs, output);
+          }
+        });
   }
 
   private static void syncPath(Path path) throws IOException {

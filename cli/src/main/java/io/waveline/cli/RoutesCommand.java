@@ -1,11 +1,15 @@
 package io.waveline.cli;
 
+import io.waveline.client.ClusterClient;
+import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
+import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.runtime.Permission;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -15,6 +19,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -67,7 +72,8 @@ final class RoutesCommand {
               names = "--replace",
               paramLabel = "FILE",
               description = "A route feed whose entries are withdrawn at --from-ms.")
-          @Nullable Path previousFile)
+          @Nullable Path previousFile,
+      @Mixin ClusterOptions cluster)
       throws IOException, InterruptedException {
     if (isLive && eventsFile == null) {
       throw new InvalidInputException("--live needs --events; use '--events -' for a pipe");
@@ -93,12 +99,28 @@ final class RoutesCommand {
     try (LinkEventReader events = openEvents(eventsFile, topology)) {
       if (isLive) {
         feed.setPreviousRunEndMs(startMs - maxDelayMs);
+        if (cluster.isSpecified()) {
+          feed.setCommittedRoutes(() -> loadCommittedRoutes(cluster));
+        }
         feed.followEvents(events, InstantSource.system(), maxDelayMs);
       } else {
         feed.convertEvents(events);
       }
     } finally {
       writer.flush();
+    }
+  }
+
+  /** Returns an empty history if the cluster does not answer, so that all events are derived. */
+  private static RoutingHistory loadCommittedRoutes(ClusterOptions cluster) {
+    try (ClusterClient client = cluster.openClient(Permission.READ)) {
+      client.discoverSeeds();
+      return StateDownload.readState(client, Backup::loadRoutes);
+    } catch (IOException | InvalidInputException failure) {
+      System.err.println(
+          "cannot read the cluster's routes, so all past events are derived again: "
+              + failure.getMessage());
+      return new RoutingHistory();
     }
   }
 

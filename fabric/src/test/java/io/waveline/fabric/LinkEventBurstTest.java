@@ -101,7 +101,7 @@ final class LinkEventBurstTest {
         .readRequest(_ -> {});
   }
 
-  private static Topology createTopology(int switchCount) {
+  static Topology createTopology(int switchCount) {
     return createTopology(switchCount, RACK_COUNT);
   }
 

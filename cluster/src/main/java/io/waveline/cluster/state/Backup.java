@@ -1,8 +1,11 @@
 package io.waveline.cluster.state;
 
 import io.waveline.cluster.blob.BlobFiles;
+import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -45,6 +48,27 @@ public final class Backup {
       }
     }
     return state;
+  }
+
+  /** Returns the routing history of {@code snapshot}. */
+  public static RoutingHistory loadRoutes(byte[] snapshot, BlobSource blobs) throws IOException {
+    RouteLog routes = decodeState(snapshot).getRoutes();
+    RoutingHistory history =
+        routes.getSnapshots().isEmpty()
+            ? new RoutingHistory()
+            : RoutingHistory.decode(
+                Compression.decompress(blobs.fetchBlob(routes.getSnapshots().getLast().hash())));
+    long index = routes.getFirstEntryIndex();
+    for (RouteLog.Entry entry : routes.getEntries()) {
+      entry.applyTo(
+          history,
+          entry.payload() instanceof RoutePayload.Stored stored
+              ? RouteBatch.decode(blobs.fetchBlob(stored.hash()))
+              : null,
+          index++ < routes.getVersion1EntryCount());
+    }
+    history.advanceWatermark(routes.getWatermarkMs());
+    return history;
   }
 
   /** Fills an empty data directory from an archive, closes {@code input}, and returns the state. */

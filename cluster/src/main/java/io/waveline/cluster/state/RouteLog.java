@@ -1,8 +1,12 @@
 package io.waveline.cluster.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -62,7 +66,29 @@ public final class RouteLog {
   }
 
   /** A batch, whose updates take effect after {@code previousWatermarkMs}. */
-  record Entry(long previousWatermarkMs, RoutePayload payload) {}
+  record Entry(long previousWatermarkMs, RoutePayload payload) {
+    /** {@code storedBatch} is the content of a {@link RoutePayload.Stored}, and otherwise null. */
+    void applyTo(RoutingHistory history, @Nullable RouteBatch storedBatch, boolean isVersion1) {
+      history.advanceWatermark(previousWatermarkMs);
+      switch (payload) {
+        case RoutePayload.Stored _ -> addBatch(history, requireNonNull(storedBatch), isVersion1);
+        case RoutePayload.Inline inline ->
+            addBatch(history, RouteBatch.decode(inline.encodedBatch()), isVersion1);
+        case RoutePayload.Rewind rewind -> history.rewindWatermark(rewind.timeMs());
+        case RoutePayload.MoveUpdates move ->
+            history.moveFutureUpdates(move.limitMs(), move.timeMs());
+        case RoutePayload.Restore _ -> history.markRestored();
+        case RoutePayload.Empty _ -> {}
+      }
+    }
+
+    private void addBatch(RoutingHistory history, RouteBatch batch, boolean isVersion1) {
+      history.addUpdates(
+          isVersion1
+              ? batch.selectUpdates(timeMs -> timeMs > previousWatermarkMs, batch.getWatermarkMs())
+              : batch);
+    }
+  }
 
   long getWatermarkMs() {
     return watermarkMs;

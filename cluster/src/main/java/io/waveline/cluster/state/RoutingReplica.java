@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -258,46 +257,30 @@ public final class RoutingReplica {
     RouteLog.Entry first = pending.getFirst();
     switch (first.payload()) {
       case RoutePayload.Stored stored ->
-          loadBlob(batches, stored.hash(), batch -> applyBatches(List.of(first), _ -> batch));
-      case RoutePayload.Rewind rewind ->
-          applyEntry(first, () -> history.rewindWatermark(rewind.timeMs()));
-      case RoutePayload.MoveUpdates move ->
-          applyEntry(first, () -> history.moveFutureUpdates(move.limitMs(), move.timeMs()));
-      case RoutePayload.Restore _ -> applyEntry(first, history::markRestored);
-      default ->
+          loadBlob(batches, stored.hash(), batch -> applyBatches(List.of(first), batch));
+      case RoutePayload.Inline _ ->
           applyBatches(
               pending.stream()
                   .takeWhile(entry -> entry.payload() instanceof RoutePayload.Inline)
                   .toList(),
-              payload -> RouteBatch.decode(((RoutePayload.Inline) payload).encodedBatch()));
+              null);
+      default ->
+          runJob(
+              () -> {
+                first.applyTo(history, null, /* isVersion1= */ false);
+                return history.getWatermarkMs();
+              },
+              watermarkMs -> recordApplied(1, watermarkMs));
     }
   }
 
-  private void applyEntry(RouteLog.Entry entry, Runnable change) {
-    runJob(
-        () -> {
-          history.advanceWatermark(entry.previousWatermarkMs());
-          change.run();
-          return history.getWatermarkMs();
-        },
-        watermarkMs -> recordApplied(1, watermarkMs));
-  }
-
-  private void applyBatches(
-      List<RouteLog.Entry> entries, Function<RoutePayload, RouteBatch> decoder) {
+  private void applyBatches(List<RouteLog.Entry> entries, @Nullable RouteBatch storedBatch) {
     long liveFromMs = state.getRoutes().getLiveFromMs();
     long version1Count = state.getRoutes().getVersion1EntryCount() - appliedEntryCount;
     runJob(
         () -> {
           for (int index = 0; index < entries.size(); index++) {
-            RouteLog.Entry entry = entries.get(index);
-            history.advanceWatermark(entry.previousWatermarkMs());
-            RouteBatch batch = decoder.apply(entry.payload());
-            history.addUpdates(
-                index >= version1Count
-                    ? batch
-                    : batch.selectUpdates(
-                        timeMs -> timeMs > entry.previousWatermarkMs(), batch.getWatermarkMs()));
+            entries.get(index).applyTo(history, storedBatch, index < version1Count);
           }
           if (liveFromMs != ClusterState.NO_WINDOW
               && liveFromMs - MAX_LOOKBACK_MS > history.getRetainedFromMs()) {

@@ -2,6 +2,7 @@ package io.waveline.fabric.derivation;
 
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteBatch;
@@ -10,8 +11,8 @@ import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,9 @@ public final class DerivedRouteFeed {
 
   private final LinkEventQueue pendingEvents;
   private final IntermediateRoutes intermediateRoutes;
+  private final Map<String, Set<Prefix>> replacedPrefixes = new LinkedHashMap<>();
 
+  private @Nullable EventBacklog backlog;
   private long startMs;
   private long previousRunEndMs = -1;
   private long latestClockMs;
@@ -69,18 +73,24 @@ public final class DerivedRouteFeed {
   }
 
   /**
+   * Lets {@link #followEvents} date the full tables later, where {@code committedRoutes} agree with
+   * the events of the previous run.
+   */
+  public void setCommittedRoutes(Supplier<RoutingHistory> committedRoutes) {
+    backlog = new EventBacklog(topology, committedRoutes);
+  }
+
+  /**
    * Withdraws every entry of {@code previousFeed} at the time of the full tables, which follow.
    * Otherwise a longer prefix of an earlier topology would stay in force, as would all routes of a
    * switch that a later topology has again.
    */
   public void withdrawRoutes(RouteFeedReader previousFeed) throws IOException {
-    Map<String, Set<Prefix>> prefixesByDevice = new HashMap<>();
     for (RouteBatch batch; (batch = previousFeed.readBatch()) != null; ) {
       for (RouteUpdate update : batch.getUpdates()) {
-        String device = update.deviceName();
-        if (prefixesByDevice.computeIfAbsent(device, _ -> new HashSet<>()).add(update.prefix())) {
-          writer.writeUpdate(new RouteUpdate(startMs, device, update.prefix(), new int[0]));
-        }
+        replacedPrefixes
+            .computeIfAbsent(update.deviceName(), _ -> new LinkedHashSet<>())
+            .add(update.prefix());
       }
     }
   }
@@ -103,37 +113,64 @@ public final class DerivedRouteFeed {
       FutureTask<@Nullable LinkEvent> nextEvent = new FutureTask<>(events::readEvent);
       Thread.ofVirtual().start(nextEvent);
       LinkEvent event = waitForEvent(nextEvent, clock, maxDelayMs);
+      if (backlog != null && event != null && event.timeMs() <= previousRunEndMs) {
+        backlog.addEvent(event);
+        continue;
+      }
+      followBacklog(clock, maxDelayMs);
       if (event == null) {
         finishFeed();
         return;
       }
-      acceptEvent(event);
-      // An event completes the time before it. A late one delays the watermark by one interval at
-      // most, in which the rest of its group can arrive.
-      boolean isLate = event.timeMs() < watermarkMs;
-      long completeTimeMs =
-          Math.min(isLate ? Long.MAX_VALUE : event.timeMs() - 1, readClockMs(clock) - maxDelayMs);
-      if (isLate
-          ? completeTimeMs > watermarkMs + 2 * WATERMARK_INTERVAL_MS
-          : completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
-        writeWatermark(completeTimeMs, /* keepsLastGroup= */ true);
+      followEvent(event, clock, maxDelayMs);
+    }
+  }
+
+  private void followBacklog(InstantSource clock, long maxDelayMs) throws IOException {
+    if (backlog != null) {
+      startMs = backlog.findStartMs(startMs);
+      for (LinkEvent event : backlog.getEvents()) {
+        followEvent(event, clock, maxDelayMs);
       }
+      backlog = null;
+    }
+  }
+
+  private void followEvent(LinkEvent event, InstantSource clock, long maxDelayMs)
+      throws IOException {
+    acceptEvent(event);
+    // An event completes the time before it. A late one delays the watermark by one interval at
+    // most, in which the rest of its group can arrive. It also advances it by a bounded time: after
+    // a pause, timely events can wait behind it.
+    boolean isLate = event.timeMs() < watermarkMs;
+    long completeTimeMs =
+        Math.min(
+            isLate ? watermarkMs + 3 * WATERMARK_INTERVAL_MS : event.timeMs() - 1,
+            readClockMs(clock) - maxDelayMs);
+    if (isLate
+        ? completeTimeMs > watermarkMs + 2 * WATERMARK_INTERVAL_MS
+        : completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
+      writeWatermark(completeTimeMs, /* keepsLastGroup= */ true);
     }
   }
 
   private @Nullable LinkEvent waitForEvent(
       FutureTask<@Nullable LinkEvent> nextEvent, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
-    long idleSinceNanos = System.nanoTime();
+    IdleTimer idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS);
     while (true) {
       try {
         return nextEvent.get(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        if (System.nanoTime() - idleSinceNanos
-            >= TimeUnit.MILLISECONDS.toNanos(WATERMARK_INTERVAL_MS)) {
-          writeWatermark(readClockMs(clock) - maxDelayMs);
-          idleSinceNanos = System.nanoTime();
-        } else if (intermediateRoutes.hasNextStep()) {
+        if (idleTimer.pollInterval()) {
+          long nowMs = readClockMs(clock);
+          // The second poll notices a pause just before the clock was read.
+          if (backlog == null && idleTimer.pollInterval()) {
+            writeWatermark(nowMs - maxDelayMs);
+          }
+          followBacklog(clock, maxDelayMs);
+          idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS);
+        } else if (intermediateRoutes.hasNextStep() && !idleTimer.wasInterrupted()) {
           writeUpdates(intermediateRoutes.runNextStep());
         }
       } catch (ExecutionException failure) {
@@ -201,7 +238,7 @@ public final class DerivedRouteFeed {
       return;
     }
     if (watermarkMs < startMs) {
-      writeUpdates(routes.deriveUpdates(startMs));
+      writeFullTables();
     }
     for (List<LinkEvent> group : pendingEvents.removeGroupsThrough(timeMs, keepsLastGroup)) {
       group.forEach(event -> routes.setLinkState(event.link(), event.isUp()));
@@ -214,6 +251,16 @@ public final class DerivedRouteFeed {
     hasLinesAfterWatermark = false;
     writer.writeWatermark(timeMs);
     writer.flush();
+  }
+
+  private void writeFullTables() throws IOException {
+    for (Map.Entry<String, Set<Prefix>> device : replacedPrefixes.entrySet()) {
+      for (Prefix prefix : device.getValue()) {
+        writer.writeUpdate(new RouteUpdate(startMs, device.getKey(), prefix, new int[0]));
+      }
+    }
+    replacedPrefixes.clear();
+    writeUpdates(routes.deriveUpdates(startMs));
   }
 
   private void writeUpdates(List<RouteUpdate> updates) throws IOException {

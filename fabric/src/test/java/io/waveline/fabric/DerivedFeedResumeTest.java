@@ -1,0 +1,123 @@
+package io.waveline.fabric;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.fabric.derivation.DerivedRouteFeed;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.LinkEventReader;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A live derived feed after a restart or a pause. One link changes its state every 10 s. */
+final class DerivedFeedResumeTest {
+  private static final int EVENT_COUNT = 301;
+  private static final long END_MS = EVENT_COUNT * 10_000L;
+  private static final Topology TOPOLOGY = LinkEventBurstTest.createTopology(2_000);
+
+  @Test
+  void derivesOnlyTheEventsAfterTheCommittedRoutes() throws Exception {
+    RoutingHistory committed = new RoutingHistory();
+    committed.apply(deriveFeed(290, new RoutingHistory()));
+
+    RouteBatch resumed = deriveFeed(EVENT_COUNT, committed);
+
+    assertThat(resumed.getUpdates()).allMatch(update -> update.statedTimeMs() >= 2_890_000);
+    assertEqualsOneRun(committed, resumed, 0, END_MS);
+  }
+
+  @Test
+  void goesBackToEventsThatThePreviousRunMissed() throws Exception {
+    RoutingHistory committed = new RoutingHistory();
+    committed.apply(deriveFeed(281, new RoutingHistory()));
+    committed.advanceWatermark(END_MS - 1);
+
+    assertEqualsOneRun(committed, deriveFeed(EVENT_COUNT, committed), END_MS, END_MS);
+  }
+
+  @Test
+  void derivesAllEventsForAClusterWithOtherRoutes() throws Exception {
+    RoutingHistory committed = new RoutingHistory();
+    committed.advanceWatermark(END_MS);
+
+    assertThat(deriveFeed(EVENT_COUNT, committed).encode())
+        .isEqualTo(deriveFeed(EVENT_COUNT, new RoutingHistory()).encode());
+  }
+
+  @Test
+  void readsWaitingEventsBeforeTheFirstWatermarkAfterAPause() throws Exception {
+    CompletableFuture<Void> writerResumed = new CompletableFuture<>();
+    InputStream input =
+        new FilterInputStream(openEvents(1)) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            writerResumed.join();
+            return super.read(buffer, offset, length);
+          }
+        };
+    // The process is paused while it reads the clock, and its input resumes with it.
+    InstantSource clock =
+        () -> {
+          new CompletableFuture<>().completeOnTimeout(null, 600, TimeUnit.MILLISECONDS).join();
+          writerResumed.complete(null);
+          return Instant.ofEpochMilli(25_000);
+        };
+
+    assertThat(followEvents(input, clock, null).getUpdates())
+        .extracting(RouteUpdate::timeMs)
+        .containsOnly(0L, 10_000L);
+  }
+
+  private static void assertEqualsOneRun(
+      RoutingHistory committed, RouteBatch resumed, long fromMs, long toMs) throws Exception {
+    committed.apply(resumed);
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(deriveFeed(EVENT_COUNT, null));
+    assertThat(committed.getView(TOPOLOGY, fromMs, toMs).getDigest())
+        .isEqualTo(expected.getView(TOPOLOGY, fromMs, toMs).getDigest());
+  }
+
+  private static RouteBatch deriveFeed(int eventCount, RoutingHistory committed) throws Exception {
+    return followEvents(
+        openEvents(eventCount), InstantSource.fixed(Instant.ofEpochMilli(2 * END_MS)), committed);
+  }
+
+  private static RouteBatch followEvents(
+      InputStream input, InstantSource clock, RoutingHistory committed) throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    DerivedRouteFeed feed = new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {});
+    if (committed != null) {
+      feed.setPreviousRunEndMs(END_MS);
+      feed.setCommittedRoutes(() -> committed);
+    }
+    feed.followEvents(new LinkEventReader("events", input, TOPOLOGY), clock, 1_000);
+    return new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), null)
+        .readRequest(_ -> {});
+  }
+
+  private static InputStream openEvents(int eventCount) {
+    return new ByteArrayInputStream(
+        IntStream.range(0, eventCount)
+            .mapToObj(
+                index ->
+                    "{\"time_ms\":%d,\"link\":\"%d-0\",\"state\":\"%s\"}"
+                        .formatted(
+                            (index + 1) * 10_000, index / 2 % 64, index % 2 == 0 ? "down" : "up"))
+            .collect(joining())
+            .getBytes(UTF_8));
+  }
+}
