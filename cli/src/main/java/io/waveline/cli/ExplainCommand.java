@@ -4,6 +4,7 @@ import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
+import io.waveline.common.IpAddress;
 import io.waveline.common.Json;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.LinkEndpoints.LinkStatus;
@@ -12,6 +13,7 @@ import io.waveline.server.views.FabricViews.DeviceView;
 import io.waveline.server.views.FabricViews.LinkEnd;
 import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.server.views.Health;
+import io.waveline.server.views.PortSearch;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -74,7 +76,7 @@ final class ExplainCommand implements Callable<Integer> {
       return client.getJson(ApiPaths.getLinkPath(subject), LinkStatus.class);
     }
     for (DeviceView device : client.getJsonLines("/api/v1/devices" + query, DeviceView.class)) {
-      if (subject.equalsIgnoreCase(device.name()) || subject.equalsIgnoreCase(device.address())) {
+      if (subject.equalsIgnoreCase(device.name()) || isSubjectAddress(device)) {
         return client.getJson(
             "/api/v1/devices/" + ApiPaths.encodeText(device.name()), DeviceView.class);
       }
@@ -82,25 +84,42 @@ final class ExplainCommand implements Callable<Integer> {
     if (linkIds.isEmpty()) {
       throw new InvalidInputException("the topology has no link, device or port '" + subject + "'");
     }
-    // Only a port or an IPv6 address has several spellings; any other match is of another name.
-    if (!subject.equalsIgnoreCase(linkIds.getFirst())
-        && links.stream().noneMatch(this::hasSubjectInterface)
-        && !subject.contains(" ")
-        && !subject.contains(":")) {
+    List<String> exactIds = links.stream().filter(this::isSubject).map(LinkView::id).toList();
+    if (exactIds.isEmpty()) {
       throw new InvalidInputException(
           "the topology has no link, device or port '%s'; links with a similar name: %s"
               .formatted(subject, String.join(", ", linkIds)));
     }
-    if (linkIds.size() > 1 && !subject.equalsIgnoreCase(linkIds.getFirst())) {
+    if (exactIds.size() > 1 && !subject.equalsIgnoreCase(exactIds.getFirst())) {
       throw new InvalidInputException(
-          "'%s' matches several links, such as %s".formatted(subject, String.join(", ", linkIds)));
+          "'%s' matches several links, such as %s".formatted(subject, String.join(", ", exactIds)));
     }
-    return client.getJson(ApiPaths.getLinkPath(linkIds.getFirst()), LinkStatus.class);
+    return client.getJson(ApiPaths.getLinkPath(exactIds.getFirst()), LinkStatus.class);
   }
 
-  private boolean hasSubjectInterface(LinkView link) {
-    return subject.equalsIgnoreCase(link.a().interfaceName())
-        || subject.equalsIgnoreCase(link.b().interfaceName());
+  private boolean isSubject(LinkView link) {
+    return subject.equalsIgnoreCase(link.id())
+        || isSubjectPort(link.a(), link.b())
+        || isSubjectPort(link.b(), link.a());
+  }
+
+  private boolean isSubjectPort(LinkEnd port, LinkEnd neighbor) {
+    return subject.equalsIgnoreCase(port.interfaceName())
+        || PortSearch.matchesPort(
+            subject.strip(),
+            port.device(),
+            Objects.requireNonNullElse(port.interfaceName(), ""),
+            port.ifindex(),
+            neighbor.device());
+  }
+
+  /** An IPv6 address has several spellings. */
+  private boolean isSubjectAddress(DeviceView device) {
+    try {
+      return IpAddress.parse(subject).toString().equals(device.address());
+    } catch (IllegalArgumentException notAnAddress) {
+      return false;
+    }
   }
 
   private void printDevice(FieldList fields, DeviceView device) {

@@ -99,6 +99,7 @@ final class RoutesCommand {
     try (LinkEventReader events = openEvents(eventsFile, topology)) {
       if (isLive) {
         feed.setPreviousRunEndMs(startMs - maxDelayMs);
+        events.skipUnknownLinks(System.err::println);
         if (cluster.isSpecified()) {
           feed.setCommittedRoutes(() -> loadCommittedRoutes(cluster));
         }

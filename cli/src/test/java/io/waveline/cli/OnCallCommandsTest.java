@@ -7,7 +7,11 @@ import com.sun.net.httpserver.HttpServer;
 import io.waveline.client.ClusterClient;
 import io.waveline.client.relay.RelayStatus;
 import io.waveline.client.sender.OutcomeCounts;
+import io.waveline.cluster.state.Backup;
 import io.waveline.common.Json;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteFeedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -63,6 +67,7 @@ class OnCallCommandsTest {
       assertThat(runCommand(0, "explain", "ethernet9/99", target)).contains("L2, ");
       assertThat(runCommand(2, "explain", "Ethernet9/9", target)).contains("similar name");
       assertThat(runCommand(2, "explain", "Ethernet1/1", target)).contains("several links");
+      assertThat(runCommand(2, "explain", "et-0/0/1 a", target)).contains("similar name");
       assertThat(runCommand(2, "explain", "absent", target)).contains("absent");
       assertThat(runCommand(2, "explain", "ost95", target))
           .contains("no link, device or port", "L95");
@@ -117,12 +122,26 @@ class OnCallCommandsTest {
     }
   }
 
+  private static void assertDownloadsTheRoutes(Path directory, Path dataset) throws IOException {
+    Topology topology = Topology.load(dataset);
+    try (ClusterClient client = ClusterClient.open(directory.toString(), null);
+        RouteFeedReader feed = RouteFeedReader.open(dataset.resolve("routes.jsonl"), topology)) {
+      RoutingHistory committed = StateDownload.readState(client, Backup::loadRoutes);
+      long timeMs = committed.getWatermarkMs();
+      RoutingHistory expected = new RoutingHistory();
+      expected.apply(feed.readThrough(timeMs));
+      assertThat(committed.getView(topology, timeMs, timeMs).getDigest())
+          .isEqualTo(expected.getView(topology, timeMs, timeMs).getDigest());
+    }
+  }
+
   private static void assertRestoresABackup(Path directory, Path dataset) throws IOException {
     String target = "--cluster=" + directory;
     String alarms = runCommand(0, "alarms", "--json", target);
     Path backup = directory.resolve("backup.zip");
     assertThat(runCommand(0, "backup", backup, target)).contains("alarm events: 2");
     runOverlappingBackups(directory, backup);
+    assertDownloadsTheRoutes(directory, dataset);
     runCommand(0, "cluster", "stop", "--directory", directory);
     Path config = directory.resolve("node-0/node.yaml");
     assertThat(runCommand(2, "restore", "--config", config, backup))

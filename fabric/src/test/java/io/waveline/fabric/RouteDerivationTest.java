@@ -185,6 +185,15 @@ final class RouteDerivationTest {
         .hasMessage("events:1: state is \"off\"; expected up or down");
   }
 
+  @Test
+  void liveFeedReportsAnUnknownLinkAndContinues() throws IOException {
+    LinkEventReader events = openEvents(DOWN_EVENT.replace("s2", "s3") + DOWN_EVENT);
+    events.skipUnknownLinks(warnings::add);
+
+    assertThat(events.readEvent().link()).isEqualTo(leafSpine.findLink("t1-s2"));
+    assertThat(warnings).singleElement().asString().contains("events:1: unknown link 't1-s3'");
+  }
+
   private LinkEventReader openEvents(String text) {
     return new LinkEventReader("events", new ByteArrayInputStream(text.getBytes(UTF_8)), leafSpine);
   }

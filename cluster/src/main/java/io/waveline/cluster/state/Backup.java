@@ -52,7 +52,9 @@ public final class Backup {
 
   /** Returns the routing history of {@code snapshot}. */
   public static RoutingHistory loadRoutes(byte[] snapshot, BlobSource blobs) throws IOException {
-    RouteLog routes = decodeState(snapshot).getRoutes();
+    ClusterState state = new ClusterState();
+    state.restoreSnapshot(snapshot);
+    RouteLog routes = state.getRoutes();
     RoutingHistory history =
         routes.getSnapshots().isEmpty()
             ? new RoutingHistory()

@@ -1,5 +1,6 @@
 package io.waveline.fabric.routes;
 
+import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.io.InputStream;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 
@@ -22,10 +24,16 @@ public final class LinkEventReader implements Closeable {
   private long previousTimeMs;
   private @Nullable String linkId;
   private @Nullable String state;
+  private @Nullable Consumer<String> unknownLinkWarnings;
 
   public LinkEventReader(String sourceName, InputStream input, Topology topology) {
     this.lines = new TimedJsonLines(sourceName, input);
     this.topology = topology;
+  }
+
+  /** Reports and skips the events of links that the topology lacks, instead of refusing them. */
+  public void skipUnknownLinks(Consumer<String> warnings) {
+    unknownLinkWarnings = warnings;
   }
 
   /**
@@ -33,9 +41,16 @@ public final class LinkEventReader implements Closeable {
    * after the newest, and does not change the state that a newer event gave its link.
    */
   public @Nullable LinkEvent readEvent() throws IOException {
-    linkId = null;
-    state = null;
-    return lines.readLine(this::readField) ? createEvent() : null;
+    LinkEvent event;
+    do {
+      linkId = null;
+      state = null;
+      if (!lines.readLine(this::readField)) {
+        return null;
+      }
+      event = createEvent();
+    } while (event == null);
+    return event;
   }
 
   @Override
@@ -51,7 +66,7 @@ public final class LinkEventReader implements Closeable {
     }
   }
 
-  private LinkEvent createEvent() {
+  private @Nullable LinkEvent createEvent() {
     if (lines.isWatermark()) {
       if (linkId != null) {
         throw lines.createError("a watermark line must not have link");
@@ -63,7 +78,12 @@ public final class LinkEventReader implements Closeable {
     }
     int link = topology.findLink(linkId);
     if (link == Topology.NONE) {
-      throw lines.createError("unknown link '" + linkId + "'");
+      InvalidInputException error = lines.createError("unknown link '" + linkId + "'");
+      if (unknownLinkWarnings == null) {
+        throw error;
+      }
+      unknownLinkWarnings.accept(error.getMessage() + "; the event is skipped");
+      return null;
     }
     boolean isUp =
         switch (state.toLowerCase(Locale.ROOT)) {

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.baseline;
 
+import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
@@ -100,13 +101,18 @@ public final class RemovedBaselines {
   }
 
   static int findSuccessor(Topology previous, int link, Topology current) {
-    Cable cable = Cable.of(previous, link);
+    TopologyChange change = new TopologyChange(previous, current);
+    int source = change.mapDevice(previous.getSourceDevice(2 * link));
+    int target = change.mapDevice(previous.getTargetDevice(2 * link));
     int sameId = current.findLink(previous.getLinkId(link));
     return IntStream.of(2 * sameId, 2 * sameId + 1)
         .filter(
-            directedLink -> sameId != Topology.NONE && cable.hasSameDevices(current, directedLink))
+            directedLink ->
+                sameId != Topology.NONE
+                    && current.getSourceDevice(directedLink) == source
+                    && current.getTargetDevice(directedLink) == target)
         .findFirst()
-        .orElseGet(() -> cable.findDirectedLink(current));
+        .orElseGet(() -> change.mapDirectedLink(2 * link));
   }
 
   private void addRemoval(Tables tables, Topology previous, List<Integer> links, long timeMs) {

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.observation;
 
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,8 +9,49 @@ import java.util.stream.IntStream;
 
 /** Maps the indexes of one topology to those of the next, or to {@link Topology#NONE}. */
 public record TopologyChange(Topology previous, Topology current) {
+  /** Returns the device with the same name, or else the one that it was renamed to. */
   public int mapDevice(int device) {
-    return current.findDevice(previous.getDeviceName(device));
+    int sameName = current.findDevice(previous.getDeviceName(device));
+    if (sameName != Topology.NONE) {
+      return sameName;
+    }
+    IpAddress address = previous.getDevice(device).address();
+    int target;
+    if (address == null) {
+      target = findSwitchWithSamePorts(device);
+    } else {
+      target =
+          device < previous.getSwitchCount()
+              ? current.findSwitch(address)
+              : current.findHost(address);
+    }
+    return target != Topology.NONE
+            && previous.findDevice(current.getDeviceName(target)) == Topology.NONE
+        ? target
+        : Topology.NONE;
+  }
+
+  /** Returns the switch whose ports have the link ids and ifindexes of those of {@code device}. */
+  private int findSwitchWithSamePorts(int device) {
+    Map<Integer, String> ports = listPorts(previous, device);
+    return ports.values().stream()
+        .limit(1)
+        .mapToInt(current::findLink)
+        .filter(link -> link != Topology.NONE)
+        .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
+        .map(current::getSourceDevice)
+        .filter(end -> end < current.getSwitchCount() && listPorts(current, end).equals(ports))
+        .findFirst()
+        .orElse(Topology.NONE);
+  }
+
+  private static Map<Integer, String> listPorts(Topology topology, int device) {
+    Map<Integer, String> linkIdByIfindex = new TreeMap<>();
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int link = topology.getEgressLink(device, port);
+      linkIdByIfindex.put(topology.getSourceIfindex(link), topology.getLinkId(link >> 1));
+    }
+    return linkIdByIfindex;
   }
 
   public int mapSwitch(int device) {

@@ -30,6 +30,19 @@ class RemovedBaselinesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "L0, server0, rack",
+    "server0-rack, server0, rack",
+    "L0, host0, leaf",
+    "L0, server0, leaf"
+  })
+  void keepsTheBaselineOfRenamedDevices(String linkId, String host, String rack) {
+    Tables moved =
+        removed.changeTopology(createTables(), ORIGINAL, createTopology(linkId, host, 1, rack), 0);
+    assertThat(moved.baselines().getAge(0)).isEqualTo(AGE);
+  }
+
+  @ParameterizedTest
   @CsvSource({"30000, 42", "3700000, 0"})
   void restoresABaselineWithinAnHour(long revertMs, int expectedAge) {
     Topology wrong = createTopology("L0", "host1");
@@ -52,11 +65,14 @@ class RemovedBaselinesTest {
   }
 
   private static Topology createTopology(String linkId, String host) {
+    return createTopology(linkId, host, host.equals("host0") ? 1 : 2, "rack");
+  }
+
+  private static Topology createTopology(String linkId, String host, int address, String rack) {
     TopologyBuilder builder = new TopologyBuilder();
-    builder.addDevice(
-        new Device("rack", "tor", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
-    builder.addDevice(Device.ofHost(host, "", IpAddress.ofIpv4(1)));
-    builder.addLink(new Link(linkId, host, 1, "rack", 1, 10));
+    builder.addDevice(new Device(rack, "tor", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+    builder.addDevice(Device.ofHost(host, "", IpAddress.ofIpv4(address)));
+    builder.addLink(new Link(linkId, host, 1, rack, 1, 10));
     return builder.build();
   }
 }
