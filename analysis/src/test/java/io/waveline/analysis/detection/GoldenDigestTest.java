@@ -23,7 +23,7 @@ class GoldenDigestTest {
           4,
           "de0bcc32d126cbdb257a67a0f2c2d0ad",
           5,
-          "da3bab71423852d6be26378a428cbe21");
+          "f277e737e3e78683a5e009a1d2ef209f");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

@@ -14,7 +14,9 @@ import io.waveline.analysis.detection.attribution.causes.FailingServers;
 import io.waveline.analysis.detection.attribution.causes.IncastCollapse;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.NetworkStack;
+import io.waveline.analysis.detection.attribution.causes.NewTraffic;
 import io.waveline.analysis.detection.attribution.causes.OppositeQueue;
+import io.waveline.analysis.detection.attribution.causes.PartialLoad;
 import io.waveline.analysis.detection.attribution.causes.PausingProcess;
 import io.waveline.analysis.detection.attribution.causes.RepeatedPauses;
 import io.waveline.analysis.detection.attribution.causes.SelectiveHarm;
@@ -22,6 +24,7 @@ import io.waveline.analysis.detection.attribution.causes.SilentHost;
 import io.waveline.analysis.detection.attribution.causes.SlowHost;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
+import io.waveline.analysis.detection.attribution.causes.TenantLimit;
 import io.waveline.analysis.detection.attribution.causes.UnexportedLoad;
 import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.causes.UnsampledLoad;
@@ -52,6 +55,7 @@ public record Attribution(
               Stream.of(CountCause.values()),
               Stream.of(
                   new Congestion(),
+                  new PartialLoad(),
                   new UnexportedLoad(),
                   new IncastCollapse(),
                   new UnsampledLoad(),
@@ -60,6 +64,8 @@ public record Attribution(
                   new SlowHost(),
                   new CpuQuota(),
                   new SlowServices(),
+                  new NewTraffic(),
+                  new TenantLimit(),
                   new ConnectionFilter(),
                   new AddressFilter(),
                   new ConnectionOverhead(),
@@ -246,6 +252,7 @@ public record Attribution(
     return findPossible(Category.CONGESTION)
         .or(() -> findPossible(Category.SWITCH))
         .or(() -> findPossible(Category.PAUSED_HOST).filter(this::isOnlyObjection))
+        .or(this::findNewTraffic)
         .or(() -> extent)
         .or(this::findAmbiguousCause)
         .orElseGet(this::findOtherCause);
@@ -258,6 +265,12 @@ public record Attribution(
     return isImpairmentCertain()
         ? findPossible(Category.SILENT_HOST).or(this::findUnsettledCeiling)
         : Optional.empty();
+  }
+
+  /** Flows without a baseline are no certain impairment, so they get no advisory. */
+  private Optional<Alternative> findNewTraffic() {
+    return findFirst(other -> other.cause instanceof NewTraffic && other.computeLogOdds() < 0)
+        .map(_ -> findOtherCause());
   }
 
   private boolean isOnlyObjection(Alternative objection) {

@@ -150,7 +150,8 @@ record LinkFlowFactory(
   /**
    * Returns whether a slow record has only the retransmissions of a tunneled SYN, or of a SYN-ACK.
    * Their timeouts double, so their number determines the record's duration. They have one size,
-   * unlike the SYN, the ACK and the FIN of a connection that was only idle.
+   * unlike the SYN, the ACK and the FIN of a connection that was only idle. Outside a tunnel,
+   * larger packets are a request, which follows a complete handshake.
    */
   private static boolean isRepeatedHandshake(OutlierFlow record) {
     double timeoutMs = record.durationMs() / Math.max(1, Math.scalb(0.5, record.packets()) - 1);
@@ -160,7 +161,8 @@ record LinkFlowFactory(
         && record.octets() <= MAX_TUNNELED_SYN_OCTETS * record.packets()
         && (record.hasFlag(OutlierFlow.TCP_FLAGS) || record.octets() % record.packets() == 0)
         && timeoutMs >= MIN_SYN_RETRY_MS
-        && (timeoutMs <= MAX_SYN_RETRY_MS || !record.hasFlag(OutlierFlow.ACK_ONLY));
+        && (timeoutMs <= MAX_SYN_RETRY_MS
+            || !(record.hasFlag(OutlierFlow.ACK_ONLY) || record.hasFlag(OutlierFlow.TCP_FLAGS)));
   }
 
   private int findHostTraits(List<OutlierFlow> connection, double longestMs) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -34,8 +35,11 @@ final class TestLink {
   int samplingInterval = 4096;
   boolean isLoadComplete = true;
   boolean hasArrivalSurge;
+  float resolutionMs = 0.001f;
+  LongFunction<ThroughputDistribution> distributions = this::createDistribution;
   long sliceLatencyMs = 12_000;
   long maxSliceLatencyMs = 12_000;
+  double usualUtilization = 0.05;
   double downwardUtilization = 0.05;
   double downwardArrivalRatio = 1;
   Suspect.Counts counts = new Suspect.Counts(100, 100, 100, 100, 12_000, 0.5);
@@ -122,7 +126,7 @@ final class TestLink {
       return new LinkFlow(
           startMs,
           (float) durationMs,
-          0.001f,
+          resolutionMs,
           (float) octets,
           (float) packets,
           (float) octets,
@@ -179,7 +183,7 @@ final class TestLink {
                 .map(Flow::describeFlow)
                 .sorted(Comparator.comparingLong(LinkFlow::getExposureMs))
                 .toList(),
-            this::createDistribution,
+            distributions,
             1e-4));
   }
 
@@ -188,7 +192,7 @@ final class TestLink {
     timeline.advanceTo(NOW_MS);
     timeline.addLoad(ONSET_MS, NOW_MS, utilization * (NOW_MS - ONSET_MS), true);
     return new Suspect.Direction(
-        timeline, 0.05, 10, hasArrivalSurge, arrivalRatio, maxSliceLatencyMs);
+        timeline, usualUtilization, 10, hasArrivalSurge, arrivalRatio, maxSliceLatencyMs);
   }
 
   private double getMedianMs(long sizeClass) {

@@ -13,10 +13,7 @@ import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
-import java.util.Collections;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -127,12 +124,7 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
 
   /** Returns the service port with most evidence for the fault. There must be a flow. */
   int findSlowestPort() {
-    Map<Integer, Double> evidenceByPort = new TreeMap<>();
-    for (int index : flows.indexes()) {
-      evidenceByPort.merge(
-          flows.model().getFlows().get(index).servicePort(), fit.logRatios()[index], Double::sum);
-    }
-    return Collections.max(evidenceByPort.entrySet(), Map.Entry.comparingByValue()).getKey();
+    return flows.findMaxPort(index -> fit.logRatios()[index]);
   }
 
   /** Returns what the flows show, as a lowercase sentence for the operator. */

@@ -148,6 +148,12 @@ final class PathHarms {
         && harm.getCeilingMsPerMegabyte() > harm.getValue(MS_PER_MEGABYTE)) {
       return Double.NEGATIVE_INFINITY;
     }
+    // Loss that times out most flows of one packet cannot let a megabyte pass without a timeout.
+    if (harm.hasTimeoutCeiling()
+        && harm.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
+        && harm.getValue(MS_PER_MEGABYTE) < harm.getValue(TIMEOUT_MS)) {
+      return Double.NEGATIVE_INFINITY;
+    }
     return harm.isIntermittent() ? -INTERMITTENCE_EVIDENCE : 0;
   }
 
@@ -251,6 +257,15 @@ final class PathHarms {
   private static double getQueueTimeoutRate(Harm harm) {
     double delayMs = harm.getValue(DELAY_MS);
     return USUAL_TIMEOUT_RATE + TIMEOUT_RATE_AT_ONE_MS * delayMs * delayMs;
+  }
+
+  /** Returns whether a minority of the flows of every size waits for a long timeout. */
+  static boolean hasDistinctTimeouts(Harm harm) {
+    return computeTimeoutExcess(harm) > 1
+        && harm.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
+        && harm.getValue(TIMEOUT_RATE) > USUAL_TIMEOUT_RATE
+        && harm.getValue(TIMEOUT_RATE) <= MAX_QUEUE_TIMEOUT_RATE
+        && harm.getValue(TIMEOUT_GROWTH) < 0.5;
   }
 
   static Symptom findSymptom(Harm harm) {

@@ -79,6 +79,11 @@ public final class SlowHost implements Cause {
     }
     Fit fit = fault.flows().fitMechanisms(limitWaits(MECHANISMS, fault.flows()));
     double evidence = fault.compareWith(fit);
+    if (evidence > 0) {
+      evidence =
+          Math.min(
+              evidence, ScaledDurations.fitFactor(fault).map(fault::compareWith).orElse(evidence));
+    }
     return Optional.of(
         new Comparison(
             evidence,

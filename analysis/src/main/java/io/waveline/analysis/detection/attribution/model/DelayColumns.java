@@ -42,9 +42,20 @@ final class DelayColumns {
     this.columns = columns;
   }
 
-  /** Returns the durations under the delay of {@code harm}. */
+  /**
+   * Returns the durations under the delay of {@code harm}. Its factor applies only to the part of a
+   * healthy duration beyond one timestamp tick, since the delay stands for the rest.
+   */
   float[] createDelayed(Harm harm) {
-    return columns.createColumn((flow, durationMs) -> getDelayedShare(flow, durationMs, harm));
+    float factor = (float) harm.getValue(Parameter.FACTOR);
+    return columns.createColumn(
+        (flow, durationMs) -> {
+          float share = getDelayedShare(flow, durationMs, harm);
+          float healthyMs = durationMs / factor + columns.flows[flow].resolutionMs();
+          return factor == 1
+              ? share
+              : Math.min(share, columns.durations[flow].getShareWithin(healthyMs));
+        });
   }
 
   /**

@@ -4,7 +4,10 @@ import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.Severity;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -172,6 +175,29 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
     return Arrays.stream(indexes)
         .mapToDouble(index -> fit.logRatios()[index])
         .reduce(0, Double::sum);
+  }
+
+  /** Returns the number of flows that these stand for; see {@link LinkFlow#getSampleWeight}. */
+  public double sumWeights() {
+    return listFlows().stream().mapToDouble(LinkFlow::getSampleWeight).reduce(0, Double::sum);
+  }
+
+  /** Returns the service port with most flows. There must be a flow. */
+  public int findMainPort() {
+    return findMaxPort(index -> model.getFlows().get(index).getSampleWeight());
+  }
+
+  /**
+   * Returns the service port with the highest sum of {@code term}, a function of a flow's index.
+   * There must be a flow.
+   */
+  public int findMaxPort(IntToDoubleFunction term) {
+    Map<Integer, Double> sumsByPort = new TreeMap<>();
+    for (int index : indexes) {
+      sumsByPort.merge(
+          model.getFlows().get(index).servicePort(), term.applyAsDouble(index), Double::sum);
+    }
+    return Collections.max(sumsByPort.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
   /** Returns each group's sum of {@code term}, a function of a flow's index, in ascending order. */

@@ -11,7 +11,7 @@ public enum Scope {
   HOST_AS_CLIENT;
 
   /** Returns whether the harm acts on the flow's data. */
-  boolean reachesData(LinkFlow flow) {
+  public boolean reachesData(LinkFlow flow) {
     return switch (this) {
       case BOTH_DIRECTIONS -> flow.hasTrait(LinkFlow.DATA_UP | LinkFlow.DATA_DOWN);
       case UP -> flow.hasTrait(LinkFlow.DATA_UP);

@@ -64,6 +64,15 @@ public final class LoadTimeline {
     return sum / (last - first + 1);
   }
 
+  /** One sampled flow can stand for seconds of a full link, so only the mean is limited to 1. */
+  public double estimateMeanUtilization(long fromMs, long toMs) {
+    double sum = 0;
+    for (int index = getIndex(fromMs); index <= getIndex(toMs); index++) {
+      sum += sliceLoads[index] + otherLoads[index];
+    }
+    return Math.min(1, sum / (getIndex(toMs) - getIndex(fromMs) + 1));
+  }
+
   private int getIndex(long timeMs) {
     return Math.clamp(timeMs / SLOT_MS - lastSlot + SLOT_COUNT - 1, 0, SLOT_COUNT - 1);
   }
