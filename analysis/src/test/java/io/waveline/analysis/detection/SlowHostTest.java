@@ -49,7 +49,10 @@ class SlowHostTest {
   static Stream<Named<Consumer<Flow>>> listFaults() {
     return Stream.of(
         Named.of("loss", createLoss()),
-        Named.of("latency", delayFlows(flow -> flow.hasHost(HOST))));
+        Named.of("latency", delayFlows(flow -> flow.hasHost(HOST))),
+        Named.of(
+            "a partial blackhole",
+            flow -> flow.isStalled = flow.hasHost(HOST) && flow.key.sourcePort() % 5 == 0));
   }
 
   @ParameterizedTest
@@ -84,14 +87,15 @@ class SlowHostTest {
         .containsExactly(ALARM);
   }
 
-  @Test
-  void keepsTheAdvisoryOfALearnedHostUntilItIsFastAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {240, 280})
+  void keepsTheAdvisoryOfALearnedHostUntilItIsFastAgain(int learnedWindowCount) {
     fabric.runWindows(180, SLOW_HOST);
     assertThat(fabric.verdicts.subList(150, 210))
         .allMatch(verdict -> verdict.window().findings().equals(Findings.NONE));
     assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
     fabric.idleHostCount = 1;
-    assertThat(listAdvisoryChanges(fabric.runWindows(240, SLOW_HOST))).hasSize(1);
+    assertThat(listAdvisoryChanges(fabric.runWindows(learnedWindowCount, SLOW_HOST))).hasSize(1);
     assertThat(listAdvisoryChanges(fabric.runWindows(36, HEALTHY)))
         .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
     assertThat(fabric.listAlarmChanges()).isEmpty();
@@ -116,11 +120,16 @@ class SlowHostTest {
     assertThat(listAdvisoryChanges(fabric)).endsWith(ADVISORY + " raised");
   }
 
-  @Test
-  void keepsTheAlarmOfAFaultThatASlowHostHides() {
+  static Stream<List<Integer>> listFactorSequences() {
+    return Stream.of(List.of(3, 10, 50), List.of(4, 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFactorSequences")
+  void keepsTheAlarmOfAFaultThatASlowHostHides(List<Integer> factors) {
     Consumer<Flow> latency = delayFlows(2, flow -> flow.hasHost(HOST));
     fabric.runWindows(20, latency);
-    for (int factor : List.of(4, 40)) {
+    for (int factor : factors) {
       assertThat(fabric.runWindows(50, slowHost(factor).andThen(latency)).listAlarmChanges())
           .containsExactly(ALARM);
     }
