@@ -9,9 +9,14 @@
 - Beside a slow service, the [other ports](slow-service-closes-alarm.md) must refute it.
 - Beside a slow host, a factor for each service must fit better than any fault, and better than the harm together with any smaller factors. The fitted factors alone would not do:
   they include a lasting delay, which would then count twice and be refuted. The slow host gets its advisory afterwards.
+- On a congested link, each direction of the harm must refute it, since a fault of one direction can be fitted as one of both. A queue only adds time, so flows that are
+  faster than the harm allows refute it. The small flows are also tested with a factor in place of the queue's delay.
 
-**Still open.** The alarm of a congested link stays open until the congestion ends. A queue has the harms of a fault, and delays the ACKs of the other direction.
-Clearing the link by that direction's flows was rejected without being built: a fault of one direction can be fitted as one of both, and its alarm would end.
+Against a healthy link alone, the flows of a deep queue gave no evidence either way: both hypotheses took them for unrelated outliers. Leaving those flows out left none.
+
+In three simulated runs, congestion followed the faults of 14 alarmed links. With the first of the two tests alone, 4 of the 7 repaired links' alarms ended within 300 s, and none of the 7 others.
+
+**What stays ambiguous.** If the queue slows the flows as much as the fault did, no flow shows the repair, and the alarm stays open until the congestion ends.
 
 **Cost.** Samples for up to 128 alarms, when suspects do not need them ([time](cost-of-fixes.md)).
 

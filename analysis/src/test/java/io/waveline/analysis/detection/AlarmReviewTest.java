@@ -5,7 +5,6 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,7 +48,6 @@ class AlarmReviewTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W63", message = "alarm changes beside an incast")
   void endsTheAlarmOfARepairedLinkThatIsCongested() {
     runIncast(HEALTHY);
     assertThat(fabric.listAlarmChanges())

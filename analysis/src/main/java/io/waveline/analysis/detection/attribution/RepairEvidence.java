@@ -8,9 +8,11 @@ import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
+import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.model.ServiceFactors;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
+import java.util.List;
 
 /** Tests whether a link's fault has ended although another cause keeps its flows slow. */
 public final class RepairEvidence {
@@ -22,12 +24,51 @@ public final class RepairEvidence {
   /** A harm that a slow host hides can be opposed by this many nats of model error. */
   private static final double MODEL_ERROR_PER_FLOW = 0.03;
 
+  /** Slow start sends this many octets in three round trips. */
+  private static final double MAX_SMALL_FLOW_OCTETS = 100_000;
+
   private RepairEvidence() {}
 
   /** Returns whether flows that would have shown {@code harm} show no fault at all. */
   public static boolean isRepaired(Suspect suspect, FlowSelection flows, Harm harm) {
     return (suspect.isHostLink() && isRepairedBesideSlowHost(flows, harm))
-        || isRepairedBesideService(suspect, flows, harm);
+        || isRepairedBesideService(suspect, flows, harm)
+        || isRepairedBesideCongestion(suspect, flows, harm);
+  }
+
+  /**
+   * A queue only adds to a fault's harm, so flows that are faster than {@code harm} allows refute
+   * it. A fault of one direction can have been fitted as one of both, so each must refute it.
+   */
+  private static boolean isRepairedBesideCongestion(
+      Suspect suspect, FlowSelection flows, Harm harm) {
+    List<Scope> scopes =
+        harm.scope() == Scope.BOTH_DIRECTIONS
+            ? List.of(Scope.UP, Scope.DOWN)
+            : List.of(harm.scope());
+    if (!scopes.stream()
+        .allMatch(scope -> refutesHarm(flows.filterFlows(scope::reachesData), harm))) {
+      return false;
+    }
+    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    return !attribution.isLinkFault()
+        && !attribution.fault().blocksFlows()
+        && attribution.findLeadingAlternative().comparison().category() == Category.CONGESTION;
+  }
+
+  /** A queue's ceiling spares the small flows, and a factor approximates its delay on those. */
+  private static boolean refutesHarm(FlowSelection flows, Harm harm) {
+    FlowSelection small =
+        flows
+            .filterFlows(flow -> flow.dataOctets() <= MAX_SMALL_FLOW_OCTETS)
+            .rescoreFlows(_ -> 0, _ -> 1);
+    return computeHarmEvidence(flows, harm) <= MAX_HARM_EVIDENCE
+        || refutesHarm(small, ServiceFactors.fitFlows(small).factors(), harm);
+  }
+
+  private static boolean refutesHarm(FlowSelection flows, ServiceFactors factors, Harm harm) {
+    return computeJointEvidence(flows, factors, harm)
+        <= MAX_HARM_EVIDENCE - MODEL_ERROR_PER_FLOW * flows.indexes().length;
   }
 
   /** The cheaper tests come first. */
@@ -36,8 +77,7 @@ public final class RepairEvidence {
     ServiceFactors.Estimate slowdown = ServiceFactors.fitFlows(flows);
 
     return slowdown.logPosterior() > Math.max(0, flows.computeSteadyEvidence(harm))
-        && computeJointEvidence(flows, slowdown.factors(), harm)
-            <= MAX_HARM_EVIDENCE - MODEL_ERROR_PER_FLOW * flows.indexes().length
+        && refutesHarm(flows, slowdown.factors(), harm)
         && !showsFault(flows.rescoreFlows(_ -> 0, slowdown.factors()::getFactor))
         && slowdown.logPosterior() > LinkFault.fitFlows(flows).fit().computeLogPosterior();
   }
