@@ -36,6 +36,16 @@ class DominantPortTest {
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
+  @Test
+  void namesTheLinkOfAHostWithOnlyOnePort() {
+    TestFabric fabric = new TestFabric();
+    fabric.destinationPorts = new int[] {SERVICE_PORTS[0]};
+    assertThat(
+            listAdvisoryChanges(
+                fabric.runWindows(30, TestFabric.HEALTHY).runWindows(12, DOWNWARD_FAULT)))
+        .containsExactly(ADVISORY);
+  }
+
   /** These are exactly the records of a slow service, for which W69 forbids an advisory. */
   @Test
   @ExpectedFailure(bug = "W64", message = "advisories for a slow direction with one port")

@@ -120,7 +120,7 @@ final class BaselineChange {
   }
 
   /** Between regions, parallel links differ in length. */
-  private boolean hasHealthyParallelLinks() {
+  boolean hasHealthyParallelLinks() {
     return !Siblings.isInterRegion(topology, link)
         && CountCause.SHARED_TRAFFIC.isRuledOut(
             episode.siblings.countVotes(Siblings.PARALLEL_GROUP).evidence());

@@ -43,7 +43,9 @@ final class Suspects {
         builder.describeCounts(),
         builder.describeLoad(evidence, watchlist),
         builder.describeSiblings(),
-        queues.findQueue(evidence));
+        queues.findQueue(evidence),
+        builder.episode.siblings.countVotes(Siblings.PARALLEL_GROUP).slowCount() == 0
+            && new BaselineChange(evidence.candidate, observation).hasHealthyParallelLinks());
   }
 
   private Suspect.Counts describeCounts() {

@@ -7,8 +7,8 @@ import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
 import io.waveline.analysis.detection.attribution.causes.Congestion;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
+import io.waveline.analysis.detection.attribution.causes.UnknownCause;
 import io.waveline.analysis.detection.attribution.causes.WideService;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,6 @@ class CoreLinkCausesTest {
   private final TestLink link = createCoreLink();
 
   @Test
-  @ExpectedFailure(bug = "faults-on-some-ports", message = "is a link fault")
   void findsLatencyOnOnePortOfOneLink() {
     link.impairFlows(flow -> flow.port == TestLink.PORTS[0], flow -> flow.addLatency(4));
     assertThat(link.attributeCause().isLinkFault()).as("is a link fault").isTrue();
@@ -59,6 +58,7 @@ class CoreLinkCausesTest {
 
   @Test
   void attributesOnePortOnOneOrSeveralParallelLinksToItsService() {
+    link.hasHealthyParallelLinks = false;
     link.impairFlows(flow -> flow.port == TestLink.PORTS[0], flow -> flow.addLatency(4));
     assertLeadingCause(WideService.class);
     link.siblings = List.of(new SiblingGroup(Topology.NONE, "parallel links", 63, 10, 100));
@@ -73,6 +73,13 @@ class CoreLinkCausesTest {
     link.impairFlows(flow -> flow.isExported = flow.port == surgePort || flow.drawFraction() < 0.2)
         .impairFlows(flow -> delaysAllPorts || flow.port == surgePort, flow -> flow.addLatency(4));
     assertThat(link.attributeCause().isLinkFault()).isEqualTo(delaysAllPorts);
+  }
+
+  @Test
+  void attributesAHarmThatHardlyBeatsAHealthyLinkToAnUnknownCause() {
+    link.impairFlows(flow -> flow.drawFraction() < 0.2, flow -> flow.durationMs *= 1.5);
+    assertThat(link.attributeCause().fault().fit().computeLogPosterior()).isBetween(0.0, 5.9);
+    assertLeadingCause(UnknownCause.class);
   }
 
   @Test

@@ -37,6 +37,7 @@ final class TestLink {
   boolean hasArrivalSurge;
   float resolutionMs = 0.001f;
   LongFunction<ThroughputDistribution> distributions = this::createDistribution;
+  boolean hasHealthyParallelLinks = true;
   long sliceLatencyMs = 12_000;
   long maxSliceLatencyMs = 12_000;
   double usualUtilization = 0.05;
@@ -172,7 +173,8 @@ final class TestLink {
             queueDepths,
             samplingInterval),
         siblings,
-        nearbyQueue);
+        nearbyQueue,
+        hasHealthyParallelLinks && siblings.isEmpty());
   }
 
   FlowSelection selectFlows() {

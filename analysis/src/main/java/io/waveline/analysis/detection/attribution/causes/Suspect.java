@@ -2,8 +2,10 @@ package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
 import io.waveline.fabric.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 
 /**
  * All that is known about a link with slow flows when its cause is sought.
@@ -12,6 +14,7 @@ import java.util.Optional;
  * @param onsetMs a time at which the link was already impaired; {@code nowMs} if none is known
  * @param siblings the groups of links that a wider cause would slow too
  * @param nearbyQueue a full link that the slow flows may have crossed instead of their traced path
+ * @param hasHealthyParallelLinks whether links with the same traffic certainly lack the slow flows
  */
 public record Suspect(
     boolean isHostLink,
@@ -21,7 +24,8 @@ public record Suspect(
     Counts counts,
     Load load,
     List<SiblingGroup> siblings,
-    Optional<NearbyQueue> nearbyQueue) {
+    Optional<NearbyQueue> nearbyQueue,
+    boolean hasHealthyParallelLinks) {
 
   /**
    * What the exact counts of outliers show. Evidence is in nats.
@@ -86,6 +90,41 @@ public record Suspect(
 
   /** {@code share} of the suspect's slow flows, {@code flowCount} in all, may cross the link. */
   public record NearbyQueue(String linkId, double share, double flowCount) {}
+
+  /**
+   * Returns this suspect with an onset at {@code startMs}. The traffic that its baseline has
+   * learned may be the cause, so only a low load is usual, and none in a direction that {@code
+   * hasSurge}.
+   */
+  public Suspect withoutBaseline(long startMs, IntPredicate hasSurge) {
+    List<Direction> directions = new ArrayList<>();
+    for (Direction learned : load.directions) {
+      boolean isSurge = learned.hasArrivalSurge || hasSurge.test(directions.size());
+      directions.add(
+          new Direction(
+              learned.timeline,
+              isSurge ? 0 : Math.min(learned.usualUtilization, Congestion.NOTABLE_SHARE),
+              learned.riseRecordCount,
+              isSurge,
+              learned.arrivalRatio,
+              learned.maxSliceLatencyMs));
+    }
+    return new Suspect(
+        isHostLink,
+        speedGbps,
+        nowMs,
+        startMs,
+        counts,
+        new Load(
+            directions,
+            load.sliceLatencyMs,
+            load.isComplete,
+            load.queueDepths,
+            load.samplingInterval),
+        siblings,
+        nearbyQueue,
+        hasHealthyParallelLinks);
+  }
 
   public boolean hasSlowParallelLinks() {
     return siblings.stream().anyMatch(group -> group.device() == Topology.NONE);

@@ -3,13 +3,15 @@ package io.waveline.analysis.detection.attribution.causes;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.Optional;
 
 /**
  * Something else at this place: it slows any share of the flows by any factor, at any times. Slow
  * flows that match no mechanism of a link lose to it, so an error of the models raises no alarm.
- * Nothing but the link singles out the flows of one core link, so there the mechanism need only fit
- * at all, and not even that if the durations or the paths are too uncertain to show one.
+ * Nothing but the link singles out the flows of one core link, so there the mechanism need only
+ * rule out a healthy link, and not even that if the durations or the paths are too uncertain to
+ * show one.
  */
 public final class UnknownCause implements Cause {
   private static final Mechanism ANYTHING =
@@ -29,7 +31,8 @@ public final class UnknownCause implements Cause {
 
   @Override
   public Optional<Comparison> compareWithFault(Suspect suspect, LinkFault fault) {
-    if (!suspect.isHostLink() && (fault.isEvident() || !canShowMechanism(fault))) {
+    boolean isHarmCertain = fault.fit().computeLogPosterior() >= FastLog.log(MIN_ODDS);
+    if (!suspect.isHostLink() && (isHarmCertain || !canShowMechanism(fault))) {
       return Optional.empty();
     }
     double evidence = fault.compareWith(fault.flows().fitMechanism(ANYTHING));

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.attribution.causes;
 
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.Optional;
 
 /**
@@ -9,6 +10,9 @@ import java.util.Optional;
  * link whose few slow flows stand out by chance.
  */
 public final class WideService implements Cause {
+  /** The slow flows of a port must outnumber its others by this many. */
+  private static final int MIN_SLOW_MAJORITY = 20;
+
   @Override
   public String getName() {
     return "a slow service on many hosts";
@@ -29,6 +33,9 @@ public final class WideService implements Cause {
       return Optional.empty();
     }
     int port = fault.findSlowestPort();
+    if (suspect.hasHealthyParallelLinks() && isMostlySlow(fault, port)) {
+      return Optional.empty();
+    }
     double evidence =
         PathHarms.compareWithQueue(
             fault,
@@ -43,5 +50,14 @@ public final class WideService implements Cause {
                     suspect.hasSlowParallelLinks() ? "several parallel links" : "some flows",
                     isRuledOut(evidence) ? "but not only" : "above all",
                     port)));
+  }
+
+  /** A service that slowed most of its flows on one link would show on every parallel link. */
+  private static boolean isMostlySlow(LinkFault fault, int port) {
+    return fault.flows().listFlows().stream()
+            .filter(flow -> flow.servicePort() == port)
+            .mapToDouble(flow -> flow.hasTrait(LinkFlow.OUTLIER) ? 1 : -flow.getSampleWeight())
+            .reduce(0, Double::sum)
+        >= MIN_SLOW_MAJORITY;
   }
 }
