@@ -11,6 +11,8 @@ Found by an independent model with its own workloads: 411 of 430 clear faults an
   episodes that names 3 more of 20 loss and latency faults, with no alarm in about 1,050 episodes of other events. The test is `CausesTest.findsLossBesideAScan`.
 - A flapping link is no longer reported as congested when congestion is ruled out.
 - Faults on host links whose shape fits no model now get an advisory ([W64](w64-uniform-slowdown.md)). Of 20 flapping links in a simple generator, 11 had an alarm and 9 nothing; those 9 have an advisory.
+- **Outages of under a second, in overlays and pools.** Clock errors blur their gaps, so filters or slow services won, and the link got nothing. If the host answers late both at a handshake's
+  retransmission and at other times, it now gets the advisory. That names 3 of 5 such recorded faults, and none of 559 recorded episodes of other events with blocked flows. The test is `ShortOutagesTest`.
 
 ## Open
 

@@ -6,11 +6,15 @@ import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.ConnectionFilter;
 import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.attribution.causes.CpuQuota;
+import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.detection.attribution.causes.SlowPort;
 import io.waveline.analysis.detection.attribution.causes.SlowServices;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.UniformSlowdown;
 import io.waveline.analysis.detection.attribution.model.ServiceFactors;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.attribution.sample.Stalls;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,6 +24,9 @@ import java.util.Optional;
 final class SlowdownExtent {
   /** A selective cause displaces a uniform slowdown only by this many nats beyond model error. */
   private static final double MIN_SELECTION_EVIDENCE = 6;
+
+  /** Outages need this many resumed flows of each kind, and an eighth of all. */
+  private static final int MIN_RESUMED_COUNT = 4;
 
   private SlowdownExtent() {}
 
@@ -44,9 +51,30 @@ final class SlowdownExtent {
     return Attribution.compareCause(new UniformSlowdown(), suspect, attribution.fault())
         .filter(
             uniform ->
-                attribution
-                    .findFirst(other -> displacesSlowdown(other, uniform, attribution))
-                    .isEmpty());
+                hasOutages(attribution.fault())
+                    || attribution
+                        .findFirst(other -> displacesSlowdown(other, uniform, attribution))
+                        .isEmpty());
+  }
+
+  /**
+   * Returns whether the host has answered late both at a handshake's retransmission and at other
+   * times. A filter delays only handshakes, and a process none, so the host was unreachable.
+   */
+  private static boolean hasOutages(LinkFault fault) {
+    List<LinkFlow> resumed =
+        fault.flows().listFlows().stream()
+            .filter(
+                flow ->
+                    Stalls.isStalled(flow)
+                        && flow.hasTrait(LinkFlow.ANSWERED_LATE)
+                        && !flow.hasTrait(LinkFlow.UNANSWERED | LinkFlow.CENSORED)
+                        && !flow.hasCoarseDuration())
+            .toList();
+    long openCount = resumed.stream().filter(Stalls::isStalledAfterHandshake).count();
+    return fault.blocksFlows()
+        && Math.min(openCount, resumed.size() - openCount)
+            >= Math.max(MIN_RESUMED_COUNT, resumed.size() / 8);
   }
 
   /**
