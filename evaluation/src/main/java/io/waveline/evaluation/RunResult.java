@@ -77,7 +77,7 @@ public record RunResult(
     UNCLASSIFIED,
     /** Too short, or too few flows hurt. */
     MINOR,
-    /** On a host link since before the run, which cannot be told from a slow host. */
+    /** On a host link since before the run, so that only its shape tells it from a slow host. */
     HOST_AT_START,
     /** One link of a failing switch. */
     SWITCH

@@ -400,6 +400,10 @@ public final class Detector {
     learned.offsetFalls().keySet().forEach(state.watchlist()::discardEvidence);
     frozenLinks.or(restoredLinks);
     state
+        .watchlist()
+        .audits
+        .startAudits(context.topology(), context.getEndMs(), learned, state.references());
+    state
         .hosts()
         .learnWindow(observation.counts(), model, state.baselines(), frozenLinks, parallelism);
     state

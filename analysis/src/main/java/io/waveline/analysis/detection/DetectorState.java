@@ -12,6 +12,7 @@ import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.RecentTraffic;
 import io.waveline.analysis.detection.baseline.ReferenceBaselines;
 import io.waveline.analysis.detection.baseline.RemovedBaselines;
+import io.waveline.analysis.detection.inference.HostAudits;
 import io.waveline.analysis.detection.inference.SlowHosts;
 import io.waveline.analysis.detection.inference.SwitchEvidence;
 import io.waveline.analysis.detection.inference.Watchlist;
@@ -51,6 +52,7 @@ record DetectorState(
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 2);
   private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
+  private static final Section AUDITS = new Section("host_audits", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 3);
 
@@ -103,6 +105,8 @@ record DetectorState(
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.slowHosts =
         checkpoint.readSection(SLOW_HOSTS, SlowHosts::readFrom).orElseGet(SlowHosts::new);
+    state.watchlist.audits =
+        checkpoint.readSection(AUDITS, HostAudits::readFrom).orElseGet(HostAudits::new);
     state.watchlist.advisories =
         checkpoint.readSection(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
     return previous.getContentHash().equals(topology.getContentHash())
@@ -131,6 +135,7 @@ record DetectorState(
     checkpoint.writeSection(OpenAlarms.SECTION, watchlist.listOpenAlarms()::writeTo);
     checkpoint.writeSection(ADVISORIES, watchlist.advisories::writeTo);
     checkpoint.writeSection(SLOW_HOSTS, watchlist.slowHosts::writeTo);
+    checkpoint.writeSection(AUDITS, watchlist.audits::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);

@@ -18,7 +18,6 @@ class OpenMemoryBugsTest {
   private final TestFabric fabric = new TestFabric();
 
   @Test
-  @ExpectedFailure(bug = "detector A8", message = NO_ALARM)
   void namesAHostLinkThatIsFaultyFromTheStart() {
     fabric.runWindows(24, slowLink(HOST_LINK));
     assertAlarm(HOST_LINK);
@@ -30,7 +29,6 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W52", message = NO_ALARM)
   void namesAGradualFaultOfAHostLinkWithinTwoMinutesOfTheSizeThatIsNamedAsAStep() {
     assertRampIsNamedLikeStep(HOST_LINK, 0.5);
   }

@@ -32,12 +32,12 @@ class SlowHostTest {
     fabric.runWindows(30, HEALTHY);
   }
 
-  private static Consumer<Flow> slowHost(double factor) {
+  static Consumer<Flow> slowHost(double factor) {
     return flow -> flow.durationMs *= flow.hasHost(HOST) ? factor : 1;
   }
 
   /** One packet in 500 causes a timeout of 200 ms. */
-  private static Consumer<Flow> createLoss() {
+  static Consumer<Flow> createLoss() {
     Random random = new Random(1);
     return flow -> {
       for (int packet = 0; flow.hasHost(HOST) && packet < flow.octets / 1450; packet++) {

@@ -7,12 +7,14 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +24,14 @@ class UniformSlowdownTest {
   private static final String ADVISORY = "HOST_OR_LINK [host20]";
 
   private final TestFabric fabric = new TestFabric().runWindows(30, HEALTHY);
+
+  private static Consumer<Flow> slowPorts(int portCount) {
+    return slowFlows(
+        flow ->
+            flow.hasHost(HOST)
+                && (flow.key.destinationPort() == SERVICE_PORTS[0]
+                    || flow.key.destinationPort() == SERVICE_PORTS[portCount - 1]));
+  }
 
   static Stream<Named<Consumer<Flow>>> listFaults() {
     return Stream.of(
@@ -63,6 +73,16 @@ class UniformSlowdownTest {
 
     assertThat(listAdvisoryChanges(fabric.runWindows(24, HEALTHY)))
         .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void keepsTheAdvisoryOnlyWhileMostFlowsStaySlow(int slowPortCount, int expectedChangeCount) {
+    fabric.runWindows(8, slowFlows(flow -> flow.hasHost(HOST)));
+    assertThat(listAdvisoryChanges(fabric.runWindows(36, slowPorts(slowPortCount))))
+        .isEqualTo(
+            List.of(ADVISORY + " raised", ADVISORY + " RELOCALIZED")
+                .subList(0, expectedChangeCount));
   }
 
   @Test
@@ -112,8 +132,9 @@ class UniformSlowdownTest {
     assertThat(listAdvisoryChanges(fabric)).containsExactly(ADVISORY + " raised");
   }
 
-  @Test
-  void namesTheLinkOfABusyHostThatSlowsLongAfterASurgeBegan() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void namesTheLinkOfABusyHostThatSlowsDuringASurge(int lagWindowCount) {
     int hostCount = TestFabric.RACK_COUNT * TestFabric.HOSTS_PER_RACK;
     Consumer<Flow> busyHost =
         flow -> {
@@ -121,7 +142,7 @@ class UniformSlowdownTest {
           flow.durationMs *= flow.destination == HOST ? 4 : 1;
         };
     TestFabric run = new TestFabric().runWindows(12, HEALTHY).runWindows(12, busyHost);
-    for (int window = 0; window < 17; window++) {
+    for (int window = 0; window < lagWindowCount + 12; window++) {
       for (int index = 0; index < 3000; index++) {
         run.extraFlows.add(
             run
@@ -129,7 +150,10 @@ class UniformSlowdownTest {
                 index % hostCount, (index + 1 + index / hostCount % (hostCount - 1)) % hostCount));
       }
       run.runWindows(
-          1, window < 5 ? busyHost : busyHost.andThen(slowFlows(flow -> flow.destination == HOST)));
+          1,
+          window < lagWindowCount
+              ? busyHost
+              : busyHost.andThen(slowFlows(flow -> flow.destination == HOST)));
     }
     assertThat(listAdvisoryChanges(run)).containsExactly(ADVISORY + " raised");
   }
@@ -137,13 +161,7 @@ class UniformSlowdownTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void raisesNothingWhileAPortStaysFast(int slowPortCount) {
-    fabric.runWindows(
-        12,
-        slowFlows(
-            flow ->
-                flow.hasHost(HOST)
-                    && (flow.key.destinationPort() == SERVICE_PORTS[0]
-                        || flow.key.destinationPort() == SERVICE_PORTS[slowPortCount - 1])));
+    fabric.runWindows(12, slowPorts(slowPortCount));
 
     assertThat(listAdvisoryChanges(fabric)).isEmpty();
     assertThat(fabric.listAlarmChanges()).isEmpty();

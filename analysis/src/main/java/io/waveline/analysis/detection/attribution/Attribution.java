@@ -224,6 +224,15 @@ public record Attribution(
         && alternatives.stream().anyMatch(other -> other.cause instanceof UnsampledLoad);
   }
 
+  /** Returns whether the host, or several of its services, would have to slow most of its flows. */
+  public boolean isHostMostlySlow() {
+    Cause cause = findLeadingAlternative().cause;
+    return (cause instanceof SlowHost || cause instanceof SlowServices)
+        && fault.isEvident()
+        && fault.hurtsMostFlows()
+        && !fault.blocksFlows();
+  }
+
   public boolean isLinkFault() {
     return alternatives.stream().allMatch(Alternative::isRuledOut);
   }

@@ -45,11 +45,21 @@ public final class HostOffsets {
    * units.
    */
   public record Pair(int up, int down) {
+    public static final Pair TYPICAL = new Pair(0, 0);
+
     /** Reads them from {@link CountQuery#hostOffsets}. */
     public static Pair decodeOffsets(byte[] quantized, int link) {
       return new Pair(
           CountQuery.OFFSET_STEP * quantized[2 * link],
           CountQuery.OFFSET_STEP * quantized[2 * link + 1]);
+    }
+
+    public void writeTo(BinaryWriter writer) {
+      writer.writeSignedVarLong(up).writeSignedVarLong(down);
+    }
+
+    public static Pair readFrom(BinaryReader reader) {
+      return new Pair((int) reader.readSignedVarLong(), (int) reader.readSignedVarLong());
     }
   }
 
@@ -182,6 +192,16 @@ public final class HostOffsets {
           (short)
               Math.max(offsets[index], other.offsets[index] - (int) (maxFall * UNITS_PER_OCTAVE));
     }
+  }
+
+  Pair getOffsets(int link) {
+    int scale = UNITS_PER_OCTAVE / LogThroughput.UNITS_PER_OCTAVE;
+    return new Pair(offsets[2 * link] / scale, offsets[2 * link + 1] / scale);
+  }
+
+  void setOffsets(int link, Pair target) {
+    Pair present = getOffsets(link);
+    lowerOffsets(link, new Pair(present.up - target.up, present.down - target.down));
   }
 
   void lowerOffsets(int link, Pair fall) {

@@ -59,6 +59,10 @@ final class Reference {
 
   private static final double ENDED_SHARE = 0.2;
   private static final double ENDED_EVIDENCE = 8;
+
+  /** An audit costs only time, so it begins at a far smaller departure than a restoration. */
+  private static final double MIN_AUDITED_DEPARTURE = MIN_RATE_LIMIT / 50;
+
   private static final float RECENT_RETENTION = 0.875f;
 
   /** Has one link. */
@@ -169,6 +173,24 @@ final class Reference {
             .orElse(false);
   }
 
+  /** Returns the doublings by which the link's departure exceeds the least that shows a fault. */
+  int computeRateLevel(int link, LearnedWindow window) {
+    double departure =
+        computeDeparture(
+            link,
+            Severity.MEDIUM,
+            listRates(window.model()::getFabricRate),
+            PARALLEL_TOLERANCE,
+            window);
+    return Math.max(0, 1 + Math.getExponent(departure / MIN_AUDITED_DEPARTURE));
+  }
+
+  /** Lets the links that share the slow flows of this one be restored in the next windows. */
+  void beginSpreading() {
+    spreadingWindowCount = SPREADING_WINDOWS;
+    retainedWindowCount = RETENTION_WINDOWS;
+  }
+
   void restoreRates(int link, LearnedWindow window) {
     window.baselines().limitOutliers(link, listRates(window.model()::getFabricRate));
   }
@@ -207,8 +229,7 @@ final class Reference {
     }
     isAccepted = maxOffsetFall > 0;
     settlingWindowCount = 0;
-    spreadingWindowCount = SPREADING_WINDOWS;
-    retainedWindowCount = RETENTION_WINDOWS;
+    beginSpreading();
     clearRecentCounts();
   }
 

@@ -16,6 +16,9 @@ public final class ReferenceBaselines {
   /** From this age on a baseline is a reference, and from half of it on it can be restored. */
   private static final int REFERENCE_AGE = 48;
 
+  /** A fall of an offset by this many octaves is one level of departure. */
+  private static final double OCTAVES_PER_LEVEL = 0.25;
+
   private final HostOffsets offsets;
 
   /** By link. The reference of any other link is the fabric's rate. */
@@ -51,6 +54,13 @@ public final class ReferenceBaselines {
             restoredLinks.set(link, reference.advanceWindow(topology, link, window, offsets));
           }
         });
+    window
+        .healthyOffsets()
+        .forEach(
+            (link, healthy) -> {
+              unlearnFault(link, healthy, window);
+              restoredLinks.set(link);
+            });
     // While an offset crept down, the baseline would learn that most flows are outliers.
     window.offsetFalls().forEach(window.hosts()::lowerOffsets);
 
@@ -70,6 +80,31 @@ public final class ReferenceBaselines {
         .removeIf(
             entry -> !departedLinks.get(entry.getKey()) && entry.getValue().countIdleWindow());
     return restoredLinks;
+  }
+
+  /** The link's reference may have the fault too, so both get the rates of the fabric. */
+  private void unlearnFault(int link, HostOffsets.Pair healthy, LearnedWindow window) {
+    Reference reference = new Reference(new LinkBaselines(1), 0);
+    reference.restoreRates(link, window);
+    reference.beginSpreading();
+    references.put(link, reference);
+    window.hosts().setOffsets(link, healthy);
+    offsets.setOffsets(link, healthy);
+  }
+
+  /** Returns the reference offsets of a host link. */
+  public HostOffsets.Pair getOffsets(int link) {
+    return offsets.getOffsets(link);
+  }
+
+  /** Returns how far a host link's offsets and outlier rates are from its reference, or 0. */
+  public int computeDepartureLevel(int link, LearnedWindow window) {
+    if (window.baselines().getAge(link) < REFERENCE_AGE) {
+      return 0;
+    }
+    Reference reference = window.model().hasExcess(link) ? references.get(link) : null;
+    return (int) (window.hosts().computeFall(link, offsets) / OCTAVES_PER_LEVEL)
+        + (reference == null ? 0 : reference.computeRateLevel(link, window));
   }
 
   /**

@@ -16,6 +16,7 @@ import io.waveline.analysis.detection.observation.LocalCoverage;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.Windows;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Selects a window's suspects, and attributes their slow flows within the {@link FitBudget}. */
@@ -120,6 +122,56 @@ final class Assessor {
                 .toList(),
             evidence ->
                 reviewAlarm(sampleSuspect(evidence, queues, watchlist, observation), observation));
+  }
+
+  /**
+   * Advances the audits, and returns the healthy offsets of the links in which one found a fault.
+   */
+  static Map<Integer, HostOffsets.Pair> auditHosts(
+      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+    List<WindowEvidence> dueEvidences = new ArrayList<>();
+    for (WindowEvidence evidence : evidences) {
+      Candidate candidate = evidence.candidate;
+      HostAudit audit = watchlist.audits.findAudit(candidate.link);
+      if (candidate.sample == null || candidate.alarm != null || candidate.isChanging) {
+        watchlist.audits.cancelAudit(candidate.link);
+      } else if (audit != null && audit.isReviewDue(observation.context().getEndMs())) {
+        dueEvidences.add(evidence);
+      }
+    }
+    NearbyQueues queues = new NearbyQueues(List.of(), observation);
+    List<HostAudit.Result> results =
+        observation
+            .parallelism()
+            .mapElements(
+                dueEvidences,
+                evidence ->
+                    auditHost(
+                        sampleSuspect(evidence, queues, watchlist, observation),
+                        watchlist.audits,
+                        observation));
+    Map<Integer, HostOffsets.Pair> healthyOffsets = new TreeMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      int link = dueEvidences.get(index).candidate.link;
+      switch (results.get(index)) {
+        case FAULT -> healthyOffsets.put(link, watchlist.audits.completeAudit(link).offsets());
+        case NO_FAULT -> watchlist.audits.completeAudit(link);
+        case UNDECIDED -> {}
+      }
+    }
+    return healthyOffsets;
+  }
+
+  private static HostAudit.Result auditHost(
+      SampledSuspect sampled, HostAudits audits, Observation observation) {
+    int link = sampled.evidence.candidate.link;
+    HostAudit audit = Objects.requireNonNull(audits.findAudit(link));
+    return audit.reviewFlows(
+        sampled.suspect,
+        HostSlowdown.replaceOffsets(
+            selectFlows(sampled.flows, sampled, observation),
+            HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
+            audit.offsets()));
   }
 
   private static void reviewAlarm(SampledSuspect sampled, Observation observation) {

@@ -50,6 +50,9 @@ public final class Candidate {
    */
   public boolean hasSwitchEvidence;
 
+  /** Whether the link is sampled for a {@link HostAudit}. It is set anew in each window. */
+  boolean isAudited;
+
   /** Whether the link is leaving its baseline, so that peer groups must not learn its outliers. */
   boolean isChanging;
 

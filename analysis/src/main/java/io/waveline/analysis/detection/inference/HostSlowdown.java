@@ -63,7 +63,7 @@ record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
       return new Result(attribution, Optional.empty());
     }
     if (known != null) {
-      FlowSelection rescored = known.restoreOffsets(flows, offsets);
+      FlowSelection rescored = replaceOffsets(flows, offsets, known.offsets);
       Estimate confirmed = known.factors.confirmFactors(rescored);
       if (confirmed.logPosterior() >= MIN_EVIDENCE) {
         return known.attributeCorrectedFlows(suspect, rescored, confirmed, attribution);
@@ -76,12 +76,14 @@ record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
             .map(fit -> new HostSlowdown(fit.factors(), offsets)));
   }
 
-  private FlowSelection restoreOffsets(FlowSelection flows, HostOffsets.Pair scored) {
+  /** Returns {@code flows}, which have the {@code scored} offsets, with those of {@code target}. */
+  static FlowSelection replaceOffsets(
+      FlowSelection flows, HostOffsets.Pair scored, HostOffsets.Pair target) {
     return flows.rescoreFlows(
         flow ->
             flow.hasTrait(LinkFlow.DATA_UP)
-                ? scored.up() - offsets.up()
-                : scored.down() - offsets.down(),
+                ? scored.up() - target.up()
+                : scored.down() - target.down(),
         _ -> 1);
   }
 
@@ -131,12 +133,10 @@ record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
 
   void writeTo(BinaryWriter writer) {
     factors.writeTo(writer);
-    writer.writeSignedVarLong(offsets.up()).writeSignedVarLong(offsets.down());
+    offsets.writeTo(writer);
   }
 
   static HostSlowdown readFrom(BinaryReader reader) {
-    return new HostSlowdown(
-        ServiceFactors.readFrom(reader),
-        new HostOffsets.Pair((int) reader.readSignedVarLong(), (int) reader.readSignedVarLong()));
+    return new HostSlowdown(ServiceFactors.readFrom(reader), HostOffsets.Pair.readFrom(reader));
   }
 }

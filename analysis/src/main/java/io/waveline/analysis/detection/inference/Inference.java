@@ -69,6 +69,7 @@ public final class Inference {
   private final BitSet tiedLinks = new BitSet();
   private final BitSet startUpFaultLinks = new BitSet();
   private final Map<Integer, HostOffsets.Pair> offsetFalls = new HashMap<>();
+  private final Map<Integer, HostOffsets.Pair> healthyOffsets;
 
   public Inference(
       Watchlist watchlist,
@@ -107,6 +108,10 @@ public final class Inference {
     evidences.forEach(this::markTiedLinks);
     evidences.forEach(this::retainOrDismiss);
     assessments.forEach(this::acceptSlowHost);
+    healthyOffsets =
+        observation.coverage().isComplete()
+            ? Assessor.auditHosts(evidences, watchlist, observation)
+            : Map.of();
   }
 
   /** Returns what the baselines and the offsets of {@code hosts} may learn from this window. */
@@ -125,6 +130,7 @@ public final class Inference {
         changedLinks,
         acceptedLinks,
         offsetFalls,
+        healthyOffsets,
         lifecycle::keepsBaseline,
         watchlist.slowHosts::hasLearnedAdvisory,
         this::isBusy,
@@ -233,9 +239,21 @@ public final class Inference {
     }
   }
 
+  /** An advisory needs all flows of a host to be slow, and then stays while most of them are. */
+  private Conclusion concludeWithAdvisory(Assessment assessment) {
+    Conclusion conclusion = assessment.createConclusion();
+    return conclusion.kind() == Conclusion.Kind.OTHER_CAUSE
+            && assessment.revision().isEmpty()
+            && watchlist.advisories.hasHostAdvisory(
+                observation.getTopology().getLinkId(assessment.getCandidate().link))
+            && assessment.attribution().filter(Attribution::isHostMostlySlow).isPresent()
+        ? conclusion.withKind(Conclusion.Kind.HOST_OR_LINK)
+        : conclusion;
+  }
+
   private Conclusion concludeWithOutages(Assessment assessment) {
     Candidate candidate = assessment.getCandidate();
-    Conclusion conclusion = assessment.createConclusion();
+    Conclusion conclusion = concludeWithAdvisory(assessment);
     if (!observation.getTopology().isHostLink(candidate.link)
         || !assessment.isCovered()
         || candidate.isFull()) {
@@ -364,7 +382,7 @@ public final class Inference {
         && ++candidate.frozenWindowCount > MAX_FROZEN_WINDOWS
         && observation.coverage().isComplete()
         && assessment.slowdown().isPresent()
-        && assessment.createConclusion().kind() == Conclusion.Kind.HOST_OR_LINK) {
+        && concludeWithAdvisory(assessment).kind() == Conclusion.Kind.HOST_OR_LINK) {
       acceptedLinks.set(candidate.link);
       watchlist.slowHosts.learnAdvisory(candidate.link);
     }
@@ -416,6 +434,7 @@ public final class Inference {
       frozenLinks.set(candidate.link);
     }
     if (candidate.hasSwitchEvidence
+        || candidate.isAudited
         || candidate.outages.isRecent(observation.context().getEndMs())) {
       return;
     }

@@ -68,7 +68,8 @@ final class SampleCollector {
       if (evidence.isSelected()) {
         causesByLink.put(candidate.link, evidence);
       }
-      if (request != null && candidate.getScore() >= SampleRequests.MIN_SAMPLED_SCORE) {
+      if (request != null
+          && (candidate.isAudited || candidate.getScore() >= SampleRequests.MIN_SAMPLED_SCORE)) {
         collectors.put(
             candidate.link, new SampleCollector(evidence, request, causesByLink, observation));
       } else {

@@ -60,9 +60,14 @@ final class SampleRequests {
         links.add(rank.getKey());
       }
     }
-    // Alarms are reviewed only with samples that no suspect needs.
+    // Alarms are reviewed, and hosts audited, only with samples that no suspect needs.
     candidates.stream()
-        .filter(candidate -> candidate.alarm != null && !candidate.alarm.isRecovering())
+        .filter(
+            candidate ->
+                candidate.alarm != null
+                    ? !candidate.alarm.isRecovering()
+                    : candidate.isAudited && !links.contains(candidate.link))
+        .sorted(Comparator.comparing(candidate -> candidate.alarm == null))
         .limit(Math.max(0, FULL_SAMPLE_COUNT - links.size()))
         .forEach(candidate -> links.add(candidate.link));
     double scale = computeScale(links.size());

@@ -84,6 +84,9 @@ public final class Watchlist {
   /** Stored in its own section of the checkpoint. */
   public SlowHosts slowHosts = new SlowHosts();
 
+  /** Stored in its own section of the checkpoint. */
+  public HostAudits audits = new HostAudits();
+
   public PortProfile ports = new PortProfile();
 
   final QueueDepths queueDepths = new QueueDepths();
@@ -147,6 +150,8 @@ public final class Watchlist {
         candidates.put(hit.link(), candidate);
       }
     }
+    audits.getLinks().forEach(link -> candidates.computeIfAbsent(link, Candidate::new));
+    candidates.forEach((link, candidate) -> candidate.isAudited = audits.findAudit(link) != null);
     candidates.keySet().forEach(link -> Screen.resetLink(observation.baselines(), link));
     candidates.keySet().forEach(observation.model()::adaptToLink);
     int[] links = candidates.keySet().stream().mapToInt(Integer::intValue).toArray();
@@ -322,6 +327,7 @@ public final class Watchlist {
     boolean keepsPaths = !change.hasCorrectedPaths();
     switches = switches.changeTopology(change, keepsPaths);
     slowHosts.changeTopology(change);
+    audits.changeTopology(change);
     ports.renumberSwitches(device -> keepsPaths ? change.mapSwitch(device) : Topology.NONE);
     List<Candidate> oldCandidates = List.copyOf(candidates.values());
     candidates.clear();

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.lifecycle;
 
+import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -78,6 +79,16 @@ public final class Advisories {
     }
     entries.add(new Advisory(proposal));
     return Optional.of(entries.getLast());
+  }
+
+  /** Returns whether the link has an open {@code host_or_link} advisory. */
+  public boolean hasHostAdvisory(String linkId) {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.isOpen
+                    && entry.subject.cause() == AdvisoryCause.HOST_OR_LINK
+                    && entry.subject.containsLink(linkId));
   }
 
   public void writeTo(BinaryWriter writer) {

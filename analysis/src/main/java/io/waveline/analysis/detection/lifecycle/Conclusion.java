@@ -45,6 +45,10 @@ public record Conclusion(
     return measurement.map(Measurement::counts).orElseGet(candidate::summarizeEvidence);
   }
 
+  public Conclusion withKind(Kind newKind) {
+    return new Conclusion(newKind, symptom, onsetMs, device, description, measurement);
+  }
+
   boolean isTraced() {
     return measurement.map(Measurement::isTraced).orElse(true);
   }

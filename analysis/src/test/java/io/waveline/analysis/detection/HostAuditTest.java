@@ -1,0 +1,63 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.AdvisoryTest.listAdvisoryChanges;
+import static io.waveline.analysis.detection.SlowHostTest.slowHost;
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static io.waveline.analysis.detection.TestFabric.delayFlows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.TestFabric.Flow;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A host's baseline has learned its slow flows, because they had no sudden onset. */
+class HostAuditTest {
+  private static final int HOST = 20;
+
+  private final TestFabric fabric = new TestFabric();
+
+  static Stream<Named<Consumer<Flow>>> listHostCauses() {
+    return Stream.of(
+        Named.of("a factor", slowHost(8)),
+        Named.of("a wait", flow -> flow.durationMs += flow.hasHost(HOST) ? 30 : 0),
+        Named.of("coalesced interrupts", delayFlows(0.4, flow -> flow.hasHost(HOST))),
+        Named.of(
+            "a shaper",
+            flow -> flow.durationMs += flow.source == HOST ? (double) flow.octets / 5000 : 0),
+        Named.of(
+            "a filtered port",
+            flow -> flow.isStalled = flow.destination == HOST && flow.key.destinationPort() == 80));
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.waveline.analysis.detection.SlowHostTest#listFaults")
+  void namesAFaultFromTheStartAlthoughTheTopologyChangesDuringItsAudit(Consumer<Flow> fault) {
+    fabric.runWindows(11, fault).idleHostCount = 1;
+    assertThat(fabric.runWindows(13, fault).listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHostCauses")
+  void raisesNothingForAHostThatHasAlwaysBeenSlow(Consumer<Flow> cause) {
+    assertNoEvents(fabric.runWindows(36, cause));
+  }
+
+  @Test
+  void raisesNothingForAHostThatDriftsByOneFactor() {
+    fabric.isGenerated = flow -> flow.key.sourcePort() % 2 == 0;
+    fabric.runWindows(50, HEALTHY);
+    for (int step = 1; step <= 20; step++) {
+      fabric.runWindows(10, slowHost(1 + 0.03 * step));
+    }
+    assertNoEvents(fabric);
+  }
+
+  private static void assertNoEvents(TestFabric fabric) {
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(listAdvisoryChanges(fabric)).isEmpty();
+  }
+}
