@@ -14,7 +14,7 @@
 
 Against a healthy link alone, the flows of a deep queue gave no evidence either way: both hypotheses took them for unrelated outliers. Leaving those flows out left none.
 
-In three simulated runs, congestion followed the faults of 14 alarmed links. With the first of the two tests alone, 4 of the 7 repaired links' alarms ended within 300 s, and none of the 7 others.
+In three simulated runs, congestion followed the faults of 16 alarmed links. With the first of the two tests alone, 4 of the 7 repaired links' alarms ended within 300 s, and none of the 9 others.
 
 **What stays ambiguous.** If the queue slows the flows as much as the fault did, no flow shows the repair, and the alarm stays open until the congestion ends.
 

@@ -24,7 +24,7 @@ class HostAuditTest {
     return Stream.of(
         Named.of("a factor", slowHost(8)),
         Named.of("a wait", flow -> flow.durationMs += flow.hasHost(HOST) ? 30 : 0),
-        Named.of("coalesced interrupts", delayFlows(0.4, flow -> flow.hasHost(HOST))),
+        Named.of("a slow network stack", delayFlows(5, flow -> flow.hasHost(HOST))),
         Named.of(
             "a shaper",
             flow -> flow.durationMs += flow.source == HOST ? (double) flow.octets / 5000 : 0),

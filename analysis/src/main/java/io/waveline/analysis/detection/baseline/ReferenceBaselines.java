@@ -82,12 +82,15 @@ public final class ReferenceBaselines {
     return restoredLinks;
   }
 
-  /** The link's reference may have the fault too, so both get the rates of the fabric. */
+  /** A fault against a typical host is in the reference too, so both get the fabric's rates. */
   private void unlearnFault(int link, HostOffsets.Pair healthy, LearnedWindow window) {
-    Reference reference = new Reference(new LinkBaselines(1), 0);
+    if (healthy.equals(HostOffsets.Pair.TYPICAL)) {
+      references.remove(link);
+    }
+    Reference reference =
+        references.computeIfAbsent(link, _ -> new Reference(new LinkBaselines(1), 0));
     reference.restoreRates(link, window);
     reference.beginSpreading();
-    references.put(link, reference);
     window.hosts().setOffsets(link, healthy);
     offsets.setOffsets(link, healthy);
   }

@@ -54,7 +54,13 @@ record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
     Attribution attribution =
         Attribution.attributeCause(
             suspect.withoutBaseline(startMs, direction -> hasSurge(flows, direction)), flows);
-    var objections = attribution.alternatives().stream().filter(this::isObjection).toList();
+    var objections =
+        attribution.alternatives().stream()
+            .filter(other -> !other.isRuledOut() && !(other.cause() instanceof CountCause))
+            .toList();
+    if (!hasFastReference() && NetworkStack.canExplainChronicHarm(suspect, attribution.fault())) {
+      return Result.NO_FAULT;
+    }
     if (objections.isEmpty()) {
       return Result.FAULT;
     }
@@ -79,11 +85,9 @@ record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
     return flows.filterFlows(flow -> flow.hasTrait(LinkFlow.DATA_UP << direction)).indexes().length;
   }
 
-  /** Without a reference, nothing shows that the host's network stack has ever been faster. */
-  private boolean isObjection(Attribution.Alternative other) {
-    return other.isRuledOut()
-        ? level == 0 && other.cause() instanceof NetworkStack
-        : !(other.cause() instanceof CountCause);
+  /** Returns whether the host's network stack is known to have been fast. */
+  private boolean hasFastReference() {
+    return level > 0 && Math.min(offsets.up(), offsets.down()) > -LogThroughput.UNITS_PER_OCTAVE;
   }
 
   void writeTo(BinaryWriter writer) {

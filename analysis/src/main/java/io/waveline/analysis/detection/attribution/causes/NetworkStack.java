@@ -9,6 +9,7 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.WAIT_MS
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
+import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.verdict.Symptom;
@@ -32,6 +33,11 @@ public final class NetworkStack implements Cause {
    * this many nats for each flow, because the healthy durations of small flows are not resolved.
    */
   private static final double BRIEF_DELAY_ERROR = 0.12;
+
+  /** The stack of a busy guest can wait for a scheduler's time slice in each round trip. */
+  private static final double MAX_CHRONIC_DELAY_MS = 15;
+
+  private static final double MIN_DELAYS_PER_TIMEOUT = 200;
 
   private static final Mechanism SLOW_STACK =
       LinkFault.addModelError(
@@ -83,6 +89,24 @@ public final class NetworkStack implements Cause {
                     .formatted(
                         fault.hurtsMostFlows() ? "its" : "a hash of its",
                         Figures.formatNumber(harm.getValue(DELAY_MS)))));
+  }
+
+  /**
+   * Returns whether a stack that has always been slow can do the harm of {@code fault}. It
+   * multiplies its delay and divides its rate by one factor, and the spread of both also fits short
+   * timeouts.
+   */
+  public static boolean canExplainChronicHarm(Suspect suspect, LinkFault fault) {
+    Harm harm = fault.fit().harm();
+    double delayMs = Math.max(harm.getValue(DELAY_MS), PathHarms.MIN_NOTABLE_DELAY_MS);
+    double factor = harm.getCeilingMsPerMegabyte() / suspect.getMsPerMegabyte();
+    boolean hasLongDelay =
+        fault.getSymptom() == Symptom.LATENCY
+            && delayMs > Math.max(MAX_CHRONIC_DELAY_MS, factor * MAX_INTERRUPT_DELAY_MS);
+    boolean hasLongTimeouts =
+        PathHarms.computeTimeoutExcess(harm) > 1
+            && harm.getValue(Parameter.TIMEOUT_MS) >= MIN_DELAYS_PER_TIMEOUT * delayMs;
+    return !(fault.blocksFlows() || hasLongDelay || hasLongTimeouts);
   }
 
   private static boolean isReceiveQueue(Harm harm) {
