@@ -41,6 +41,9 @@ abstract class FeedCommand implements Callable<Integer> {
 
   private final Feed feed;
 
+  /** Identifies the feed that {@link #offset} belongs to; a restore keeps it. */
+  private @Nullable JsonNode firstEvent;
+
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
   @Mixin private OutputOptions output;
@@ -107,6 +110,7 @@ abstract class FeedCommand implements Callable<Integer> {
     while (!out.checkError()) {
       Thread.sleep(POLL_PERIOD);
       try {
+        restartIfFeedChanged(client);
         printNewEvents(client);
         wasAvailable = true;
       } catch (ClusterClient.UnavailableException failure) {
@@ -116,6 +120,22 @@ abstract class FeedCommand implements Callable<Integer> {
         wasAvailable = false;
       }
     }
+  }
+
+  private void restartIfFeedChanged(ClusterClient client) throws IOException {
+    for (JsonNode event : client.getJsonLines(feed.getPath() + "?limit=1", JsonNode.class)) {
+      if (firstEvent != null && !isSameEvent(firstEvent, event)) {
+        spec.commandLine().getErr().println("the cluster was founded anew; printing its feed");
+        offset = 0;
+      }
+      firstEvent = event;
+    }
+  }
+
+  /** Nodes of different releases may differ in the other fields. */
+  private static boolean isSameEvent(JsonNode first, JsonNode second) {
+    return Stream.of("offset", "link", "window", "evidence")
+        .allMatch(field -> first.path(field).equals(second.path(field)));
   }
 
   private boolean printNewEvents(ClusterClient client) throws IOException {
