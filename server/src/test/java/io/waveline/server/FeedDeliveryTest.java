@@ -102,6 +102,38 @@ class FeedDeliveryTest {
   }
 
   @Test
+  void anotherNodeDeliversIfTheLeaderGetsNoResponse() throws Exception {
+    List<String> urls = new CopyOnWriteArrayList<>();
+    HttpServer webhook =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              // The console's URL names the node that delivers.
+              urls.add(
+                  Json.MAPPER.readTree(exchange.getRequestBody()).at("/events/0/url").asString());
+              if (!urls.getLast().equals(urls.getFirst())) {
+                exchange.sendResponseHeaders(200, -1);
+              }
+              exchange.close();
+            });
+    webhook.start();
+    String receivers =
+        "receivers: [{name: hook, type: webhook, monitoring: false, url: 'http://127.0.0.1:%d/'}]"
+            .formatted(webhook.getAddress().getPort());
+    try (TestCluster cluster = new TestCluster(directory, 2, receivers).start(0, 1)) {
+      cluster.publishWindow(0, raise("core1"));
+
+      waitUntil(() -> urls.stream().distinct().count() == 2);
+      waitUntil(
+          () -> cluster.get("/metrics").body().contains("pending_events{receiver=\"hook\"} 0.0"));
+    } finally {
+      webhook.stop(0);
+    }
+  }
+
+  @Test
   void waitsAsLongAsRetryAfterAsks() throws Exception {
     List<Long> requestTimesNs = new CopyOnWriteArrayList<>();
     HttpServer webhook =

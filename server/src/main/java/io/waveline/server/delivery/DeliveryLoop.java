@@ -1,8 +1,11 @@
 package io.waveline.server.delivery;
 
+import io.waveline.cluster.Analyzer;
+import io.waveline.server.NodeAccess;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +20,7 @@ final class DeliveryLoop {
 
   private static final long MIN_RETRY_DELAY_MS = 250;
   private static final long MAX_DELAY_MS = 5_000;
+  private static final Duration DELEGATION_DELAY = Duration.ofSeconds(7);
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryLoop.class);
 
   interface Step {
@@ -24,7 +28,9 @@ final class DeliveryLoop {
     boolean deliverNext(HttpClient client) throws IOException, InterruptedException;
   }
 
+  private final NodeAccess node;
   private final Receiver receiver;
+  private final Delegation delegation;
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Semaphore wakeUps = new Semaphore(0);
@@ -32,7 +38,12 @@ final class DeliveryLoop {
   private final Thread thread;
   private @Nullable String lastFailure;
 
-  DeliveryLoop(Receiver receiver, Step step) {
+  /** The start of the first of the consecutive steps that got no response. */
+  private @Nullable Long unreachableSinceNs;
+
+  DeliveryLoop(NodeAccess node, Receiver receiver, Step step) {
+    this.node = node;
+    delegation = new Delegation(receiver);
     this.receiver = receiver;
     thread =
         Thread.ofVirtual()
@@ -50,6 +61,10 @@ final class DeliveryLoop {
     }
   }
 
+  boolean isLocalNodeSelected(Analyzer analyzer) {
+    return delegation.isLocalNodeSelected(analyzer);
+  }
+
   long getFailureCount() {
     return failureCount.get();
   }
@@ -65,7 +80,7 @@ final class DeliveryLoop {
       while (!Thread.interrupted()) {
         try {
           receiver.awaitRetryTime();
-          if (!step.deliverNext(client)) {
+          if (!runStep(step)) {
             wakeUps.tryAcquire(MAX_DELAY_MS, TimeUnit.MILLISECONDS);
           }
           retryDelayMs = MIN_RETRY_DELAY_MS;
@@ -78,6 +93,21 @@ final class DeliveryLoop {
       }
     } catch (InterruptedException closed) {
       LOG.debug("delivery to receiver {} has stopped", receiver.getName());
+    }
+  }
+
+  private boolean runStep(Step step) throws IOException, InterruptedException {
+    long sinceNs = Objects.requireNonNullElseGet(unreachableSinceNs, System::nanoTime);
+    unreachableSinceNs = null;
+    try {
+      return step.deliverNext(client);
+    } catch (Receiver.UnreachableException failure) {
+      if (System.nanoTime() - sinceNs < DELEGATION_DELAY.toNanos()) {
+        unreachableSinceNs = sinceNs;
+      } else {
+        delegation.delegateDelivery(node);
+      }
+      throw failure;
     }
   }
 

@@ -20,10 +20,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Sends one feed to one receiver while this node is the leader.
+ * Sends one feed to one receiver while its {@link Delegation} selects this node.
  *
  * <p>Events go out in feed order, one request at a time, and the receiver's cursor in the control
- * log advances only after it has confirmed them. A new leader resumes at the cursor, so an event
+ * log advances only after it has confirmed them. Another node resumes at the cursor, so an event
  * may be repeated but is never skipped.
  */
 public final class FeedDelivery implements Closeable {
@@ -40,14 +40,14 @@ public final class FeedDelivery implements Closeable {
   private long nextRefreshNs = System.nanoTime();
 
   private record Progress(
-      boolean leader, long cursor, long lastOffset, List<FeedEvent> openEvents) {}
+      boolean isSelected, long cursor, long lastOffset, List<FeedEvent> openEvents) {}
 
   private FeedDelivery(NodeAccess node, Receiver receiver, Feed feed, String clusterId) {
     this.node = node;
     this.receiver = receiver;
     this.feed = feed;
     this.clusterId = clusterId;
-    loop = new DeliveryLoop(receiver, this::deliverNext);
+    loop = new DeliveryLoop(node, receiver, this::deliverNext);
     restartDetector = new RestartDetector(node, receiver, getCursorKey());
     resolver =
         new StaleAlertResolver(
@@ -101,12 +101,12 @@ public final class FeedDelivery implements Closeable {
               ClusterState state = analyzer.getState();
               FeedOffsets offsets = feed.getOffsets(state);
               return new Progress(
-                  analyzer.getControlLog().isLeader(),
+                  loop.isLocalNodeSelected(analyzer),
                   state.getDeliveryCursor(getCursorKey()),
                   offsets.getLastOffset(),
                   feed.getOpenEvents(state));
             });
-    if (!progress.leader()) {
+    if (!progress.isSelected()) {
       return false;
     }
     if (progress.cursor() < progress.lastOffset()) {

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Tells one receiver of each lasting change of the monitoring status, while this node is the
- * leader.
+ * Tells one receiver of each lasting change of the monitoring status. The leader detects the
+ * changes, and the node that the {@link Delegation} selects sends them.
  *
  * <p>A change is committed to the target cursor before it is sent, and to the confirmed cursor
  * afterwards, so every leader knows whether the receiver may have processed an unconfirmed request.
@@ -50,7 +50,7 @@ public final class MonitoringDelivery implements Closeable {
     resolver =
         new StaleAlertResolver(
             node, receiver, clusterId, Alert.MONITORING_NAME, this::listOpenLabels);
-    loop = new DeliveryLoop(receiver, this::deliverStatus);
+    loop = new DeliveryLoop(node, receiver, this::deliverStatus);
   }
 
   public static MonitoringDelivery start(NodeAccess node, Receiver receiver, String clusterId) {
@@ -66,19 +66,24 @@ public final class MonitoringDelivery implements Closeable {
 
   /** Takes one sample. The loop calls it every 5 s. */
   boolean deliverStatus(HttpClient client) throws IOException, InterruptedException {
-    if (!node.query(analyzer -> analyzer.getControlLog().isLeader())) {
+    boolean isLeader = node.query(analyzer -> analyzer.getControlLog().isLeader());
+    boolean isSelected = node.query(loop::isLocalNodeSelected);
+    if (!isLeader) {
       filter.clear();
-      return false;
+      if (!isSelected) {
+        return false;
+      }
     }
     long confirmed = node.query(analyzer -> analyzer.getState().getDeliveryCursor(cursorKey));
     long target = node.query(analyzer -> getTargetCursor(analyzer.getState()));
     Monitoring monitoring = ClusterMonitoring.assess(node);
-    Monitoring.Status status = filter.addSample(monitoring.status(), getStatus(target));
+    Monitoring.Status status =
+        isLeader ? filter.addSample(monitoring.status(), getStatus(target)) : getStatus(target);
     if (status != getStatus(target)) {
       target = (getChangeCount(target) + 1) * STATUSES.size() + STATUSES.indexOf(status);
       node.commit(new Command.SetDeliveryCursor(targetCursorKey, target));
     }
-    if (monitoring.status() != status) {
+    if (!isSelected || monitoring.status() != status) {
       return false;
     }
     if (confirmed < target) {

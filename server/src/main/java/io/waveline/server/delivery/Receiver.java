@@ -37,6 +37,15 @@ public final class Receiver {
   private final String consoleUrl;
   private volatile long retryTimeNs = System.nanoTime();
 
+  /** A request got no response. */
+  static final class UnreachableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreachableException(String message, Exception cause) {
+      super(message, cause);
+    }
+  }
+
   private Receiver(ReceiverConfig config, HttpRequest.Builder requestTemplate, String nodeUrl) {
     this.config = config;
     this.requestTemplate = requestTemplate;
@@ -146,9 +155,9 @@ public final class Receiver {
       if (String.valueOf(failure.getMessage()).endsWith("header with 204 response")) {
         return Optional.empty();
       }
-      throw new IOException(failure.getCause());
+      throw new UnreachableException(String.valueOf(failure.getCause()), failure);
     } catch (TimeoutException timeout) {
-      throw new IOException("no response within " + TIMEOUT.toSeconds() + " s", timeout);
+      throw new UnreachableException("no response within " + TIMEOUT.toSeconds() + " s", timeout);
     } finally {
       response.cancel(true);
     }
