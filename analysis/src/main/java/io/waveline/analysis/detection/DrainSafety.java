@@ -66,6 +66,12 @@ public final class DrainSafety {
     if (topology.isHost(device)) {
       return Optional.of(new Advice(false, "It is the only link of host " + name + "."));
     }
+    if (IntStream.of(2 * link, 2 * link + 1)
+        .map(topology::getSourceDevice)
+        .flatMap(this::listNeighbors)
+        .anyMatch(routing::hasUnknownRoute)) {
+      return Optional.of(new Advice(false, "Routes near it have changed at an unknown time."));
+    }
     if (!routing.isRoutedEitherWay(link)) {
       return Optional.of(
           routing.hasAnyRoute(link)
@@ -89,6 +95,11 @@ public final class DrainSafety {
 
   public Advice assessLoad(Loads loads) {
     return assessRoutes().orElseGet(() -> assessCapacity(loads));
+  }
+
+  private IntStream listNeighbors(int device) {
+    return IntStream.range(0, topology.getPortCount(device))
+        .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)));
   }
 
   private Advice assessCapacity(Loads loads) {

@@ -66,6 +66,25 @@ class DrainSafetyTest {
   }
 
   @Test
+  void refusesWhileARestoredRouteIsUnknown() {
+    Topology topology = buildLeafSpine(4).build();
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(RouteBatch.of(new ShortestPathRoutes(topology).deriveUpdates(0), 1_000));
+    history.markRestored();
+    List.of("r0-s1", "r0-s2", "r0-s3")
+        .forEach(id -> routes.setLinkState(topology.findLink(id), false));
+    history.apply(RouteBatch.of(routes.deriveUpdates(9_000), 9_000));
+
+    DrainSafety.Advice advice =
+        new DrainSafety(history.getView(topology, 0, 5_000), topology.findLink("r0-s0"), _ -> false)
+            .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> true));
+
+    assertThat(advice.isSafe()).isFalse();
+    assertThat(advice.reason()).contains("unknown time");
+  }
+
+  @Test
   void refusesWhileTheLoadIsUnknown() {
     RoutingView routing = createLeafSpine(4);
 

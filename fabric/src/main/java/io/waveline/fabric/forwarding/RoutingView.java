@@ -100,6 +100,12 @@ public final class RoutingView {
         .toList();
   }
 
+  /** Returns whether a route of the switch at toMs lists only its possible members. */
+  public boolean hasUnknownRoute(int device) {
+    return !topology.isHost(device)
+        && forwarding.tables()[device].isRouted(GroupTimeline.AMBIGUOUS);
+  }
+
   /** Returns the routed directed links from {@code device} to the devices of {@code targetTier}. */
   public int[] listRoutedLinks(int device, int targetTier) {
     return IntStream.range(0, topology.getPortCount(device))
