@@ -7,14 +7,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A checkpoint: the end of its window, and named sections with versions of their own. */
 public final class Checkpoint {
   private static final int FORMAT_VERSION = 3;
+
+  private static final Set<String> FEED_SECTION_NAMES =
+      Set.of(OpenAlarms.SECTION.name(), "advisories");
+
+  /** Without these, silent exporters are forgotten and copies of earlier datagrams count again. */
+  private static final Set<String> EXPORTER_SECTION_NAMES =
+      Set.of("streams", "exporter_activity", "rack_traffic", "sflow_history");
 
   private final long endMs;
 
@@ -68,10 +77,24 @@ public final class Checkpoint {
     return whole.array();
   }
 
-  /** Returns a checkpoint from which everything but the open alarms is learned anew. */
+  /**
+   * Returns a checkpoint from which everything but the open alarms and advisories is learned anew.
+   */
   public Checkpoint copyOpenAlarms(long newEndMs) {
+    return copySections(newEndMs, FEED_SECTION_NAMES::contains);
+  }
+
+  /** Like {@link #copyOpenAlarms}, but also keeps the state of the exporters. */
+  public Checkpoint copyWithoutDetector(long newEndMs) {
+    return copySections(
+        newEndMs,
+        name -> FEED_SECTION_NAMES.contains(name) || EXPORTER_SECTION_NAMES.contains(name));
+  }
+
+  private Checkpoint copySections(long newEndMs, Predicate<String> isNameCopied) {
     Checkpoint copy = new Checkpoint(newEndMs);
-    copy.contents.computeIfAbsent(OpenAlarms.SECTION, contents::get);
+    copy.contents.putAll(contents);
+    copy.contents.keySet().removeIf(section -> !isNameCopied.test(section.name()));
     return copy;
   }
 

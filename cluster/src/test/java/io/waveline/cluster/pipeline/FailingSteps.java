@@ -34,7 +34,8 @@ public final class FailingSteps {
     /** The process ends as by a signal, in the window's first six attempts. */
     WORKER_IS_KILLED,
     WORKER_IS_ALWAYS_KILLED,
-    CHECKPOINT_IS_INVALID
+    CHECKPOINT_IS_INVALID,
+    LOCALIZER_ENDS_PROCESS
   }
 
   private final Simulation simulation;
@@ -51,6 +52,10 @@ public final class FailingSteps {
 
   public void failWindow(long startMs, Mode mode) {
     modesByWindow.put(startMs, mode);
+  }
+
+  void repairWindow(long startMs) {
+    modesByWindow.remove(startMs);
   }
 
   public boolean isFailing(long startMs) {
@@ -76,6 +81,11 @@ public final class FailingSteps {
                 > Checkpoint.decode(checkpoint).copyOpenAlarms(0).encode().length) {
           throw new InjectedFailure();
         }
+        if (modesByWindow.get(context.startMs()) == Mode.LOCALIZER_ENDS_PROCESS) {
+          recordOutOfMemory(machine);
+          killDuringStep(machine, killProcess);
+          throw new InjectedFailure();
+        }
         return StepFactory.super.createLocalizer(context, checkpoint, parallelism);
       }
 
@@ -96,11 +106,7 @@ public final class FailingSteps {
           recordOutOfMemory(machine);
         }
         if (mode == Mode.WORKER_ENDS_PROCESS || isKilled) {
-          // The exception below deletes the markers, which the end of a real process does not.
-          List<String> markers = machine.getDisk().list("steps");
-          simulation.schedule(
-              0, () -> markers.forEach(name -> machine.getDisk().open("steps/" + name)));
-          killProcess.run();
+          killDuringStep(machine, killProcess);
         }
         if (mode == Mode.WORKER_ENDS_PROCESS
             || isKilled
@@ -111,6 +117,13 @@ public final class FailingSteps {
         return StepFactory.super.createWorker(context, pool);
       }
     };
+  }
+
+  /** The caller's exception deletes the markers, which the end of a real process does not. */
+  private void killDuringStep(SimulatedMachine machine, Runnable killProcess) {
+    List<String> markers = machine.getDisk().list("steps");
+    simulation.schedule(0, () -> markers.forEach(name -> machine.getDisk().open("steps/" + name)));
+    killProcess.run();
   }
 
   private static void recordOutOfMemory(SimulatedMachine machine) {

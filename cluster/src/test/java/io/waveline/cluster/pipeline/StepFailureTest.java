@@ -6,8 +6,11 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.analysis.checkpoint.Checkpoint;
+import io.waveline.analysis.checkpoint.Section;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -87,6 +90,41 @@ class StepFailureTest {
     assertThat(cluster.getWindowLine(2).failure()).endsWith("baselines anew");
     assertThat(cluster.getWindowLine(4).status()).isEqualTo(WindowLine.Status.COMPLETE);
     assertThat(cluster.verifyWindow(0, 2).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void remembersSilentExportersAfterRepeatedlyRunningOutOfMemory() {
+    PipelineCluster single = new PipelineCluster(1);
+    TestSender allRacks = single.startSender();
+    allRacks.sendWindows(0, 12);
+    single.waitUntil(allRacks::isResolved);
+    allRacks.sender.close();
+    TestSender halfOfRacks = single.startSender("half", 0, RACK_COUNT / 2);
+    halfOfRacks.sendWindows(12, 14);
+    single.waitUntil(halfOfRacks::isResolved);
+    single.failingSteps.failWindow(getWindowStartMs(14), FailingSteps.Mode.LOCALIZER_ENDS_PROCESS);
+    single.getMachine(0).kill();
+    // Exhausting a heap takes long enough for the predecessor's failure to be reported.
+    single.getMachine(0).setComputeLatencyMs(400, 400);
+    single.startNode(0);
+    halfOfRacks.sendWindows(14, 18);
+    single.simulation.runFor(120_000);
+
+    single.failingSteps.repairWindow(getWindowStartMs(14));
+    single.waitUntil(halfOfRacks::isResolved);
+
+    assertThat(single.getWindowLine(14).failure()).endsWith("baselines anew");
+    assertThat(single.getWindowLine(17).status()).isEqualTo(WindowLine.Status.INCOMPLETE);
+  }
+
+  @Test
+  void lastRemedyKeepsTheAdvisories() {
+    Section section = new Section("advisories", 1);
+    Checkpoint checkpoint = new Checkpoint(0);
+    checkpoint.writeSection(section, writer -> writer.writeByte(7));
+
+    assertThat(checkpoint.copyOpenAlarms(0).readSection(section, BinaryReader::readByte))
+        .contains(7);
   }
 
   @Test

@@ -298,7 +298,7 @@ public final class AttemptLeader {
   /** Returns whether the next window has failures that are not logged. Nodes repeat the others. */
   private boolean countStepFailures(Assignment current, long nowMs) {
     long nextWindowMs = state.getNextWindowStartMs();
-    if (current.stepFailures().getRemedy(nextWindowMs) == StepFailures.Remedy.RESET_CHECKPOINT
+    if (current.stepFailures().getRemedy(nextWindowMs).isReset()
         && rebalanceAgeMs < LAST_REMEDY_PERIOD_MS) {
       return false;
     }

@@ -144,14 +144,18 @@ final class StepRunner {
   }
 
   private void acceptCheckpoint(long endMs, byte[] compressed) {
-    if (failures.getRemedy(endMs) == StepFailures.Remedy.RESET_CHECKPOINT) {
+    StepFailures.Remedy remedy = failures.getRemedy(endMs);
+    if (remedy.isReset()) {
       offload(
           endMs,
-          () ->
-              Compression.compress(
-                  Checkpoint.decode(Compression.decompress(compressed))
-                      .copyOpenAlarms(endMs)
-                      .encode()),
+          () -> {
+            Checkpoint whole = Checkpoint.decode(Compression.decompress(compressed));
+            Checkpoint reduced =
+                remedy == StepFailures.Remedy.RESET_DETECTOR
+                    ? whole.copyWithoutDetector(endMs)
+                    : whole.copyOpenAlarms(endMs);
+            return Compression.compress(reduced.encode());
+          },
           reduced -> decodeCheckpoint(endMs, reduced));
     } else {
       decodeCheckpoint(endMs, compressed);

@@ -90,7 +90,8 @@ public final class StepExecutor {
               new StepFailure(
                   attempt,
                   marker.windowStartMs(),
-                  "analyzer processes ended during the analysis for lack of memory, by a crash or after a timeout"));
+                  "analyzer processes ended during the analysis for lack of memory, by a crash or after a timeout",
+                  /* endedProcess= */ true));
         });
     for (String name : obsoleteNames) {
       disk.delete(DIRECTORY + "/" + name);
@@ -115,7 +116,9 @@ public final class StepExecutor {
     offloadCatching(
         windowStartMs == markedWindowMs ? addMarker(limitedWork) : limitedWork,
         onResult,
-        reason -> recordFailure(new StepFailure(attempt, windowStartMs, reason)));
+        reason ->
+            recordFailure(
+                new StepFailure(attempt, windowStartMs, reason, /* endedProcess= */ false)));
   }
 
   /** Runs analysis code, and passes a description of what it throws to {@code onFailure}. */

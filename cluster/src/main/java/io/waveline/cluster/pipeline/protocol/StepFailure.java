@@ -4,12 +4,17 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 
 /** A window's step threw on some node, or that node's process ended while computing it. */
-public record StepFailure(long attempt, long windowStartMs, String reason) {
+public record StepFailure(long attempt, long windowStartMs, String reason, boolean endedProcess) {
   static StepFailure readFrom(BinaryReader reader) {
-    return new StepFailure(reader.readVarLong(), reader.readLong(), reader.readString());
+    return new StepFailure(
+        reader.readVarLong(), reader.readLong(), reader.readString(), reader.readBoolean());
   }
 
   BinaryWriter writeTo(BinaryWriter writer) {
-    return writer.writeVarLong(attempt).writeLong(windowStartMs).writeString(reason);
+    return writer
+        .writeVarLong(attempt)
+        .writeLong(windowStartMs)
+        .writeString(reason)
+        .writeBoolean(endedProcess);
   }
 }

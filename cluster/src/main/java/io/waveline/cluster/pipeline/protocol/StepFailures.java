@@ -30,13 +30,22 @@ public record StepFailures(
   /** After two minutes of failures with different messages, the checkpoint is the likely cause. */
   private static final int SKIPS_BEFORE_RESET = 24;
 
+  /** A lack of memory, the usual cause, is rarely cured by discarding the exporters' state. */
+  private static final int ENDED_PROCESSES_BEFORE_LAST_REMEDY = 100;
+
   /** How the step of a window is run. The declaration order defines the codes. */
   public enum Remedy {
     NONE,
     /** No message counts, so none is acknowledged. */
     SKIP_MESSAGES,
-    /** In addition, the step keeps only the open alarms of its checkpoint. */
-    RESET_CHECKPOINT
+    /** The last remedy: in addition, the checkpoint keeps only the open alarms and advisories. */
+    RESET_CHECKPOINT,
+    /** Precedes {@link #RESET_CHECKPOINT}, and also keeps the state of the exporters. */
+    RESET_DETECTOR;
+
+    public boolean isReset() {
+      return this == RESET_CHECKPOINT || this == RESET_DETECTOR;
+    }
   }
 
   public Remedy getRemedy(long startMs) {
@@ -45,9 +54,7 @@ public record StepFailures(
 
   /** Returns the text that the window is published with. */
   public String formatReason() {
-    return remedy == Remedy.RESET_CHECKPOINT
-        ? reason + "; the analysis learns its baselines anew"
-        : reason;
+    return remedy.isReset() ? reason + "; the analysis learns its baselines anew" : reason;
   }
 
   /** Returns the value for {@code nextAttempt}, or this one if {@code failure} is not new. */
@@ -59,21 +66,42 @@ public record StepFailures(
             startMs, Remedy.NONE, 0, List.of(failure.attempt()), 0, failure.reason());
       }
       Remedy next =
-          skippedCount + 1 == SKIPS_BEFORE_RESET ? Remedy.RESET_CHECKPOINT : Remedy.SKIP_MESSAGES;
+          switch (skippedCount + 1) {
+            case SKIPS_BEFORE_RESET -> Remedy.RESET_DETECTOR;
+            case SKIPS_BEFORE_RESET + FAILURES_PER_REMEDY ->
+                failure.endedProcess() ? Remedy.SKIP_MESSAGES : Remedy.RESET_CHECKPOINT;
+            case SKIPS_BEFORE_RESET + ENDED_PROCESSES_BEFORE_LAST_REMEDY -> Remedy.RESET_CHECKPOINT;
+            default -> Remedy.SKIP_MESSAGES;
+          };
       return new StepFailures(
           startMs, next, nextAttempt, List.of(), skippedCount + 1, failure.reason());
     }
     if (failure.attempt() < remedyAttempt || attempts.contains(failure.attempt())) {
       return this;
     }
-    if (attempts.size() + 1 < FAILURES_PER_REMEDY) {
+    if (attempts.size() + 1 < getFailureLimit(failure)) {
       List<Long> allAttempts =
           Stream.concat(attempts.stream(), Stream.of(failure.attempt())).toList();
       return new StepFailures(
           startMs, remedy, remedyAttempt, allAttempts, skippedCount, failure.reason());
     }
-    Remedy next = remedy == Remedy.NONE ? Remedy.SKIP_MESSAGES : Remedy.RESET_CHECKPOINT;
+    Remedy next =
+        switch (remedy) {
+          case NONE -> Remedy.SKIP_MESSAGES;
+          case SKIP_MESSAGES, RESET_CHECKPOINT -> Remedy.RESET_DETECTOR;
+          case RESET_DETECTOR -> Remedy.RESET_CHECKPOINT;
+        };
     return new StepFailures(startMs, next, nextAttempt, List.of(), skippedCount, failure.reason());
+  }
+
+  /** If the last remedy fails too, it must not be in force when the real cause is removed. */
+  private int getFailureLimit(StepFailure failure) {
+    if (remedy == Remedy.RESET_CHECKPOINT) {
+      return 1;
+    }
+    return remedy == Remedy.RESET_DETECTOR && failure.endedProcess()
+        ? ENDED_PROCESSES_BEFORE_LAST_REMEDY
+        : FAILURES_PER_REMEDY;
   }
 
   @SuppressWarnings("EnumOrdinal")
