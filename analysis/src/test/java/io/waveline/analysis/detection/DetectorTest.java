@@ -241,6 +241,17 @@ class DetectorTest {
   }
 
   @Test
+  void endsAnAlarmWhoseIdIsGivenToAnotherCable() {
+    String newId = "host" + (Integer.parseInt(HOST_LINK.substring("host".length())) + 1);
+    warmUp().runWindows(4, slowLink(HOST_LINK)).hostLinkIdOffset = 1;
+    assertThat(fabric.runWindows(1, slowLink(HOST_LINK)).listAlarmChanges())
+        .startsWith(HOST_LINK + " raised", HOST_LINK + " DRAINED");
+    assertThat(fabric.runWindows(4, slowLink(HOST_LINK)).listAlarmChanges())
+        .hasSize(3)
+        .endsWith(newId + " raised");
+  }
+
+  @Test
   void carriesAlarmsAndBaselinesOverATopologyChange() {
     warmUp().runWindows(2, slowLink(UPLINK)).idleHostCount = 3;
     fabric.runWindows(4, slowLink(UPLINK).andThen(slowLink(HOST_LINK)));

@@ -81,6 +81,8 @@ final class TestFabric {
   /** A link that is left out of the inventory. */
   String removedLink = "";
 
+  int hostLinkIdOffset;
+
   final List<Verdict> verdicts = new ArrayList<>();
   final List<Flow> extraFlows = new ArrayList<>();
 
@@ -435,7 +437,7 @@ final class TestFabric {
       builder.addDevice(Device.ofHost("host" + host, "", getHostAddress(host)));
       builder.addLink(
           new Link(
-              "host" + host,
+              "host" + (host + hostLinkIdOffset),
               "host" + host,
               1,
               "rack" + host / HOSTS_PER_RACK,

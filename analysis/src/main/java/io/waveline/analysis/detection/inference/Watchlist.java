@@ -340,6 +340,8 @@ public final class Watchlist {
         candidates.put(link, old);
       } else if (old.alarm != null && link == Topology.NONE) {
         removedAlarms.addAlarm(previous.getLinkId(old.link), old.alarm);
+      } else if (old.alarm != null && change.hasOtherId(old.link)) {
+        removedAlarms.addExpiredAlarm(previous.getLinkId(old.link), old.alarm);
       } else if (old.alarm != null) {
         Candidate candidate = new Candidate(link);
         candidate.alarm = old.alarm;

@@ -21,6 +21,11 @@ public final class RemovedAlarms {
     entries.add(new Entry(linkId, alarm, 0));
   }
 
+  /** Adds an alarm that ends with this window, because its id now names another cable. */
+  public void addExpiredAlarm(String linkId, OpenAlarm alarm) {
+    entries.addFirst(new Entry(linkId, alarm, OpenAlarm.GRACE_WINDOWS));
+  }
+
   public List<String> listLinkIds() {
     return entries.stream().map(Entry::linkId).toList();
   }
@@ -28,9 +33,15 @@ public final class RemovedAlarms {
   /** Removes the alarms whose links are in {@code topology}, and returns them by link. */
   public Map<Integer, OpenAlarm> removeReturnedAlarms(Topology topology) {
     Map<Integer, OpenAlarm> alarms = new TreeMap<>();
-    entries.forEach(entry -> alarms.put(topology.findLink(entry.linkId), entry.alarm));
-    alarms.remove(Topology.NONE);
-    entries.removeIf(entry -> topology.findLink(entry.linkId) != Topology.NONE);
+    entries.removeIf(
+        entry -> {
+          int link = topology.findLink(entry.linkId);
+          if (link == Topology.NONE || entry.windowCount >= OpenAlarm.GRACE_WINDOWS) {
+            return false;
+          }
+          alarms.put(link, entry.alarm);
+          return true;
+        });
     return alarms;
   }
 

@@ -82,6 +82,14 @@ public record TopologyChange(Topology previous, Topology current) {
         : Topology.NONE;
   }
 
+  /** Returns whether the cable of {@code link} remains under another id. */
+  public boolean hasOtherId(int link) {
+    int target = mapDirectedLink(2 * link);
+    return target != Topology.NONE
+        && mapDirectedLink(2 * link + 1) == (target ^ 1)
+        && !current.getLinkId(target >> 1).equals(previous.getLinkId(link));
+  }
+
   /**
    * Returns whether a remaining switch or core link was edited, so that earlier traces may be
    * wrong.
