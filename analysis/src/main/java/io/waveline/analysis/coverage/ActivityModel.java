@@ -18,7 +18,7 @@ final class ActivityModel {
   private static final int PRIOR_SAMPLE_COUNT = 10;
   private static final int FULL_ACTIVITY = 255;
   static final double VOLUME_WEIGHT = 0.25;
-  private static final double LONG_TERM_WEIGHT = 0.1;
+  static final double LONG_TERM_WEIGHT = 0.1;
 
   /**
    * Hidden loss may be a lasting fall of the traffic, so one such window in this many is learned.

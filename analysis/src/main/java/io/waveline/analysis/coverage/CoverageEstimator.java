@@ -90,13 +90,20 @@ public final class CoverageEstimator {
     for (int index = 0; index < exporters.size(); index++) {
       locateSource(exporters.get(index), observations.get(index), context, transit);
     }
-    idleRacks.updateModels(
-        context.topology(), windowSecond, exporters, observations, remoteRecords);
+    Map<IpAddress, List<PeerGroup.Peer>> sourcesByAddress =
+        IdleRacks.groupSources(exporters, observations);
+    idleRacks.updateModels(context.topology(), windowSecond, sourcesByAddress, remoteRecords);
     correctForLoss(observations);
     VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
     LastSecondLoss.estimateAll(exporters, observations, forecast);
     TruncatedFlushes.estimateAll(exporters, observations, windowSecond);
-    List<TailEstimate> tails = createTails(forecast, exporters, observations, windowSecond);
+    for (int index = 0; index < exporters.size(); index++) {
+      ExporterObservation observation = observations.get(index);
+      observation.expectedVolume = forecast.predictVolume(exporters.get(index), observation);
+      observation.profile = forecast.getGroup(observation).profile;
+    }
+    idleRacks.correctForecasts(sourcesByAddress, remoteRecords.volumes);
+    List<TailEstimate> tails = createTails(exporters, observations, windowSecond);
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
 
@@ -161,18 +168,12 @@ public final class CoverageEstimator {
   }
 
   private static List<TailEstimate> createTails(
-      VolumeForecast forecast,
-      List<ActivityModel> exporters,
-      List<ExporterObservation> observations,
-      long windowSecond) {
+      List<ActivityModel> exporters, List<ExporterObservation> observations, long windowSecond) {
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
     List<TailEstimate> tails = new ArrayList<>();
     for (int index = 0; index < exporters.size(); index++) {
-      ActivityModel exporter = exporters.get(index);
-      ExporterObservation observation = observations.get(index);
-      observation.expectedVolume = forecast.predictVolume(exporter, observation);
-      observation.profile = forecast.getGroup(observation).profile;
-      tails.add(new TailEstimate(exporter, observation, windowSecond, trend));
+      tails.add(
+          new TailEstimate(exporters.get(index), observations.get(index), windowSecond, trend));
     }
     return tails;
   }

@@ -17,6 +17,9 @@ final class ExporterObservation {
   /** Records in an active second, as predicted from its history and its peers. */
   double expectedVolume;
 
+  /** The result of {@link RackSurge}, which is not learned. */
+  double surgeFactor = 1;
+
   /** The volume of its peers in each second, relative to their mean. */
   double[] profile = VolumeForecast.FLAT_PROFILE;
 
@@ -125,7 +128,7 @@ final class ExporterObservation {
 
   /** Returns the records expected in {@code second}, if the source is active in it. */
   double getExpectedVolume(int second) {
-    return expectedVolume * profile[second];
+    return surgeFactor * expectedVolume * profile[second];
   }
 
   /** Returns the records emitted in an active second. */

@@ -9,10 +9,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Begins and ends the idle periods of the racks' sources by each rack's {@link RackTraffic}. */
 final class IdleRacks {
-  private static final Section SECTION = new Section("rack_traffic", 1);
+  private static final Section SECTION = new Section("rack_traffic", 2);
 
   /** The sample may have fewer records for at most {@link #MAX_MISSED_SHARE} of the busy racks. */
   private static final int MIN_BUSY_RECORD_COUNT = 3;
@@ -23,7 +24,9 @@ final class IdleRacks {
 
   void readFrom(Checkpoint checkpoint) {
     checkpoint
-        .readSection(SECTION, reader -> reader.readList(RackTraffic::readFrom))
+        .readAnyVersion(
+            SECTION,
+            (reader, version) -> reader.readList(_ -> RackTraffic.readFrom(reader, version)))
         .ifPresent(list -> list.forEach(rack -> racks.put(rack.address, rack)));
   }
 
@@ -32,18 +35,29 @@ final class IdleRacks {
         SECTION, writer -> writer.writeList(racks.values(), RackTraffic::writeTo));
   }
 
-  void updateModels(
-      Topology topology,
-      long windowSecond,
-      List<ActivityModel> models,
-      List<ExporterObservation> observations,
-      RemoteRecords remoteRecords) {
+  static Map<IpAddress, List<Peer>> groupSources(
+      List<ActivityModel> models, List<ExporterObservation> observations) {
     Map<IpAddress, List<Peer>> exporters = LinkedHashMap.newLinkedHashMap(models.size());
     for (int index = 0; index < models.size(); index++) {
       exporters
           .computeIfAbsent(models.get(index).source.address(), _ -> new ArrayList<>(1))
           .add(new Peer(models.get(index), observations.get(index)));
     }
+    return exporters;
+  }
+
+  /** See {@link RackSurge#advanceWindow}. */
+  void correctForecasts(Map<IpAddress, List<Peer>> exporters, RemoteVolumes volumes) {
+    racks.forEach(
+        (address, rack) ->
+            rack.surge.advanceWindow(Objects.requireNonNull(exporters.get(address)), volumes));
+  }
+
+  void updateModels(
+      Topology topology,
+      long windowSecond,
+      Map<IpAddress, List<Peer>> exporters,
+      RemoteRecords remoteRecords) {
     racks.keySet().retainAll(exporters.keySet());
     boolean isRepresentative = isRepresentative(remoteRecords, exporters);
     exporters.forEach(

@@ -31,6 +31,7 @@ final class RackTraffic {
   private static final int RETURN_MARGIN = 10;
 
   final IpAddress address;
+  final RackSurge surge = new RackSurge();
 
   /** One from each of the latest windows in which the rack delivered records. */
   private final List<IpAddress> witnesses = new ArrayList<>(MAX_WITNESS_COUNT);
@@ -85,14 +86,18 @@ final class RackTraffic {
         .writeFloat(latestShare)
         .writeFloat(idleShare)
         .writeBoolean(wasBusy);
+    surge.writeTo(writer);
   }
 
-  static RackTraffic readFrom(BinaryReader reader) {
+  static RackTraffic readFrom(BinaryReader reader, int version) {
     RackTraffic rack = new RackTraffic(StreamKey.readAddress(reader));
     rack.witnesses.addAll(reader.readList(StreamKey::readAddress));
     rack.latestShare = reader.readFloat();
     rack.idleShare = reader.readFloat();
     rack.wasBusy = reader.readBoolean();
+    if (version > 1) {
+      rack.surge.readMeans(reader);
+    }
     return rack;
   }
 }

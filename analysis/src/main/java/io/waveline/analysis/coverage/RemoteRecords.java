@@ -2,11 +2,14 @@ package io.waveline.analysis.coverage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashSet;
+import java.util.Set;
 
 /** By rack switch: the sampled records of other switches that have one of its hosts at an end. */
 public final class RemoteRecords {
@@ -31,35 +34,63 @@ public final class RemoteRecords {
     }
   }
 
+  /** A flow within a rack, whose switch sees both directions of its connection. */
+  private record LocalFlow(int source, int sourcePort, int destination, int destinationPort) {}
+
   private final Int2ObjectMap<Sample> samples = new Int2ObjectOpenHashMap<>();
   private long totalCount;
 
-  /** Adds {@code records} of the switch {@code exporter}. */
-  public void addRecords(Topology topology, int exporter, RecordColumns records) {
+  final RemoteVolumes volumes = new RemoteVolumes();
+
+  /**
+   * Adds {@code records}, which are a sample of {@code recordCount} of the switch {@code exporter}.
+   */
+  public void addRecords(Topology topology, int exporter, RecordColumns records, long recordCount) {
+    // Sampled packets give the two directions of a connection different numbers of records.
+    boolean hasVolume = topology.getDevice(exporter).samplingMode() != SamplingMode.PACKET;
+    Set<LocalFlow> localFlows = new HashSet<>();
     for (int row = 0; row < records.size; row++) {
       long seed = HashCommon.murmurHash3(records.endUs[row]) + row;
-      addRecord(
-          topology,
-          exporter,
-          topology.findHost(records.sourceHigh[row], records.sourceLow[row]),
-          seed);
-      addRecord(
-          topology,
-          exporter,
-          topology.findHost(records.destinationHigh[row], records.destinationLow[row]),
-          seed);
+      long weight = hasVolume ? computeWeight(row, records.size, recordCount) : 0;
+      int source = topology.findHost(records.sourceHigh[row], records.sourceLow[row]);
+      int destination =
+          topology.findHost(records.destinationHigh[row], records.destinationLow[row]);
+      addRecord(topology, exporter, source, seed, true, weight);
+      addRecord(topology, exporter, destination, seed, false, weight);
+      if (isAttached(topology, source, exporter) && isAttached(topology, destination, exporter)) {
+        int sourcePort = records.sourcePort[row];
+        int destinationPort = records.destinationPort[row];
+        if (localFlows.contains(new LocalFlow(destination, destinationPort, source, sourcePort))) {
+          volumes.markReverseFlows();
+        }
+        localFlows.add(new LocalFlow(source, sourcePort, destination, destinationPort));
+      }
     }
   }
 
-  void addRecord(Topology topology, int exporter, int host, long seed) {
+  private static boolean isAttached(Topology topology, int host, int device) {
+    return host != Topology.NONE && topology.getAttachedSwitch(host) == device;
+  }
+
+  /** Returns integers whose sum over a sample is {@code recordCount}. */
+  static long computeWeight(long row, long sampleSize, long recordCount) {
+    return (row + 1) * recordCount / sampleSize - row * recordCount / sampleSize;
+  }
+
+  void addRecord(
+      Topology topology, int exporter, int host, long seed, boolean isInbound, long weight) {
     if (host != Topology.NONE && topology.getAttachedSwitch(host) != exporter) {
       long hash = HashCommon.murmurHash3(seed + HashCommon.murmurHash3((long) exporter));
       addSample(topology.getAttachedSwitch(host), new Sample(1, hash << Integer.SIZE | exporter));
+      if (topology.getTier(exporter) == 1 && weight > 0) {
+        volumes.addRecord(topology.getAttachedSwitch(host), isInbound, weight);
+      }
     }
   }
 
   public void addAll(RemoteRecords other) {
     other.samples.forEach(this::addSample);
+    volumes.addAll(other.volumes);
   }
 
   private void addSample(int rack, Sample sample) {
@@ -81,6 +112,7 @@ public final class RemoteRecords {
       Sample sample = getSample(rack);
       writer.writeVarLong(rack).writeVarLong(sample.count).writeLong(sample.minKey);
     }
+    volumes.writeTo(writer);
   }
 
   public static RemoteRecords readFrom(BinaryReader reader) {
@@ -88,6 +120,7 @@ public final class RemoteRecords {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       records.addSample(reader.readVarInt(), new Sample(reader.readVarInt(), reader.readLong()));
     }
+    records.volumes.readVolumes(reader);
     return records;
   }
 }

@@ -139,7 +139,8 @@ final class Deduplicator {
         getMessage(indexes[position]).appendRecords(sampledRecords);
       }
     }
-    remoteRecords.addRecords(context.topology(), domain.exporterSwitch, sampledRecords);
+    remoteRecords.addRecords(
+        context.topology(), domain.exporterSwitch, sampledRecords, domain.countRecords(isCounted));
   }
 
   boolean hasDomain(StreamKey key) {

@@ -122,6 +122,17 @@ final class DomainMessages {
         .toArray();
   }
 
+  /** Returns the number of records in the messages whose indexes {@code isCounted} accepts. */
+  long countRecords(IntPredicate isCounted) {
+    long recordCount = 0;
+    for (int position = 0; position < size; position++) {
+      if (isCounted.test(getField(position, MESSAGE_INDEX))) {
+        recordCount += getField(position, INCREMENT_AND_RECORDS) & 0xffff;
+      }
+    }
+    return recordCount;
+  }
+
   boolean isDomainOf(FlowMessage message) {
     return key.exporter().low() == message.getExporterLow()
         && key.exporter().high() == message.getExporterHigh()

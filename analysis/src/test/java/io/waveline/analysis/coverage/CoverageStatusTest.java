@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.analysis.coverage.ExportGenerator.ExportStream;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -322,7 +321,6 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector C3", message = "windows with a wrong status")
   void countsTheIncastOfALostRack() {
     ExportGenerator generator = createFabric(40, 0, 20);
     generator.streams.forEach(stream -> stream.scaleRate(120, 200, 2));
@@ -331,6 +329,19 @@ class CoverageStatusTest {
     generator.runUntil(120);
     generator.maxPeerCount = 2;
     generator.assertStatusIsRight(200);
+  }
+
+  @Test
+  void doesNotCountTheIncastOfALostRackAfterItsEnd() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    generator.streams.forEach(stream -> stream.scaleRate(100, 150, 2));
+    generator.streams.getFirst().scaleRate(100, 150, 20);
+    generator.streams.getFirst().addLoss(130, 1e9, 1);
+    generator.runUntil(100);
+    generator.maxPeerCount = 2;
+    generator.runUntil(150);
+    generator.maxPeerCount = Integer.MAX_VALUE;
+    generator.assertStatusIsRight(400);
   }
 
   @Test

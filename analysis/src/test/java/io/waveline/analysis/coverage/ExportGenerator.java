@@ -91,6 +91,9 @@ final class ExportGenerator {
   /** The sampled flows lead only to this many racks, as in an incast. */
   int maxPeerCount = Integer.MAX_VALUE;
 
+  /** Whether the sample has both directions of a connection. */
+  boolean exportsReverseFlows = true;
+
   private final SplittableRandom peerRandom = new SplittableRandom(1);
   private final Topology topology;
   private final RoutingHistory history = new RoutingHistory();
@@ -219,16 +222,25 @@ final class ExportGenerator {
                         && emittedByRack[topology.getAttachedSwitch(device)] > 0)
             .toArray();
     RemoteRecords records = new RemoteRecords();
+    if (exportsReverseFlows) {
+      records.volumes.markReverseFlows();
+    }
     for (StreamTally tally : tallies) {
       int exporter = topology.findSwitch(tally.key.exporter());
-      for (long remaining = Math.min(tally.recordCount, RemoteRecords.SAMPLE_SIZE);
-          remaining > 0; ) {
+      long sampleSize = Math.min(tally.recordCount, RemoteRecords.SAMPLE_SIZE);
+      for (long remaining = sampleSize; remaining > 0; ) {
         int host = hosts[peerRandom.nextInt(Math.min(hosts.length, maxPeerCount))];
         if (topology.getRegionIndex(topology.getAttachedSwitch(host))
                 == topology.getRegionIndex(exporter)
             || peerRandom.nextDouble() < globalShare) {
-          records.addRecord(topology, exporter, host, peerRandom.nextLong());
           remaining--;
+          records.addRecord(
+              topology,
+              exporter,
+              host,
+              peerRandom.nextLong(),
+              false,
+              RemoteRecords.computeWeight(remaining, sampleSize, tally.recordCount));
         }
       }
     }
