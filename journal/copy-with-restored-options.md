@@ -8,6 +8,9 @@ Found by an independent model testing the relay.
 
 **Fix.** Each saved interval and boot time stays marked until it is announced again or expires, and marks the messages of its session as unconfirmed.
 
-**Limits.** A single relay has nothing to compare. A running relay that lost the options datagram does not mark its copies.
+The same model then showed it with a running relay that had only lost the options datagram. That relay cannot know, unless it distrusts its options after every sequence gap, which would make
+most batches provisional. Its partner does know: for 10 minutes after a template or an option has changed it sets a flag, and a flagged copy wins. The flag is not part of the digest.
 
-**Test.** `AdmissionTest.copyWithARestoredSamplingIntervalLosesUntilItIsAnnouncedAgain`.
+**Limit.** A single relay has nothing to compare.
+
+**Tests.** `AdmissionTest.copyWithAFormerSamplingIntervalLosesUntilItIsAnnouncedAgain` and `copyOfARelayThatMissedARedefinitionLoses`.

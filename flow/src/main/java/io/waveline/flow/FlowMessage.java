@@ -15,6 +15,7 @@ import static io.waveline.flow.MessageLayout.OLDEST_VERSION;
 import static io.waveline.flow.MessageLayout.PARTIAL_DROP_COUNT;
 import static io.waveline.flow.MessageLayout.PAYLOAD_HASH_OFFSET;
 import static io.waveline.flow.MessageLayout.PROTOCOL_OFFSET;
+import static io.waveline.flow.MessageLayout.RECENT_REDEFINITION;
 import static io.waveline.flow.MessageLayout.RECORD_COUNT_OFFSET;
 import static io.waveline.flow.MessageLayout.SEQUENCE_INCREMENT_OFFSET;
 import static io.waveline.flow.MessageLayout.SEQUENCE_OFFSET;
@@ -254,7 +255,7 @@ public final class FlowMessage {
 
   /** Hashes all that a verdict depends on: not the format version or the sender's state. */
   public ContentHash hashContent() {
-    int senderStateFlags = UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT;
+    int senderStateFlags = UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT | RECENT_REDEFINITION;
     if ((getFlags() & senderStateFlags) == 0) {
       return ContentHash.of(data, offset + 1, getLength() - 1);
     }
@@ -275,9 +276,9 @@ public final class FlowMessage {
 
   /**
    * Orders copies of one message; the least is the one that counts. It has the fewest undecoded
-   * bytes, then the fewest missing options, then a confirmed template, then the most exact count of
-   * dropped samples, then the earliest export time, then the lexicographically least bytes after
-   * the format version.
+   * bytes, then the fewest missing options, then a confirmed template, then a recent redefinition,
+   * then the most exact count of dropped samples, then the earliest export time, then the
+   * lexicographically least bytes after the format version.
    */
   public int compareCopies(FlowMessage other) {
     int order = Integer.compare(getUndecodedBytes(), other.getUndecodedBytes());
@@ -286,6 +287,10 @@ public final class FlowMessage {
     }
     if (order == 0) {
       order = Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
+    }
+    if (order == 0) {
+      order =
+          Integer.compare(other.getFlags() & RECENT_REDEFINITION, getFlags() & RECENT_REDEFINITION);
     }
     if (order == 0) {
       order = Integer.compare(rankDropCount(), other.rankDropCount());

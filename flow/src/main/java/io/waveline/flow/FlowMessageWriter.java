@@ -78,6 +78,14 @@ public final class FlowMessageWriter {
     return this;
   }
 
+  /**
+   * States that a template or an option has changed recently, which another sender may have missed.
+   */
+  public FlowMessageWriter markRecentRedefinition() {
+    version4Flags |= MessageLayout.RECENT_REDEFINITION;
+    return this;
+  }
+
   /** States that the count of dropped sFlow samples may be too low. */
   public FlowMessageWriter markDropCountPartial() {
     version4Flags |= MessageLayout.PARTIAL_DROP_COUNT;

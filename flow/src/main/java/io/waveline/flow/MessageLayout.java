@@ -47,7 +47,8 @@ final class MessageLayout {
   static final int UNCONFIRMED_TEMPLATE = 8;
   static final int HAS_UPTIME = 16;
   static final int PARTIAL_DROP_COUNT = 32;
-  static final int ALL_FLAGS = 63;
+  static final int RECENT_REDEFINITION = 64;
+  static final int ALL_FLAGS = 127;
   static final long EXPORT_TIME_MASK = (1L << 48) - 1;
 
   // The fields of a row, in order. Byte i of the widths holds the width of field i in bits.

@@ -276,8 +276,9 @@ class AdmissionTest {
 
   /** Options in domain 1 apply to the whole exporter. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void copyWithARestoredSamplingIntervalLosesUntilItIsAnnouncedAgain(int optionsDomain) {
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void copyWithAFormerSamplingIntervalLosesUntilItIsAnnouncedAgain(
+      int optionsDomain, boolean isRestored) {
     IntFunction<Datagram> createOptions =
         interval ->
             createDatagram(
@@ -291,7 +292,12 @@ class AdmissionTest {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
     partner.accept(createOptions.apply(1));
-    admission.restoreTemplates(partner.saveTemplates());
+    if (isRestored) {
+      admission.restoreTemplates(partner.saveTemplates());
+      partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    } else {
+      admission.accept(createOptions.apply(1));
+    }
     partner.accept(createOptions.apply(35));
 
     partner.accept(createMessage(0, 0, TEMPLATE, DATA));
@@ -300,7 +306,23 @@ class AdmissionTest {
 
     admission.accept(createOptions.apply(35));
     admission.accept(createMessage(0, 0, TEMPLATE, DATA));
-    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isZero();
+    assertThat(sink.messages.getLast().hasUnconfirmedTemplate()).isFalse();
+    assertThat(sink.messages.getLast().hashContent())
+        .isEqualTo(partnerSink.messages.getLast().hashContent());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void copyOfARelayThatMissedARedefinitionLoses(int first, int second) {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    Datagram former = createMessage(0, 0, buildIpfixTemplate(256, first, 4, second, 4));
+    Datagram data = createMessage(50_000_000, 50, buildSet(256, encode(4, 7, 1000)));
+    List.of(former, data).forEach(admission::accept);
+    List.of(former, createMessage(0, 0, buildIpfixTemplate(256, second, 4, first, 4)), data)
+        .forEach(partner::accept);
+
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
   }
 
   @Test

@@ -19,6 +19,14 @@ record Session(
     return !templates.isEmpty();
   }
 
+  /** Returns whether the options or the template {@code templateId} have recently been replaced. */
+  boolean hasRecentRedefinition(int templateId, long nowUs) {
+    Replaced<Template> template =
+        replacedTemplates.isEmpty() ? null : replacedTemplates.get(templateId);
+    return (template != null && !template.isExpired(nowUs))
+        || (replacedOptions != null && !replacedOptions.isExpired(nowUs));
+  }
+
   /**
    * A definition that a message replaced. It still applies to reordered and duplicated messages
    * that were exported before that one. After a short time the sequence number must confirm that

@@ -105,8 +105,8 @@ public final class SessionTable {
   }
 
   /** Returns the options that the domains of the exporter of {@code datagram} share. */
-  ExporterOptions getSharedOptions(Datagram datagram) {
-    return get(computeSharedKey(datagram)).options();
+  Session getSharedSession(Datagram datagram) {
+    return get(computeSharedKey(datagram));
   }
 
   void updateSharedOptions(Datagram datagram, long domain, Long2LongOpenHashMap updates) {
@@ -121,11 +121,21 @@ public final class SessionTable {
     if (options.equals(get(key).options())) {
       markRefreshed(key);
     } else {
-      put(key, new Session(TemplateTable.EMPTY, options));
+      Session previous = get(key);
+      // Domains have no common sequence, so only the time of the replacement is used.
+      put(
+          key,
+          new Session(
+              TemplateTable.EMPTY,
+              options,
+              Map.of(),
+              options.overrides(previous.options())
+                  ? new Session.Replaced<>(previous.options(), 0, 0, datagram.captureTimeUs)
+                  : previous.replacedOptions()));
     }
   }
 
-  /** Returns false if {@link #getSharedOptions} is empty for every exporter. */
+  /** Returns false if {@link #getSharedSession} is empty for every exporter. */
   boolean hasSharedOptions() {
     return hasSharedOptions;
   }

@@ -77,6 +77,12 @@ final class SessionTransaction {
     return options != null ? options : session.options();
   }
 
+  boolean hasRecentRedefinition(int templateId) {
+    return session.hasRecentRedefinition(templateId, captureTimeUs)
+        && findReplacedTemplate(templateId) == null
+        && findApplicable(session.replacedOptions()) == null;
+  }
+
   void stageOptions(Long2LongOpenHashMap updates) {
     stagedOptions = getOptions().withUpdates(updates);
     announcedKeys.addAll(updates.keySet());

@@ -283,10 +283,15 @@ final class TemplateDecoder {
 
   private void resolveOptions(int templateId, TimingFields timing) {
     ExporterOptions options = transaction.getOptions();
-    ExporterOptions sharedOptions =
+    Session shared =
         options.domainInterval == 0 && sessions.hasSharedOptions()
-            ? sessions.getSharedOptions(datagram)
-            : ExporterOptions.EMPTY;
+            ? sessions.getSharedSession(datagram)
+            : Session.EMPTY;
+    ExporterOptions sharedOptions = shared.options();
+    if (transaction.hasRecentRedefinition(templateId)
+        || shared.hasRecentRedefinition(templateId, datagram.captureTimeUs)) {
+      writer.markRecentRedefinition();
+    }
     if (options.hasRestoredValues(isIpfix && timing.needsUptimeOrigin())
         || sharedOptions.hasRestoredValues(false)) {
       writer.markTemplateUnconfirmed();
