@@ -38,6 +38,14 @@ record AgentTime(long captureMs, long uptimeMs) {
         && Math.abs(captureMs - earlier.captureMs - elapsedMs) <= CAPTURE_TOLERANCE_MS;
   }
 
+  /**
+   * Returns whether the uptime has advanced further than the capture time since {@code earlier}.
+   */
+  boolean isAheadOf(AgentTime earlier) {
+    int elapsedMs = measureUptimeSince(earlier);
+    return elapsedMs > 0 && elapsedMs - (captureMs - earlier.captureMs) > CAPTURE_TOLERANCE_MS;
+  }
+
   /** Returns whether the agent booted after {@code earlier} was captured. */
   boolean isBootedAfter(AgentTime earlier) {
     return isKnown()

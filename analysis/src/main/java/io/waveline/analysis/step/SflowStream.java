@@ -26,6 +26,9 @@ final class SflowStream {
   /** A number this near to an epoch's head continues it, despite loss and reordering. */
   private static final int MAX_REORDER_DISTANCE = 64;
 
+  /** Every running agent sends at least its counters within this time. */
+  private static final long DISCOVERY_WINDOWS = 120_000 / Windows.LENGTH_MS;
+
   /** How a datagram relates to those of earlier windows. */
   enum Novelty {
     NEW,
@@ -129,7 +132,8 @@ final class SflowStream {
 
   /** A successor that passed the epoch's head during an outage has become part of the epoch. */
   private boolean hasActiveSuccessor(SequenceEpoch epoch) {
-    return epochs.subList(epochs.indexOf(epoch) + 1, epochs.size()).stream()
+    return epochs.stream()
+        .filter(other -> !other.equals(epoch) && other.sequences.contains(epoch.lastReusedSequence))
         .anyMatch(successor -> successor.idleWindowCount <= epoch.idleWindowCount);
   }
 
@@ -137,7 +141,7 @@ final class SflowStream {
    * Adds the new {@code datagrams} and late copies of one window, in the order of their numbers.
    */
   void addDatagrams(List<SflowDatagram> datagrams) {
-    int previousEpochCount = epochs.size();
+    List<SequenceEpoch> previousEpochs = List.copyOf(epochs);
     List<SflowDatagram> newDatagrams = new ArrayList<>(datagrams);
     for (SequenceEpoch epoch : epochs) {
       epoch.hasLateCopy |= newDatagrams.removeIf(epoch::isLateCopy);
@@ -146,11 +150,22 @@ final class SflowStream {
       long sequence = datagram.getSequence();
       SequenceEpoch target =
           findEpoch(datagram)
-              .orElseGet(() -> epochs.size() > previousEpochCount ? epochs.getLast() : addEpoch());
+              .orElseGet(
+                  () ->
+                      epochs.isEmpty() || previousEpochs.contains(epochs.getLast())
+                          ? addEpoch()
+                          : epochs.getLast());
+      if (mayBeOfOlderAgent(datagram, target)) {
+        int index = epochs.indexOf(target);
+        target = new SequenceEpoch(new SequenceRanges());
+        epochs.add(index, target);
+      }
       target.addDatagram(datagram);
-      for (SequenceEpoch earlier : epochs.subList(0, epochs.indexOf(target))) {
-        if (earlier.sequences.contains(sequence) && !earlier.precedesDatagram(datagram)) {
-          earlier.lastReusedSequence = sequence;
+      for (SequenceEpoch other : epochs) {
+        if (!other.equals(target)
+            && other.sequences.contains(sequence)
+            && !other.precedesDatagram(datagram)) {
+          other.lastReusedSequence = sequence;
         }
       }
     }
@@ -158,6 +173,16 @@ final class SflowStream {
       epochs.remove(
           Collections.max(epochs, Comparator.comparingInt(epoch -> epoch.idleWindowCount)));
     }
+  }
+
+  /**
+   * Two agents behind one address are first heard together. The one that started later will reuse
+   * the other's numbers, which only separate epochs can show.
+   */
+  private boolean mayBeOfOlderAgent(SflowDatagram datagram, SequenceEpoch epoch) {
+    return datagram.getSequence() > epoch.headSequence + 1
+        && datagram.time().isAheadOf(epoch.getLatestTime())
+        && epochs.stream().allMatch(other -> other.windowCount < DISCOVERY_WINDOWS);
   }
 
   /** Adds a counted datagram whose fingerprint is unknown. */
@@ -205,6 +230,8 @@ final class SflowStream {
         .filter(epoch -> epoch.measureDistance(sequence) <= MAX_REORDER_DISTANCE)
         .min(
             Comparator.<SequenceEpoch, Boolean>comparing(epoch -> epoch.idleWindowCount > 1)
+                // When one of two agents overtakes the other, each keeps its epoch.
+                .thenComparing(epoch -> !datagram.time().isInSameBootAfter(epoch.getLatestTime()))
                 .thenComparingLong(epoch -> epoch.measureDistance(sequence)))
         .or(
             () ->

@@ -121,6 +121,41 @@ class SflowUptimeTest {
         .containsExactly(Novelty.COPY);
   }
 
+  /** Both are first heard in one window, and a second relay delivers copies 300 ms later. */
+  @ParameterizedTest
+  @CsvSource({"30000, 100", "30700, 100", "120000, 100", "120000, 130", "6000, 100", "60000, 80"})
+  void countsTwoAgentsBehindOneAddressOnce(long leadMs, long intervalMs) {
+    for (long delayMs : new long[] {0, 300}) {
+      captureDatagrams(new Numbering(1_000_000, 86_400_000, 100), 1, 4_000, delayMs);
+      captureDatagrams(
+          new Numbering(1_000_000 - leadMs, 86_400_000, intervalMs),
+          (int) (leadMs / intervalMs) + 1,
+          4_000,
+          delayMs);
+    }
+
+    assertEachCountsOnce();
+  }
+
+  @Test
+  void countsTwoAgentsOnceWhenOneOvertakesTheOther() {
+    captureDatagrams(new Numbering(926_324, 0, 383), 193, 1_700, 0);
+    captureDatagrams(new Numbering(1_007_464, 0, 105), 1, 5_600, 0);
+
+    assertEachCountsOnce();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "two-sflow-agents", message = "misclassified datagrams")
+  void countsTwoAgentsOnceThatStartedWithinFiveSeconds() {
+    for (long delayMs : new long[] {0, 400}) {
+      captureDatagrams(new Numbering(992_533, 86_400_000, 74), 101, 1_000, delayMs);
+      captureDatagrams(new Numbering(997_356, 86_400_000, 74), 36, 1_000, delayMs);
+    }
+
+    assertEachCountsOnce();
+  }
+
   /** The copies start at number 290, and the next retained fingerprint is that of 320. */
   private void captureWithPausedPartner(int lastSequence, int lastCopiedSequence, long resumeMs) {
     Numbering numbering = new Numbering(0, 0, 20);
