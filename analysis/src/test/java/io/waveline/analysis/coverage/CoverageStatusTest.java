@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.analysis.coverage.ExportGenerator.ExportStream;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -322,7 +323,18 @@ class CoverageStatusTest {
 
   @Test
   void countsTheIncastOfALostRack() {
+    assertIncastOfALostRackCounts(true);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector C3", message = "windows with a wrong status")
+  void countsTheIncastOfALostRackIfNoSampleHasBothDirections() {
+    assertIncastOfALostRackCounts(false);
+  }
+
+  private static void assertIncastOfALostRackCounts(boolean exportsReverseFlows) {
     ExportGenerator generator = createFabric(40, 0, 20);
+    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.forEach(stream -> stream.scaleRate(120, 200, 2));
     generator.streams.getFirst().scaleRate(120, 200, 20);
     generator.streams.getFirst().addLoss(100, 1e9, 1);
