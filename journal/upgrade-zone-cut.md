@@ -1,4 +1,4 @@
-# Open: a zone cut during a rolling upgrade loses records
+# A zone cut during a rolling upgrade lost records (upgrade-zone-cut)
 
 Found by an independent model testing upgrades, on a build with a raised analysis version.
 
@@ -12,17 +12,17 @@ Only the third zone reaches all relays, and it has the earlier analysis version,
 
 ## Fix
 
-None. Two options were considered, and neither was built:
+A sender that has not reached an owner for 9 s tunnels through another node. Exclusion, which costs no forwarding, comes first at 7.5 s, and the sender would expire at 12 s.
+
+Rejected:
 
 - Another placement: no upgraded node reaches both relays.
 - Activating the version only once every zone has an upgraded node: until then all roles are in the last zone, and a cut of one of its links has the same effect.
 
-Nodes would have to forward senders' batches, which the protocol does not provide. Upgrading one node of each zone in turn avoids the state if each zone has several.
-
 ## Cost
 
-None.
+The optional frame Tunnel. Tunneled records cross two links, and the event loop of the node between them. Senders that do not use the frame are affected as before.
 
 ## Test
 
-`RollingUpgradeTest.cutBetweenTheOnlyUpgradedZonesLosesNothing` is an expected failure.
+`RollingUpgradeTest.cutBetweenTheOnlyUpgradedZonesLosesNothing`, `longCutLosesNothingWithAnyLeader` and `relaysConnectDirectlyAgainAfterTheCut`.

@@ -37,6 +37,12 @@ public sealed interface Frame {
   /** Sender to any node: requests {@link Members}. */
   record MembersRequest() implements Frame {}
 
+  /**
+   * Sender to any node: all further frames of the connection pass to and from a member's ingest
+   * port.
+   */
+  record Tunnel(String ingestAddress) implements Frame {}
+
   /** Node to sender: its history, and the HTTP addresses of all members. */
   record Members(long historyId, String clusterId, List<Endpoint> httpAddresses) implements Frame {}
 

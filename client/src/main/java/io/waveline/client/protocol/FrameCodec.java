@@ -40,6 +40,7 @@ public final class FrameCodec {
   private static final int IDENTIFY = 8;
   private static final int EXPORTERS_REQUEST = 9;
   private static final int MEMBERS_REQUEST = 10;
+  private static final int TUNNEL = 11;
   private static final int STATUS = 65;
   private static final int PLACEMENT_REPLY = 66;
   private static final int RECEIPT = 67;
@@ -83,6 +84,7 @@ public final class FrameCodec {
               reader.readLong(), reader.readLong(), reader.readBoolean(), reader.readString());
       case EXPORTERS_REQUEST -> new Frame.ExportersRequest(reader.readLong());
       case MEMBERS_REQUEST -> new Frame.MembersRequest();
+      case TUNNEL -> new Frame.Tunnel(reader.readString());
       case MEMBERS ->
           new Frame.Members(
               reader.readLong(),
@@ -139,6 +141,7 @@ public final class FrameCodec {
               .writeBoolean(identity.isReady())
               .writeString(identity.clusterId());
       case Frame.MembersRequest _ -> header.writeByte(MEMBERS_REQUEST);
+      case Frame.Tunnel tunnel -> header.writeByte(TUNNEL).writeString(tunnel.ingestAddress());
       case Frame.Members members ->
           header
               .writeByte(MEMBERS)

@@ -26,6 +26,11 @@ final class NodeSession implements Connection.Handler {
   /** Probes continue for as long as the cluster may still wait for this sender. */
   private static final int LAST_PROBE_TICKS = 48;
 
+  /** After the exclusion of an unreachable owner is due, and before this sender would expire. */
+  private static final int TUNNEL_TICKS = 36;
+
+  private static final int TUNNEL_PERIOD_TICKS = 2 * RECONNECT_TICKS;
+
   private static final Status NO_STATUS = new Status(0, Frame.NO_TIME, Frame.NO_TIME, 0);
 
   /** Receives the events of all sessions. */
@@ -38,6 +43,11 @@ final class NodeSession implements Connection.Handler {
     void onWritable(NodeSession session);
 
     void onDisconnected(NodeSession session);
+
+    /** Returns a node that answers on a direct connection, if there is one. */
+    default @Nullable NodeSession selectTunnelNode() {
+      return null;
+    }
   }
 
   private final Network network;
@@ -48,6 +58,7 @@ final class NodeSession implements Connection.Handler {
   private @Nullable Connection connection;
   private Status status = NO_STATUS;
   private String lastFailure = "no answer yet";
+  private boolean isTunneled;
   private boolean hasAnswered;
   private boolean isIdentityRejected;
 
@@ -55,6 +66,7 @@ final class NodeSession implements Connection.Handler {
   private int probeAnswerTicks;
 
   private int silentTicks;
+  private int nextTunnelTicks = TUNNEL_TICKS;
   private int ticksSinceConnecting;
 
   NodeSession(Network network, Endpoint endpoint, OwnerQueue queue, Listener listener) {
@@ -62,15 +74,21 @@ final class NodeSession implements Connection.Handler {
     this.endpoint = endpoint;
     this.queue = queue;
     this.listener = listener;
-    connect();
+    connect(endpoint);
   }
 
   void tick() {
     silentTicks++;
     ticksSinceConnecting++;
-    if (connection == null) {
+    NodeSession tunnelNode = isTunnelDue() ? listener.selectTunnelNode() : null;
+    if (tunnelNode != null) {
+      disconnect(lastFailure);
+      connect(tunnelNode.endpoint);
+    } else if (isTunneled && probe.hasAnswer()) {
+      reconnect("its direct connection works again");
+    } else if (connection == null) {
       if (silentTicks < UNREACHABLE_TICKS || silentTicks % 4 == 0) {
-        connect();
+        connect(endpoint);
       }
     } else if (Math.min(silentTicks, ticksSinceConnecting) >= RECONNECT_TICKS
         || probeAnswerTicks >= MIN_CUT_TICKS) {
@@ -83,6 +101,9 @@ final class NodeSession implements Connection.Handler {
           && silentTicks <= LAST_PROBE_TICKS) {
         probe.openConnection(network, endpoint);
       }
+    }
+    if (isTunneled && ticksSinceConnecting % RECONNECT_TICKS == 0) {
+      probe.openConnection(network, endpoint);
     }
     // Takes effect one tick later, because a node that was only paused answers on both connections.
     if (probeAnswerTicks == 0 && probe.hasAnswer()) {
@@ -138,6 +159,10 @@ final class NodeSession implements Connection.Handler {
     return hasAnswered && silentTicks < SUSPECT_TICKS;
   }
 
+  boolean isTunneled() {
+    return isTunneled;
+  }
+
   boolean isUnreachable() {
     return silentTicks >= UNREACHABLE_TICKS;
   }
@@ -152,7 +177,9 @@ final class NodeSession implements Connection.Handler {
   @Override
   public void onFrame(Connection source, byte[] data) {
     Frame frame = FrameCodec.decode(data);
-    stopProbing();
+    if (!isTunneled) {
+      stopProbing();
+    }
     if (frame instanceof Frame.Identity identity) {
       hasAnswered = listener.acceptIdentity(this, identity);
       isIdentityRejected = !hasAnswered;
@@ -165,6 +192,7 @@ final class NodeSession implements Connection.Handler {
       return;
     }
     silentTicks = 0;
+    nextTunnelTicks = TUNNEL_TICKS;
     lastFailure = "no answer";
     if (frame instanceof Status newStatus) {
       status = newStatus;
@@ -176,6 +204,7 @@ final class NodeSession implements Connection.Handler {
   public void onClosed(Connection source, String reason) {
     stopProbing();
     connection = null;
+    isTunneled = false;
     hasAnswered = false;
     isIdentityRejected = false;
     status = NO_STATUS;
@@ -188,18 +217,34 @@ final class NodeSession implements Connection.Handler {
     listener.onWritable(this);
   }
 
-  private void connect() {
-    connection = network.connect(endpoint, (int) (RECONNECT_TICKS * TICK_MS), this);
+  private boolean isTunnelDue() {
+    return silentTicks >= nextTunnelTicks
+        && !queue.isEmpty()
+        && !isIdentityRejected
+        && !probe.hasAnswer();
+  }
+
+  private void connect(Endpoint firstNode) {
+    connection = network.connect(firstNode, (int) (RECONNECT_TICKS * TICK_MS), this);
+    isTunneled = !firstNode.equals(endpoint);
+    if (isTunneled) {
+      nextTunnelTicks = silentTicks + TUNNEL_PERIOD_TICKS;
+      send(new Frame.Tunnel(endpoint.toString()));
+    }
     ticksSinceConnecting = 0;
     sendPing();
   }
 
   private void reconnect(String reason) {
+    disconnect(reason);
+    connect(endpoint);
+  }
+
+  private void disconnect(String reason) {
     if (connection != null) {
       connection.close();
       onClosed(connection, reason);
     }
-    connect();
   }
 
   private void sendPing() {

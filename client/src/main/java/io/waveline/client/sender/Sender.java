@@ -524,6 +524,11 @@ public final class Sender {
     }
 
     @Override
+    public @Nullable NodeSession selectTunnelNode() {
+      return sessions.selectSession(session -> session.isResponsive() && !session.isTunneled());
+    }
+
+    @Override
     public void onDisconnected(NodeSession session) {
       session.getQueue().requeueSent();
     }

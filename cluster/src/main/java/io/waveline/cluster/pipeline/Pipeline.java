@@ -34,6 +34,7 @@ import io.waveline.cluster.state.StateLog;
 import io.waveline.common.BinaryReader;
 import io.waveline.fabric.Topology;
 import io.waveline.runtime.Environment;
+import io.waveline.runtime.Network;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -79,7 +80,7 @@ public final class Pipeline {
 
   private @Nullable Participant participant;
 
-  private Pipeline(NodeServices services, PipelineConfig config) {
+  private Pipeline(Network network, NodeServices services, PipelineConfig config) {
     this.services = services;
     this.config = config;
     state = services.state();
@@ -88,7 +89,7 @@ public final class Pipeline {
     lookup = new CommitLookup(services, counters, Math.min(MAX_LOOKUP_BYTES, maxBytes / 8));
     owner = new ShardOwner(services, lookup, counters, maxBytes);
     analyses = new LocalAnalyses(services, owner);
-    server = new IngestServer(services, owner, lookup, counters, this::routeHeartbeat);
+    server = new IngestServer(network, services, owner, lookup, counters, this::routeHeartbeat);
     owner.setCapacityListener(server::pushStatusIfChanged);
     leader = new AttemptLeader(services);
     zoneMonitor = new ZoneMonitor(services, channel);
@@ -116,6 +117,7 @@ public final class Pipeline {
             state::getNextWindowStartMs);
     Pipeline pipeline =
         new Pipeline(
+            environment.network(),
             new NodeServices(
                 environment.loop(),
                 membership,

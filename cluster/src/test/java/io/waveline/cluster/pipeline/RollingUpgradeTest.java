@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingUpgradeTest {
   private static final int OLD_VERSION = AnalysisSettings.ANALYSIS_VERSION;
@@ -55,9 +56,33 @@ class RollingUpgradeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "upgrade-zone-cut", message = "outcomes during the cut")
   void cutBetweenTheOnlyUpgradedZonesLosesNothing() {
     assertCutLosesNothing(List.of(0, 1));
+  }
+
+  @Test
+  void relaysConnectDirectlyAgainAfterTheCut() {
+    assertCutLosesNothing(List.of(1, 0));
+    int connectionCount = cluster.getStatistics(2).senderConnectionCount();
+
+    cluster.simulation.getNetwork().heal();
+    cluster.simulation.runFor(15_000);
+
+    assertThat(cluster.getStatistics(2).senderConnectionCount()).isLessThan(connectionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void longCutLosesNothingWithAnyLeader(int leaderId) {
+    List.of(0, 1).forEach(id -> restartNode(id, NEW_VERSION));
+    while (cluster.getLeaderId() != leaderId) {
+      List<String> hosts = List.of(PipelineCluster.getHost(cluster.getLeaderId()));
+      cluster.simulation.getNetwork().isolate(hosts);
+      cluster.simulation.runFor(10_000);
+      cluster.simulation.getNetwork().heal();
+      cluster.simulation.runFor(30_000);
+    }
+    assertCutLosesNothing(List.of(), 45);
   }
 
   @Test
@@ -66,7 +91,10 @@ class RollingUpgradeTest {
   }
 
   private void assertCutLosesNothing(List<Integer> upgradedIds) {
-    int windowCount = 12;
+    assertCutLosesNothing(upgradedIds, 12);
+  }
+
+  private void assertCutLosesNothing(List<Integer> upgradedIds, int windowCount) {
     sender.sender.close();
     upgradedIds.forEach(id -> restartNode(id, NEW_VERSION));
     List<TestSender> relays =

@@ -13,6 +13,9 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Connection;
+import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.Network;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,7 @@ public final class IngestServer implements Connection.Handler {
   private static final long IDLE_TIMEOUT_MS = 120_000;
   private static final int MAX_OPEN_ROUTE_REQUESTS = 8;
 
+  private final Network network;
   private final NodeServices services;
   private final ClusterState state;
   private final ShardOwner owner;
@@ -41,17 +45,21 @@ public final class IngestServer implements Connection.Handler {
   /** The time since each connection's last frame. */
   private final Map<Connection, Long> idleTimesMs = new LinkedHashMap<>();
 
+  private final Map<Connection, TunnelHandler> tunnels = new HashMap<>();
+
   private @Nullable Attempt attempt;
   private @Nullable Frame pushedStatus;
   private int openRouteRequestCount;
 
   /** {@code onHeartbeat} gets each heartbeat with its encoding. */
   public IngestServer(
+      Network network,
       NodeServices services,
       ShardOwner owner,
       CommitLookup lookup,
       PipelineCounters counters,
       BiConsumer<Frame.Heartbeat, byte[]> onHeartbeat) {
+    this.network = network;
     this.services = services;
     this.state = services.state();
     this.owner = owner;
@@ -79,7 +87,9 @@ public final class IngestServer implements Connection.Handler {
     Frame status = createStatus();
     if (!status.equals(pushedStatus)) {
       pushedStatus = status;
-      idleTimesMs.keySet().forEach(connection -> FrameCodec.send(connection, status));
+      idleTimesMs.keySet().stream()
+          .filter(connection -> !tunnels.containsKey(connection))
+          .forEach(connection -> FrameCodec.send(connection, status));
     }
   }
 
@@ -90,7 +100,7 @@ public final class IngestServer implements Connection.Handler {
       if (entry.getValue() > IDLE_TIMEOUT_MS
           || connection.getQueuedBytes() > MAX_QUEUED_ANSWER_BYTES) {
         connection.close();
-        idleTimesMs.remove(connection);
+        onClosed(connection, "the sender is idle or reads no answers");
       }
     }
   }
@@ -98,7 +108,13 @@ public final class IngestServer implements Connection.Handler {
   @Override
   public void onFrame(Connection connection, byte[] data) {
     idleTimesMs.put(connection, 0L);
+    TunnelHandler tunnel = tunnels.get(connection);
+    if (tunnel != null) {
+      tunnel.onFrame(connection, data);
+      return;
+    }
     switch (FrameCodec.decode(data)) {
+      case Frame.Tunnel request -> openTunnel(connection, request.ingestAddress());
       case Frame.Batch batch -> handleBatch(connection, batch);
       case Frame.Routes routes -> handleRoutes(connection, routes);
       case Frame.Identify _ -> FrameCodec.send(connection, createIdentity());
@@ -126,12 +142,37 @@ public final class IngestServer implements Connection.Handler {
 
   @Override
   public void onWritable(Connection connection) {
-    connection.setReading(true);
+    TunnelHandler tunnel = tunnels.get(connection);
+    if (tunnel == null) {
+      connection.setReading(true);
+    } else {
+      tunnel.onWritable(connection);
+    }
   }
 
   @Override
   public void onClosed(Connection connection, String reason) {
     idleTimesMs.remove(connection);
+    TunnelHandler tunnel = tunnels.remove(connection);
+    if (tunnel != null) {
+      tunnel.onClosed(connection, reason);
+    }
+  }
+
+  private void openTunnel(Connection connection, String ingestAddress) {
+    Endpoint target =
+        services.membership().getMembers().stream()
+            .map(Member::ingestAddress)
+            .filter(address -> address.toString().equals(ingestAddress))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new InvalidInputException(
+                        "the target of a tunnel is no member's ingest address"));
+    tunnels.put(
+        connection,
+        new TunnelHandler(
+            network, connection, target, () -> onClosed(connection, "the tunnel has ended")));
   }
 
   private Frame createIdentity() {
