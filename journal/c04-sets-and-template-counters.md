@@ -10,6 +10,8 @@ Found by a model that tested exporter variants.
 The steps must follow the number of sets as it changes: each of two relays behind a load balancer also sees steps of 2. A stream remembers the positions that it has left by a step back
 in number or time, and a run continues the nearest one.
 
+A first version took numbers that count records for sets, where many sets had one record, and coverage fell to 0.14, as an independent model showed. A step that equals a number of records is now no evidence, and other steps count against sets.
+
 **Rejected.** Always stating the number of sets would change the bytes, and so the digests, of conforming exporters' messages.
 
 **Cost.** Version 4 of the section `streams`. With several counters, more of a real loss lies after a counter's last message: at 20% loss coverage was 2.3 points too high, and about 3.5 before.

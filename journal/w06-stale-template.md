@@ -14,9 +14,10 @@ until it is sent again, which also protects a single relay. The flag is not part
 lookup for each data set.
 
 **A change that keeps the record length** was still misdecoded by a single relay. Not decoding until the refresh would lose up to a template interval at every restart, and holding
-data until its watermark would cover only the last 4 s. But another layout rarely decodes to possible values. A restored template is now stale if most records of its first sets have an impossible
+data until its watermark would cover only the last 4 s. But another layout rarely decodes to possible values. A restored template now decodes nothing while most of its records have an impossible
 packet size, order of times, end time, protocol or source address. Some exporters always send such values, so the kinds that a definition's data has had are saved with it
 (version 3 of the file) and do not count. One data set in 61 is read twice for that. The first start after the upgrade makes no such check.
+At first one such set made the template stale, and an independent model lost a switch's records to one DHCP record. Now such a set only waits, and later possible records outweigh it.
 
 **Still open.** If only fields with interchangeable values move, such as the two addresses, nothing can tell: a flow from A to B under the new template has the bytes of a flow from B to A under the saved one.
 

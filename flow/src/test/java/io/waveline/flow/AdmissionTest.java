@@ -197,13 +197,29 @@ class AdmissionTest {
   void restoredTemplateDecodesNothingAfterTwoElementsWereExchanged(int first, int second) {
     restartAndExchangeElements(first, second);
     assertThat(sink.records).isEmpty();
-    assertThat(sink.messages).extracting("undecodedBytes").containsExactly(46);
+    assertThat(sink.messages).extracting("undecodedBytes").containsExactly(46, 46, 46, 46);
   }
 
   @Test
   void restoredTemplateDecodesUnchangedRecords() {
     restartAndExchangeElements(1, 1);
-    assertThat(sink.getOctets()).containsExactly(1000L);
+    assertThat(sink.getOctets()).containsExactly(1000L, 1000L, 1000L, 1000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 40", "50, 40"})
+  void restoredTemplateOutlastsSomeImpossibleRecords(int impossibleCount, int possibleCount) {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    for (int index = 0; index < impossibleCount + possibleCount; index++) {
+      long octets = index < impossibleCount ? 0 : 1000;
+      admission.accept(createMessage(0, 0, buildSet(256, encode(4, octets, 7))));
+    }
+    admission.finish();
+
+    assertThat(sink.records).hasSize(impossibleCount + possibleCount);
   }
 
   @Test
@@ -239,7 +255,9 @@ class AdmissionTest {
     admission.restoreTemplates(previous.saveTemplates());
 
     values.put(first, values.put(second, values.get(first)));
-    admission.accept(createMessage(0, 0, buildSet(256, values.values().toArray(byte[][]::new))));
+    for (int index = 0; index < 4; index++) {
+      admission.accept(createMessage(0, 0, buildSet(256, values.values().toArray(byte[][]::new))));
+    }
     admission.finish();
   }
 

@@ -196,6 +196,21 @@ class ExporterVariantsTest {
     assertThat(sink.messages.getLast().getSequenceIncrement()).isEqualTo(expectedIncrement);
   }
 
+  /** Each set has one record at first, so the numbers fit both rules. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotTakeNumbersOfRecordsForNumbersOfSets(boolean includesOwnRecords) {
+    sendNetflow9(1000, 0, NETFLOW9_TEMPLATE);
+    byte[] largeSet = buildSet(256, encode(4, 1000, 3, 1000, 3, 1000, 3));
+    for (int index = 0, sequence = 0; index < 200; index++) {
+      int recordCount = index % 2 == 0 ? 1 : index > 100 && index % 4 == 1 ? 4 : 2;
+      byte[] secondSet = recordCount == 1 ? NO_SETS : recordCount == 2 ? DATA : largeSet;
+      sendNetflow9(1000, sequence + (includesOwnRecords ? recordCount : 0), DATA, secondSet);
+      sequence += recordCount;
+    }
+    assertThat(sink.messages).extracting("sequenceIncrement").containsOnly(1);
+  }
+
   @Test
   void scopesIpfixTemplatesAndSequenceNumbersByCollectorPort() {
     sendToCollector(4739, buildIpfix(TEMPLATE));

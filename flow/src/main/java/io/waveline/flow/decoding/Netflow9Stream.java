@@ -83,7 +83,8 @@ final class Netflow9Stream {
    *
    * @param hasNewestTemplates whether the message defined templates or used its port's
    */
-  int recordMessage(Datagram datagram, int sequence, int setCount, boolean hasNewestTemplates) {
+  int recordMessage(
+      Datagram datagram, int sequence, int setCount, int recordCount, boolean hasNewestTemplates) {
     int port = datagram.sourcePort;
     if (isFirstMoveWithGap(port, sequence)) {
       unconfirmedUntilUs = datagram.captureTimeUs + CONFIRMATION_PERIOD_US;
@@ -92,7 +93,7 @@ final class Netflow9Stream {
     score = computeScore(port, sequence);
     hasSteppedBack |= port != lastPort && sequence - lastSequence < 0;
     repeatCount = countRepeats(sequence);
-    setNumbering.recordMessage(sequence - lastSequence, setCount);
+    setNumbering.recordMessage(sequence - lastSequence, setCount, recordCount);
     lastSequence = sequence;
     lastPort = port;
     lastIncrement = setNumbering.getIncrement(setCount);

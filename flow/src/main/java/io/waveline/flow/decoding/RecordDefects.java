@@ -43,12 +43,14 @@ final class RecordDefects {
                 || (double) record.octets > MAX_PACKET_BYTES * (double) record.packets);
     boolean lacksProtocol =
         layout.protocol().isPresent() && layout.protocol().read(set.data, offset) == 0;
+    // A DHCP client has the address 0.0.0.0.
+    boolean hasSource = record.isIpv4() && (int) record.sourceLow != 0;
     int firstOctet = (int) record.sourceLow >>> 24;
     return (hasImpossibleSize ? PACKET_SIZE : 0)
         | (record.startUs - record.endUs > FlowRecord.MILLISECONDS ? TIME_ORDER : 0)
         | (Math.abs(record.endUs - 1000 * set.exportTimeMs) > MAX_END_OFFSET_US ? END_TIME : 0)
         | (lacksProtocol ? PROTOCOL : 0)
-        | (record.isIpv4() && (firstOctet == 0 || firstOctet >= FIRST_MULTICAST_OCTET)
+        | (hasSource && (firstOctet == 0 || firstOctet >= FIRST_MULTICAST_OCTET)
             ? SOURCE_ADDRESS
             : 0);
   }

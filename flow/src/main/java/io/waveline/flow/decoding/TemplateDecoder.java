@@ -47,6 +47,7 @@ final class TemplateDecoder {
   /** Whether the session's templates may be another process's, so that its data has to wait. */
   private boolean defersInheritedTemplates;
 
+  private DecodeAttempt attempt = DecodeAttempt.FIRST;
   private int setCount;
   private long domain;
   private boolean isIpfix;
@@ -75,6 +76,7 @@ final class TemplateDecoder {
     dataSet.exportTimeMs = exportTimeMs;
     int sequence = getInt(data, body - 8);
     this.datagram = datagram;
+    this.attempt = attempt;
     domain = getUnsignedInt(data, body - 4);
     optionsRecordCount = 0;
     setCount = 0;
@@ -86,8 +88,7 @@ final class TemplateDecoder {
     sessions.prefetchSession(sessionKey);
     long payloadHash = writer.hashPayload(data, datagram.offset, datagram.length);
     Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
-    Session session =
-        stream == null ? findIpfixSession() : findNetflow9Session(stream, sequence, attempt);
+    Session session = stream == null ? findIpfixSession() : findNetflow9Session(stream, sequence);
     transaction.begin(sessionKey, session, exportTimeMs, sequence, datagram.captureTimeUs);
     if (defersInheritedTemplates) {
       transaction.hideSessionTemplates();
@@ -105,13 +106,18 @@ final class TemplateDecoder {
     if (attempt == DecodeAttempt.FIRST && transaction.hasDefinitions()) {
       commitDefinitions();
     }
+    int recordCount = writer.getRecordCount() + optionsRecordCount;
     int increment;
     if (stream == null) {
-      increment = writer.getRecordCount() + optionsRecordCount;
+      increment = recordCount;
     } else if (attempt == DecodeAttempt.FIRST) {
       increment =
           stream.recordMessage(
-              datagram, sequence, setCount, usesOwnTemplates || transaction.hasDefinitions());
+              datagram,
+              sequence,
+              setCount,
+              recordCount,
+              usesOwnTemplates || transaction.hasDefinitions());
     } else {
       increment = stream.setNumbering.getIncrement(setCount);
     }
@@ -129,7 +135,7 @@ final class TemplateDecoder {
     return sessions.get(sessionKey - datagram.collectorPort);
   }
 
-  private Session findNetflow9Session(Netflow9Stream stream, int sequence, DecodeAttempt attempt) {
+  private Session findNetflow9Session(Netflow9Stream stream, int sequence) {
     int port = datagram.sourcePort;
     Session ownSession = sessions.get(sessionKey);
     int templatePort =
@@ -205,9 +211,11 @@ final class TemplateDecoder {
     if (state == TemplateValidity.State.RESTORED && template.layout instanceof FlowLayout layout) {
       prepareDataSet(template, datagram.data, offset, limit);
       boolean isPlausible = !sessions.usualDefects.hasUnusualDefects(template, layout, dataSet);
-      sessions.validity.recordPlausibility(
-          datagram, domain, template, dataSet.recordCount, isPlausible);
-      return isPlausible;
+      int recordCount = attempt == DecodeAttempt.FIRST ? dataSet.recordCount : 0;
+      // Impossible values may be a few odd flows, so they wait for the sets that follow.
+      return sessions.validity.addPlausibility(
+              datagram, domain, template, isPlausible ? recordCount : -recordCount)
+          && (isPlausible || attempt == DecodeAttempt.LAST);
     }
     return state != TemplateValidity.State.STALE;
   }

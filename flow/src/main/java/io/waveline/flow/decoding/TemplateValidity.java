@@ -3,6 +3,8 @@ package io.waveline.flow.decoding;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.flow.BigEndian;
 import io.waveline.flow.Datagram;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -27,8 +29,11 @@ final class TemplateValidity {
   /** Shorter padding is not zero at every exporter. */
   private static final int MIN_CHECKED_PADDING_BYTES = 4;
 
-  /** Fewer records can have possible values by chance. */
-  private static final int MIN_PLAUSIBLE_RECORD_COUNT = 4;
+  /** This excess of possible over impossible records ends their inspection. */
+  private static final int DECISIVE_RECORD_COUNT = 32;
+
+  /** Up to this excess of impossible records, they are taken for the exporter's own. */
+  private static final int MAX_ODD_RECORD_COUNT = 3;
 
   /** What is known of one definition. Receiving it again makes it {@link #CONFIRMED}. */
   enum State {
@@ -45,6 +50,7 @@ final class TemplateValidity {
 
   private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
   private final Long2LongMap refreshTimesUs = new Long2LongOpenHashMap();
+  private final Long2IntMap plausibleBalances = new Long2IntOpenHashMap();
   private State defaultState = State.CONFIRMED;
   private long earliestTimeUs = Long.MAX_VALUE;
 
@@ -81,12 +87,21 @@ final class TemplateValidity {
     return state;
   }
 
-  /** Records the result of decoding {@code recordCount} records with a restored template. */
-  void recordPlausibility(
-      Datagram datagram, long domain, Template template, int recordCount, boolean isPlausible) {
-    if (!isPlausible || recordCount >= MIN_PLAUSIBLE_RECORD_COUNT) {
-      setState(computeKey(datagram, domain, template), isPlausible ? State.PLAUSIBLE : State.STALE);
+  /**
+   * Returns whether a restored template may still be in use.
+   *
+   * @param recordCount the further records that it has decoded to possible values; negative for
+   *     impossible ones
+   */
+  boolean addPlausibility(Datagram datagram, long domain, Template template, int recordCount) {
+    long key = computeKey(datagram, domain, template);
+    int balance = Math.max(-DECISIVE_RECORD_COUNT, plausibleBalances.remove(key) + recordCount);
+    if (balance >= DECISIVE_RECORD_COUNT) {
+      setState(key, State.PLAUSIBLE);
+    } else {
+      plausibleBalances.put(key, balance);
     }
+    return balance >= -MAX_ODD_RECORD_COUNT;
   }
 
   /** A restored template counts as refreshed at the first data set of this process. */
