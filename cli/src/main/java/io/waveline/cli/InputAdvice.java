@@ -70,6 +70,11 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d links have a speed_gbps that is read as Mbit/s, kbit/s or bit/s",
               "%s with %.0f",
               "State speed_gbps in Gbit/s in links.csv, such as 25 instead of 25000.");
+      case OVERSTATED_SPEEDS ->
+          new InputAdvice(
+              "%,d links have a higher speed_gbps than their port counters have ever stated",
+              "%s at %.1f Gbit/s",
+              "Correct speed_gbps in links.csv. Until then congestion is judged by the ports' speed.");
       case OVERLOADED_LINKS ->
           new InputAdvice(
               "%,d links usually carry more load than their speed allows",

@@ -274,7 +274,11 @@ public final class Detector {
       exporters.learnWindow(statistics, context);
     }
     return new ExporterEstimates(
-        new Capacities(topology, state.baselines(), exporters.findUnknownLoadSwitches(topology)),
+        new Capacities(
+            topology,
+            state.baselines(),
+            exporters.findUnknownLoadSwitches(topology),
+            state.watchlist().switches.ports.findOverstatedLinks(topology)),
         exporters.estimateSliceLatencies(
             topology, coverage.constantSequenceSwitches(), coverage.coverage()));
   }

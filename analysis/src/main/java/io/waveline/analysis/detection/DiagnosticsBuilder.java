@@ -63,7 +63,12 @@ final class DiagnosticsBuilder {
     List<LongTimeout> longTimeouts = exporters.listLongTimeouts(topology);
     InputProblem.Collector problems = new InputProblem.Collector();
     exporters.addProblems(topology, problems);
-    new Capacities(topology, state.baselines(), new BitSet()).addProblems(problems);
+    new Capacities(
+            topology,
+            state.baselines(),
+            new BitSet(),
+            state.watchlist().switches.ports.findOverstatedLinks(topology))
+        .addProblems(problems);
     Positions positions = new Positions(context.routing(), state.watchlist().ports, statistics);
     if (observation != null) {
       positions.addProblems(problems);

@@ -71,6 +71,7 @@ final class DrainLoads {
         && !unknownLoadSwitches.get(topology.getSourceDevice(2 * link))
         && !(isWithinTier(link) && unknownLoadSwitches.get(topology.getTargetDevice(2 * link)))
         && observation.capacities().isLoadTrusted(link)
+        && !observation.capacities().isSpeedOverstated(link)
         && observation.coverage().isComplete()
         && observation.coverage().isCovered(link);
   }

@@ -32,6 +32,8 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     OUTBOUND_FLOWS,
     /** The value is the stated speed. */
     SPEED_UNITS,
+    /** The value is the speed that the ports state. */
+    OVERSTATED_SPEEDS,
     /** The value is the usual load over the stated speed. */
     OVERLOADED_LINKS,
     /** The value is the mean utilization. */

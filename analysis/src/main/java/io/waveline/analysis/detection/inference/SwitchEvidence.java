@@ -42,7 +42,7 @@ public final class SwitchEvidence {
   static final double BUSY_RISE = 0.25;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 2);
+  private static final Section PORTS = new Section("port_counters", 3);
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 

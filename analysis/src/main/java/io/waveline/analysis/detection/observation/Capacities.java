@@ -5,8 +5,11 @@ import io.waveline.analysis.detection.scoring.LinkSpeeds;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.InputProblem.Kind;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -43,13 +46,29 @@ public final class Capacities {
   /** The switches whose records do not give the load from their hosts. */
   private final BitSet unknownLoadSwitches;
 
+  /** By link with an overstated speed: its ports' speed over the inventory's. */
+  private final Int2DoubleMap speedRatios = new Int2DoubleOpenHashMap();
+
   private final double hostMean;
   private final double coreMean;
 
-  public Capacities(Topology topology, LinkBaselines baselines, BitSet unknownLoadSwitches) {
+  public Capacities(
+      Topology topology,
+      LinkBaselines baselines,
+      BitSet unknownLoadSwitches,
+      Map<Integer, Float> portSpeedsGbps) {
     this.unknownLoadSwitches = unknownLoadSwitches;
     this.topology = topology;
     this.baselines = baselines;
+    speedRatios.defaultReturnValue(1);
+    portSpeedsGbps.forEach(
+        (link, speedGbps) -> {
+          double ratio = speedGbps / LinkSpeeds.getSpeedGbps(topology, link);
+          // The counters of a bundle may state the speed of one member, which its load exceeds.
+          if (getStatedUtilization(link) < MAX_FABRIC_UTILIZATION * ratio) {
+            speedRatios.put((int) link, ratio);
+          }
+        });
     hostMean = computeMean(0, 2 * topology.getHostCount());
     coreMean = computeMean(2 * topology.getHostCount(), topology.getDirectedLinkCount());
   }
@@ -59,9 +78,9 @@ public final class Capacities {
     return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
   }
 
-  /** Returns the speed of {@code link}, converted if the inventory has another unit. */
+  /** Returns the speed of {@code link}, corrected if the inventory misstates it. */
   public double getSpeedGbps(int link) {
-    return LinkSpeeds.getSpeedGbps(topology, link);
+    return LinkSpeeds.getSpeedGbps(topology, link) * speedRatios.get(link);
   }
 
   /** Returns false if the load of {@code link} can neither show nor refute congestion. */
@@ -69,6 +88,10 @@ public final class Capacities {
     return !isOverloaded(link)
         && !unknownLoadSwitches.get(topology.getSourceDevice(2 * link))
         && !unknownLoadSwitches.get(topology.getTargetDevice(2 * link));
+  }
+
+  public boolean isSpeedOverstated(int link) {
+    return speedRatios.containsKey(link);
   }
 
   public BitSet copyUnknownLoadSwitches() {
@@ -89,6 +112,9 @@ public final class Capacities {
       if (LinkSpeeds.hasOtherUnit(topology, link)) {
         problems.addSubject(
             Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
+      }
+      if (isSpeedOverstated(link)) {
+        problems.addSubject(Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), getSpeedGbps(link));
       }
       if (overloadedCount > 0 && getStatedUtilization(link) > maxUtilization) {
         problems.addSubject(
@@ -123,7 +149,9 @@ public final class Capacities {
     double utilization = getStatedUtilization(link);
     // In a misstated fabric, a full baseline is no sign of a full link either.
     double limit = scale > 1 ? scale * ORDINARY_LINK_UTILIZATION : MAX_LINK_UTILIZATION;
-    return utilization > limit ? utilization / ORDINARY_LINK_UTILIZATION : scale;
+    return utilization > limit
+        ? utilization / ORDINARY_LINK_UTILIZATION
+        : scale * speedRatios.get(link);
   }
 
   private double getMean(int link) {

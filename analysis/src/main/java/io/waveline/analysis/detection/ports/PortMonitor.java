@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -44,6 +45,7 @@ public final class PortMonitor {
 
   private final Map<Integer, TrackedPort> trackedPorts = new TreeMap<>();
 
+  private final StatedSpeeds statedSpeeds = new StatedSpeeds();
   private UsualLoads usualLoads = new UsualLoads(0);
 
   static boolean hasFullSpeed(PortReading reading, Topology topology) {
@@ -79,6 +81,12 @@ public final class PortMonitor {
       int errorCount = reading.countErrors();
       int previousErrorCount =
           errorCount == 0 ? errorCounts.remove(port) : errorCounts.put(port, errorCount);
+      if (reading.isUp()
+          && isBelowInventorySpeed(reading, topology)
+          && !isPolled(port >> 1)
+          && isActiveLink.test(port >> 1)) {
+        statedSpeeds.putSpeed(port >> 1, reading.getSpeedGbps());
+      }
       TrackedPort tracked = trackedPorts.get(port);
       boolean isAbnormal =
           errorCount - previousErrorCount > 0
@@ -160,7 +168,13 @@ public final class PortMonitor {
     moved.errorCounts.putAll(TopologyChange.mapKeys(errorCounts, change::mapDirectedLink));
     TopologyChange.mapKeys(trackedPorts, change::mapDirectedLink)
         .forEach((port, tracked) -> moved.trackedPorts.put(port, tracked.withPort(port)));
+    moved.statedSpeeds.copySpeeds(statedSpeeds, change);
     return moved;
+  }
+
+  /** See {@link StatedSpeeds#findOverstatedLinks}. */
+  public SortedMap<Integer, Float> findOverstatedLinks(Topology topology) {
+    return statedSpeeds.findOverstatedLinks(topology, this::isPolled);
   }
 
   /** A port that never had the inventory's speed shows a mistake in the inventory, not a fault. */
@@ -251,6 +265,7 @@ public final class PortMonitor {
             writer.writeVarLong(entry.getIntKey()).writeSignedVarLong(entry.getIntValue()));
     writer.writeList(trackedPorts.values(), TrackedPort::writeTo);
     usualLoads.writeTo(writer);
+    statedSpeeds.writeTo(writer);
   }
 
   public static PortMonitor readFrom(BinaryReader reader, int version) {
@@ -266,6 +281,9 @@ public final class PortMonitor {
     }
     if (version > 1) {
       monitor.usualLoads.readFrom(reader);
+    }
+    if (version > 2) {
+      monitor.statedSpeeds.readSpeeds(reader);
     }
     return monitor;
   }

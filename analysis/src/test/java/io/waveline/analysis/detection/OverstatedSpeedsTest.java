@@ -1,0 +1,78 @@
+package io.waveline.analysis.detection;
+
+import static io.waveline.analysis.detection.TestFabric.HEALTHY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.TestFabric.Flow;
+import io.waveline.analysis.verdict.InputProblem;
+import io.waveline.common.IpAddress;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.InterfaceCounters;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The inventory has 400 Gbit/s for uplinks whose ports state 40. */
+class OverstatedSpeedsTest {
+  private static final String UPLINK = TestFabric.getUplinkId(0, 1);
+
+  private final TestFabric fabric = new TestFabric();
+
+  /** If the other uplinks have the inventory's speed, the slow one is degraded. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void judgesCongestionByTheSpeedThatMostPortsState(boolean areAllSlow) {
+    fabric.speedFactor = 10;
+    runPolledWindows(12, HEALTHY, areAllSlow);
+    for (int slice = 0; slice < 5; slice++) {
+      Flow elephant =
+          Stream.generate(() -> fabric.new Flow(0, 2 * TestFabric.HOSTS_PER_RACK))
+              .filter(flow -> flow.sendsDataOver(UPLINK))
+              .findFirst()
+              .orElseThrow();
+      elephant.octets = 44_000_000_000L / fabric.samplingInterval;
+      elephant.durationMs = 10_000;
+      fabric.extraFlows.add(elephant);
+      runPolledWindows(
+          2,
+          TestFabric.slowFlows(
+              flow ->
+                  flow.source < TestFabric.HOSTS_PER_RACK
+                      && flow.sendsDataOver(UPLINK)
+                      && flow.durationMs < 5000),
+          areAllSlow);
+    }
+
+    assertThat(fabric.listAlarmChanges()).hasSize(areAllSlow ? 0 : 1);
+    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
+        .filteredOn(problem -> problem.kind() == InputProblem.Kind.OVERSTATED_SPEEDS)
+        .hasSize(areAllSlow ? 1 : 0);
+  }
+
+  private void runPolledWindows(int windowCount, Consumer<Flow> impairment, boolean areAllSlow) {
+    IpAddress agent = TestFabric.getExporterAddress(0);
+    for (int window = 0; window < windowCount; window++) {
+      int sequence = fabric.verdicts.size();
+      FlowMessageWriter writer =
+          new FlowMessageWriter()
+              .start(
+                  ExportProtocol.SFLOW5,
+                  agent.high(),
+                  agent.low(),
+                  0,
+                  0,
+                  sequence,
+                  fabric.getWindowStartMs());
+      for (int spine = 0; spine < TestFabric.SPINE_COUNT; spine++) {
+        long speedBps = areAllSlow || spine == 1 ? 40_000_000_000L : 400_000_000_000L;
+        writer.addCounters(
+            new InterfaceCounters(
+                101 + spine, sequence, speedBps, InterfaceCounters.UP, 0, 0, 0, 0, 0, 0, 0, 0));
+      }
+      fabric.extraMessages.add(writer.finish().toByteArray());
+      fabric.runWindows(1, impairment);
+    }
+  }
+}
