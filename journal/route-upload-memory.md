@@ -23,6 +23,9 @@ A running sum of all batches would refuse a feed's restarts, so it only decides 
 With a heap of 256 MiB, seven kinds of input (prefixes, devices, next hops and flaps, in large and small batches) were sent until refused, which took
 1.5 to 2.1 million ordinary routes. Each node then accepted a repeat and 2,100 small batches, and restarted.
 
+An independent model testing that limit filled it with one region's pending updates, and the feed that they waited for was then refused for good. A region that is ahead
+now has to repeat its batch from half of the limit on, and repeats that leave nothing pending are always accepted.
+
 ## Cost
 
 32,000,000 lines in one batch need a heap of 8 GiB. A refusal ends the feed, and windows wait until the heap is raised. Each node checks its own heap and

@@ -8,6 +8,7 @@ import io.waveline.fabric.routes.FeedScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -264,9 +265,22 @@ public final class RouteAdmission {
       routing.reserveCapacity(
           new RouteCapacity.Check(
               request.batch(),
+              staysPending(request, command),
               () -> proposeCommand(command, request, onResult),
               request.callback()));
     }
+  }
+
+  /** The updates of the slowest region do not count, since all other regions wait for it. */
+  private boolean staysPending(Request request, Command.AppendRoutes command) {
+    long watermarkMs = state.getRoutingWatermarkMs();
+    Map<String, Long> regionWatermarksMs = state.getRegionWatermarksMs();
+    boolean isAhead =
+        !command.regions().isEmpty()
+            && command.regions().stream()
+                .allMatch(
+                    region -> regionWatermarksMs.getOrDefault(region, watermarkMs) > watermarkMs);
+    return isAhead && request.batch().findLatestTimeMs() > watermarkMs;
   }
 
   private void proposeCommand(Command command, Request request, Consumer<CommandResult> callback) {

@@ -21,12 +21,21 @@ final class RouteCapacity {
   /** A batch is small below the limit divided by this. Only those may use the last quarter. */
   private static final int SMALL_BATCH_DIVISOR = 32;
 
-  /** A batch, and the callbacks of which exactly one runs. */
+  /**
+   * A batch, and the callbacks of which exactly one runs.
+   *
+   * @param staysPending whether its updates wait for the feed of another region
+   */
   record Check(
-      RouteBatch batch, Runnable onAdmitted, Consumer<RouteAdmission.Outcome> onRejected) {}
+      RouteBatch batch,
+      boolean staysPending,
+      Runnable onAdmitted,
+      Consumer<RouteAdmission.Outcome> onRejected) {}
 
-  /** The estimated heap of the history, and what a batch would add. */
-  record Sizes(long historyBytes, long growthBytes) {}
+  /**
+   * The estimated heap of the history, of its pending updates alone, and what a batch would add.
+   */
+  record Sizes(long historyBytes, long pendingBytes, long growthBytes) {}
 
   private final EventLoop loop;
   private final long limitBytes;
@@ -49,8 +58,9 @@ final class RouteCapacity {
    */
   void addCheck(Check check, boolean isCurrent) {
     long batchBytes = check.batch().getColumns().estimateHeapBytes();
+    long boundBytes = maxHistoryBytes + (check.staysPending() ? limitBytes / 2 : 0);
     if (batchBytes == 0
-        || ((isCurrent || isSmall(batchBytes)) && hasRoom(maxHistoryBytes, batchBytes))) {
+        || ((isCurrent || isSmall(batchBytes)) && hasRoom(boundBytes, batchBytes))) {
       admitBatch(check, batchBytes);
       return;
     }
@@ -60,9 +70,7 @@ final class RouteCapacity {
             MEASUREMENT_TIMEOUT_MS,
             () -> {
               checks.remove(check);
-              check
-                  .onRejected()
-                  .accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, "", List.of()));
+              requestRepeat(check);
             }));
   }
 
@@ -78,11 +86,24 @@ final class RouteCapacity {
   }
 
   static Sizes measureSizes(RoutingHistory history, Check check) {
-    return new Sizes(history.estimateHeapBytes(), history.estimateGrowthBytes(check.batch()));
+    return new Sizes(
+        history.estimateHeapBytes(),
+        history.estimatePendingBytes(),
+        history.estimateGrowthBytes(check.batch()));
   }
 
   void finishCheck(Check check, Sizes sizes) {
-    if (hasRoom(sizes.historyBytes(), sizes.growthBytes())) {
+    if (check.staysPending()
+        && !isSmall(sizes.pendingBytes())
+        && sizes.historyBytes() > limitBytes / 2) {
+      // The rest is kept for the feed that the pending updates wait for.
+      requestRepeat(check);
+      return;
+    }
+    if ((sizes.growthBytes() == 0
+            && !check.staysPending()
+            && check.batch().findLatestTimeMs() <= check.batch().getWatermarkMs())
+        || hasRoom(sizes.historyBytes(), sizes.growthBytes())) {
       admitBatch(check, sizes.growthBytes());
       return;
     }
@@ -104,6 +125,10 @@ final class RouteCapacity {
   void recordCurrentHistory(long maxBytes) {
     maxHistoryBytes = maxBytes;
     unappliedBytes = 0;
+  }
+
+  private static void requestRepeat(Check check) {
+    check.onRejected().accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, "", List.of()));
   }
 
   private void admitBatch(Check check, long growthBytes) {

@@ -21,6 +21,23 @@ class RouteCapacityTest {
       new RouteCapacity(simulation.getMachine("node").start().loop(), 4 << 20);
   private final RoutingHistory history = new RoutingHistory();
   private final List<CommandResult> results = new ArrayList<>();
+  private boolean isRegionAhead;
+
+  @Test
+  void postponesARegionThatIsAheadAndAcceptsTheOneItWaitsFor() {
+    commitBatch(createBatch("a", 500, 0));
+    isRegionAhead = true;
+    for (int timeMs = 2; timeMs < 100; timeMs++) {
+      commitBatch(createBatch("a", 500, timeMs));
+    }
+    assertThat(results).endsWith(CommandResult.UNKNOWN).doesNotContain(CommandResult.REFUSED);
+
+    isRegionAhead = false;
+    commitBatch(createBatch("b", 2_000, 100));
+    commitBatch(createBatch("a", 500, 100));
+
+    assertThat(results).endsWith(CommandResult.ACCEPTED, CommandResult.ACCEPTED);
+  }
 
   @Test
   void refusesNewTablesButAcceptsRepeatsAndChanges() {
@@ -81,6 +98,7 @@ class RouteCapacityTest {
     capacity.addCheck(
         new RouteCapacity.Check(
             batch,
+            isRegionAhead,
             () -> results.add(CommandResult.ACCEPTED),
             outcome -> results.add(outcome.result())),
         /* isCurrent= */ true);
@@ -89,7 +107,8 @@ class RouteCapacityTest {
 
   private void applyBatch(RouteBatch batch) {
     capacity.recordResult(batch);
-    history.apply(batch);
+    history.addUpdates(batch);
+    history.advanceWatermark(isRegionAhead ? 0 : batch.getWatermarkMs());
     capacity.recordCurrentHistory(history.getMaxHeapBytes());
     runDueChecks();
   }

@@ -271,6 +271,11 @@ public final class RoutingHistory {
     return maxHeapBytes;
   }
 
+  /** Returns the part of {@link #estimateHeapBytes} for the updates after the watermark. */
+  public long estimatePendingBytes() {
+    return pendingUpdates.estimateHeapBytes();
+  }
+
   /**
    * Returns by how much {@code batch} would raise {@link #estimateHeapBytes}. Repeats add nothing.
    */
