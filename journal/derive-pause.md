@@ -5,8 +5,9 @@
 **Cause.** `routes derive --live` took the pause for a second without input, and wrote a watermark before `tail` had resumed. One late event could advance the watermark to the present
 in the same way.
 
-**Fix.** Half a second between two polls starts the idle second again. A late event advances the watermark by 3 s at most.
+**Fix.** Half a second between two polls is a pause. It does not count as idle time, and 250 ms without input must follow it. Starting the whole second again
+left a process that was paused for 0.6 s of every 1.5 s without any watermark. A late event advances the watermark by 3 s at most.
 
-**Cost.** The first watermark after a pause comes one second later.
+**Cost.** The first watermark after a pause comes up to one second later.
 
 **Test.** `DerivedFeedResumeTest.readsWaitingEventsBeforeTheFirstWatermarkAfterAPause`.

@@ -8,23 +8,29 @@ import java.util.concurrent.TimeUnit;
  */
 final class IdleTimer {
   private final long intervalNanos;
-  private long startNanos = System.nanoTime();
-  private long previousPollNanos = startNanos;
+  private long remainingNanos;
+  private long previousPollNanos = System.nanoTime();
   private boolean wasInterrupted;
 
   IdleTimer(long intervalMs) {
     intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMs);
+    remainingNanos = intervalNanos;
   }
 
-  /** Returns whether the interval has ended. Half of it between two calls starts it again. */
+  /**
+   * Returns whether the interval has ended. Half of it between two calls is a pause, after which at
+   * least a quarter remains.
+   */
   boolean pollInterval() {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - previousPollNanos > intervalNanos / 2) {
-      startNanos = nowNanos;
+    long elapsedNanos = System.nanoTime() - previousPollNanos;
+    previousPollNanos += elapsedNanos;
+    if (elapsedNanos > intervalNanos / 2) {
+      remainingNanos = Math.max(remainingNanos, intervalNanos / 4);
       wasInterrupted = true;
+    } else {
+      remainingNanos -= elapsedNanos;
     }
-    previousPollNanos = nowNanos;
-    return nowNanos - startNanos >= intervalNanos;
+    return remainingNanos <= 0;
   }
 
   /** While this is true, the caller must not delay its calls, or the interval never ends. */
