@@ -19,6 +19,8 @@ The twelfth was a bulk copy whose queue delay was not known.
 
 - Limiting the load to 100% only after smoothing removed the same three alarms as `PartialLoad`. But noise on busy links then looked like congestion, and 2 of 209 faults lost their alarm in replay.
 - One limit of 1 ms for the delay of a partial load also lost 2. The limit now grows with the load.
+- `NewTraffic` for any main port hid a blackhole in the scenario `persistent-connections`, whose stalled flows reconnect. It now applies only to unknown ports.
+- Among identical flows a factor only refines the shape of a ceiling, and hid the loss in `uniform-bulk`. It now needs flows that are far slower than the harm predicts.
 
 ## Open
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** New workloads, their load and tenants' limits, each beside the fault that it resembles. */
 class HostWorkloadTest {
-  private static final int NEW_PORT = 9000;
+  private static final int NEW_PORT = 0;
 
   private final TestLink link = new TestLink(1);
 
@@ -37,6 +37,14 @@ class HostWorkloadTest {
   void findsShortTimeoutsDuringASurgeOnTheOnlyPort() {
     startWorkload().impairFlows(flow -> flow.port = NEW_PORT);
     link.impairFlows(HostWorkloadTest::addShortTimeouts);
+
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @Test
+  void findsShortTimeoutsDuringASurgeOfAKnownService() {
+    startWorkload().impairFlows(flow -> flow.port == NEW_PORT, flow -> flow.port = 9000);
+    link.impairFlows(flow -> flow.port == 9000, HostWorkloadTest::addShortTimeouts);
 
     assertThat(link.attributeCause().isLinkFault()).isTrue();
   }

@@ -9,7 +9,12 @@ import java.util.Optional;
  * link.
  */
 public final class NewTraffic implements Cause {
-  /** The main port is not new if the others have less than this share of the usual flow count. */
+  /**
+   * The flows of a known service have peers on other hosts, and a fault can make them reconnect.
+   */
+  private static final int UNKNOWN_PORT = 0;
+
+  /** Those flows are not new if the others have less than this share of the usual flow count. */
   private static final double MIN_USUAL_SHARE = 1.0 / 3;
 
   @Override
@@ -28,11 +33,11 @@ public final class NewTraffic implements Cause {
         || suspect.load().directions().stream().noneMatch(Suspect.Direction::hasArrivalSurge)
         || !fault.isEvident()
         || fault.blocksFlows()
+        || fault.flows().findMainPort() != UNKNOWN_PORT
         || PathHarms.hasDistinctTimeouts(fault.fit().harm())) {
       return Optional.empty();
     }
-    int port = fault.flows().findMainPort();
-    FlowSelection others = fault.flows().filterFlows(flow -> flow.servicePort() != port);
+    FlowSelection others = fault.flows().filterFlows(flow -> flow.servicePort() != UNKNOWN_PORT);
     double arrivalRatio =
         suspect.load().directions().stream()
             .mapToDouble(Suspect.Direction::arrivalRatio)
@@ -47,7 +52,7 @@ public final class NewTraffic implements Cause {
             Category.SERVICE,
             isRuledOut(evidence)
                 ? "the host's usual flows are slow too"
-                : "the host has far more flows than usual, and only those of the main port are slow",
-            port));
+                : "the host has far more flows than usual, and only those of unknown services are slow",
+            UNKNOWN_PORT));
   }
 }

@@ -4,9 +4,11 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.FACTOR;
 
 import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.Optional;
 
 /**
@@ -20,6 +22,14 @@ final class ScaledDurations {
 
   /** The factor alone has this share of the harm's evidence, unless the link is faulty as well. */
   private static final double MIN_EXPLAINED_SHARE = 0.7;
+
+  /** With fewer flows that are slower than the harm predicts, a factor only refines its shape. */
+  private static final double MIN_TAIL_SHARE = 0.01;
+
+  /** A flow is slower than predicted beyond this many of the harm's delays and transfer times. */
+  private static final double MAX_ROUND_COUNT = 20;
+
+  private static final double MAX_TRANSFER_FACTOR = 5;
 
   private static final Mechanism SCALED_PATH =
       PathHarms.UNIFORM
@@ -41,7 +51,8 @@ final class ScaledDurations {
    * harm. A factor beside any ceiling, as in a live migration, also makes remote flows the slowest.
    */
   static Optional<Fit> fitFactor(LinkFault fault) {
-    if (!fault.isEvident() || fault.blocksFlows()) {
+    boolean followsDistance = SquareRootLaw.containsHarm(fault.fit().harm());
+    if (!fault.isEvident() || fault.blocksFlows() || !(followsDistance || hasSlowTail(fault))) {
       return Optional.empty();
     }
     Fit refined = fault.flows().refineFit(SCALED_PATH, fault.fit(), Parameter.TIMEOUT_RATE, FACTOR);
@@ -49,9 +60,21 @@ final class ScaledDurations {
       return Optional.empty();
     }
     return Optional.of(refined.addLogPrior(fault.fit().logPrior() - refined.logPrior()))
-        .filter(
-            scaled ->
-                SquareRootLaw.containsHarm(fault.fit().harm()) || explainsFault(scaled, fault));
+        .filter(scaled -> followsDistance || explainsFault(scaled, fault));
+  }
+
+  private static boolean hasSlowTail(LinkFault fault) {
+    Harm harm = fault.fit().harm();
+    double maxDelayMs = MAX_ROUND_COUNT * harm.getValue(Parameter.DELAY_MS);
+    double maxMsPerOctet = 1e-6 * MAX_TRANSFER_FACTOR * harm.getCeilingMsPerMegabyte();
+    FlowSelection tail =
+        fault
+            .flows()
+            .filterFlows(
+                flow ->
+                    flow.hasTrait(LinkFlow.OUTLIER)
+                        && flow.durationMs() > maxDelayMs + maxMsPerOctet * flow.dataOctets());
+    return tail.sumWeights() >= MIN_TAIL_SHARE * fault.flows().sumWeights();
   }
 
   private static boolean explainsFault(Fit scaled, LinkFault fault) {
