@@ -1,14 +1,19 @@
 package io.waveline.analysis.detection.inference;
 
+import io.waveline.analysis.detection.attribution.causes.Cause;
+import io.waveline.analysis.detection.attribution.sample.HostActivity;
 import io.waveline.analysis.detection.attribution.sample.Interruption;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
+import io.waveline.analysis.detection.attribution.sample.Stalls;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
+import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The latest interruptions of a host, which can be too far apart to be in one sample. */
 public final class OutageHistory {
@@ -23,6 +28,9 @@ public final class OutageHistory {
 
   /** The records of an interruption arrive for about this long after its end. */
   private static final long EXPORT_DELAY_MS = 30_000;
+
+  /** With a higher share of stalled flows between two interruptions, the host did not recover. */
+  private static final double MAX_STALLED_SHARE = 0.2;
 
   /** The start of the first interruption of a series, and the end of the latest. */
   private long fromMs;
@@ -42,11 +50,12 @@ public final class OutageHistory {
     long minStartMs = hasRecovered ? toMs + MIN_INTERVAL_MS : toMs - MIN_DURATION_MS;
     Interruption.findLongest(flows.stream().filter(flow -> flow.startMs() >= minStartMs).toList())
         .filter(outage -> outage.toMs() - outage.fromMs() >= MIN_DURATION_MS)
-        .ifPresent(this::addOutage);
+        .ifPresent(outage -> addOutage(outage, flows));
   }
 
-  private void addOutage(Interruption outage) {
-    if (outage.fromMs() - toMs > MAX_INTERVAL_MS) {
+  private void addOutage(Interruption outage, List<LinkFlow> flows) {
+    if (outage.fromMs() - toMs > MAX_INTERVAL_MS
+        || (hasRecovered && hasSteadyStalls(flows, outage.fromMs()))) {
       fromMs = outage.fromMs();
       outageCount = 1;
     } else if (hasRecovered) {
@@ -54,6 +63,22 @@ public final class OutageHistory {
     }
     toMs = Math.max(toMs, outage.toMs());
     hasRecovered = false;
+  }
+
+  /** A closed port or a scan stalls flows all the time, and by chance several in a row. */
+  private boolean hasSteadyStalls(List<LinkFlow> flows, long nextOutageMs) {
+    List<LinkFlow> between =
+        flows.stream()
+            .filter(
+                flow ->
+                    flow.startMs() > toMs + MIN_INTERVAL_MS / 2
+                        && flow.startMs() < nextOutageMs - MIN_DURATION_MS)
+            .filter(flow -> !Stalls.isContinued(flow))
+            .toList();
+    return (double) between.stream().filter(Stalls::isStalled).count()
+        > 1
+            + MAX_STALLED_SHARE
+                * between.stream().mapToDouble(LinkFlow::getSampleWeight).reduce(0, Double::sum);
   }
 
   /** Returns whether the host has stopped repeatedly, and the next time may still come. */
@@ -66,18 +91,34 @@ public final class OutageHistory {
     return nowMs - toMs <= MAX_INTERVAL_MS + EXPORT_DELAY_MS;
   }
 
-  /** Returns the advisory's conclusion if a repeated interruption has just been exported. */
-  Optional<Conclusion> createConclusion(long nowMs) {
-    return outageCount > 1 && nowMs - toMs <= EXPORT_DELAY_MS
-        ? Optional.of(
-            new Conclusion(
-                Conclusion.Kind.HOST_OR_LINK,
-                Symptom.FLAPPING,
-                fromMs,
-                Topology.NONE,
-                "could be a host that pauses: its flows have stopped %d times in %d s"
-                    .formatted(outageCount, (toMs - fromMs) / 1000)))
-        : Optional.empty();
+  /**
+   * Returns the conclusion if a repeated interruption has just been exported: a link fault if
+   * {@code flows} show that the host kept running, and otherwise that of an advisory.
+   */
+  Optional<Conclusion> createConclusion(long nowMs, Supplier<List<LinkFlow>> flows) {
+    if (outageCount < 2 || nowMs - toMs > EXPORT_DELAY_MS) {
+      return Optional.empty();
+    }
+    boolean isLinkFault = showsRunningHost(flows.get());
+    String outages =
+        "flows have stopped %d times in %d s".formatted(outageCount, (toMs - fromMs) / 1000);
+    return Optional.of(
+        new Conclusion(
+            isLinkFault ? Conclusion.Kind.LINK_FAULT : Conclusion.Kind.HOST_OR_LINK,
+            Symptom.FLAPPING,
+            fromMs,
+            Topology.NONE,
+            isLinkFault
+                ? outages + ", and the host retransmits those that it began meanwhile"
+                : "could be a host that pauses: its " + outages));
+  }
+
+  /** The sample can lack the retransmissions after the first interruption, so it is left out. */
+  private boolean showsRunningHost(List<LinkFlow> flows) {
+    HostActivity activity =
+        new HostActivity(
+            flows.stream().filter(flow -> flow.startMs() > toMs - MIN_INTERVAL_MS).toList());
+    return activity.computeLateRetryEvidence() >= FastLog.log(Cause.MIN_ODDS);
   }
 
   void writeTo(BinaryWriter writer) {

@@ -88,9 +88,13 @@ public final class OpenAlarm {
           lostReviewCount >= MIN_LOST_REVIEW_COUNT
               && !evidence.candidate.hasSwitchEvidence
               && !isUnobserved;
-      return isExplained
-          ? AlarmReason.RELOCALIZED
-          : recovery.advanceWindow(evidence, isUnobserved, observation);
+      AlarmReason reason =
+          isExplained
+              ? AlarmReason.RELOCALIZED
+              : recovery.advanceWindow(evidence, isUnobserved, observation);
+      return evidence.candidate.outages.isRecurring(observation.context().getEndMs())
+          ? null
+          : reason;
     }
     RoutingView routing = observation.context().routing();
     int link = evidence.candidate.link;

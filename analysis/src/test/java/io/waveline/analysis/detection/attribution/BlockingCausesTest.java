@@ -115,6 +115,16 @@ class BlockingCausesTest {
         .isTrue();
   }
 
+  /** These are the records of the previous test. */
+  @Test
+  @ExpectedFailure(bug = "flapping-server", message = "link fault for a flapping server")
+  void findsFlappingOfAHostThatOpensNoConnections() {
+    silenceHostRepeatedly();
+    link.impairFlows(flow -> !flow.isServed, flow -> flow.isExported = false);
+
+    assertThat(link.attributeCause().isLinkFault()).as("link fault for a flapping server").isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void findsFlappingWhoseOutagesHaveRecordsOfTheHost(boolean isAlsoClient) {
