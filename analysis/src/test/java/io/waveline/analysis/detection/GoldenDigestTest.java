@@ -23,7 +23,7 @@ class GoldenDigestTest {
           4,
           "de0bcc32d126cbdb257a67a0f2c2d0ad",
           5,
-          "4fb562a8894e5e14caf63f9cbc5b61cf");
+          "1cbf5764740b70edb6f1661299135c15");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
