@@ -105,6 +105,47 @@ class CoreLinkCausesTest {
     assertThat(link.attributeCause().isLinkFault()).isEqualTo(hurtsAllPorts);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.65, 1.5, false", "0.65, 1, true", "0.1, 1.5, true"})
+  void findsNoFaultIfReroutedFlowsFillALinkWhoseExportedLoadIsUnchanged(
+      double utilization, double arrivalRatio, boolean isFault) {
+    link.usualUtilization = utilization;
+    link.downwardUtilization = utilization;
+    link.downwardArrivalRatio = arrivalRatio;
+    link.impairFlows(flow -> !flow.isUpward, flow -> addQueue(flow, 100));
+
+    assertThat(link.attributeCause().isLinkFault()).isEqualTo(isFault);
+  }
+
+  @Test
+  void knowsARepeatedDelayBesideManyPartlyFilledQueues() {
+    LinkFault full = fitQueue(4);
+    LinkFault partial = fitQueue(0.5);
+    for (int index = 0; index < 43; index++) {
+      link.queueDepths.addLink(index, index < 3 ? full : partial, link.speedGbps, true);
+    }
+    link.impairFlows(flow -> !flow.isUpward, flow -> addQueue(flow, 1000));
+
+    assertLeadingCause(CollidingFlows.class);
+  }
+
+  @Test
+  void findsADelayNextToAKnownOneOnlyFromEnoughFlows() {
+    learnQueueDelay().impairFlows(flow -> !flow.isUpward, flow -> flow.addLatency(3));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+
+    link.impairFlows(flow -> flow.isExported = flow.startMs > TestLink.NOW_MS - 15_000);
+    assertLeadingCause(CollidingFlows.class);
+  }
+
+  private static LinkFault fitQueue(double delayMs) {
+    return createCoreLink()
+        .impairFlows(flow -> flow.limitRate(100))
+        .impairFlows(flow -> flow.addLatency(delayMs))
+        .attributeCause()
+        .fault();
+  }
+
   private void assertLeadingCause(Class<?> expected) {
     Attribution attribution = link.attributeCause();
     assertThat(attribution.isLinkFault()).isFalse();

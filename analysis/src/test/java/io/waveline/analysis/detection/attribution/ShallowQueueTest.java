@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,28 @@ class ShallowQueueTest {
         .impairFlows(
             flow -> flow.isUpward,
             flow -> flow.addLatency(0.07 * Math.pow(100, flow.drawFraction())));
+    assertThat(link.attributeCause().isLinkFault()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.0001, false", "0.002, true"})
+  void findsLossInRemoteFlowsOnlyAboveThatOfAQueue(double lossRate, boolean isFault) {
+    learnHostQueue(0.5)
+        .impairFlows(flow -> flow.isUpward, flow -> flow.limitRate(800))
+        .impairFlows(
+            flow -> flow.peer < 10, flow -> flow.crossRegions(flow.isUpward ? lossRate : 0));
+
+    Attribution attribution = link.attributeCause();
+    assertThat(attribution.fault().getSymptom()).isEqualTo(Symptom.LOSS);
+    assertThat(attribution.isLinkFault()).isEqualTo(isFault);
+  }
+
+  @Test
+  void findsHeavyLossBesideAKnownDelay() {
+    learnHostQueue(3)
+        .impairFlows(flow -> flow.isUpward, flow -> flow.losePackets(0.03))
+        .impairFlows(flow -> flow.isUpward, flow -> flow.addLatency(0.3));
+
     assertThat(link.attributeCause().isLinkFault()).isTrue();
   }
 

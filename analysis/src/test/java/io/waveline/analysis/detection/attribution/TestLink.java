@@ -8,6 +8,8 @@ import io.waveline.analysis.detection.attribution.model.FlowModel;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.attribution.sample.LoadTimeline;
+import io.waveline.analysis.detection.scoring.GroupKey;
+import io.waveline.analysis.detection.scoring.HostProfile;
 import io.waveline.analysis.detection.scoring.LogThroughput;
 import io.waveline.analysis.detection.scoring.ThroughputDistribution;
 import java.util.Comparator;
@@ -28,6 +30,9 @@ final class TestLink {
   private static final int FLOW_COUNT = 600;
   private static final double HEALTHY_SIGMA = 0.4;
   private static final double SEGMENT_OCTETS = 1448;
+  private static final double REMOTE_ROUND_TRIP_MS = 20;
+  private static final long REMOTE_GROUP =
+      (long) HostProfile.computePathClass(3, 0, 0) << GroupKey.PATH_CLASS_SHIFT;
 
   boolean isHostLink = true;
   long onsetMs = ONSET_MS;
@@ -73,6 +78,7 @@ final class TestLink {
     final boolean isServed = random.nextBoolean();
     final boolean isNew = random.nextBoolean();
     double durationMs = getMedianMs(sizeClass) * Math.exp(HEALTHY_SIGMA * random.nextGaussian());
+    boolean isRemote;
     boolean isUnanswered;
     boolean isAnsweredLate;
     boolean isExported = true;
@@ -103,6 +109,16 @@ final class TestLink {
       durationMs += drawFraction() < lossRate * Math.min(packets + 1, 6) ? 200 : 0;
     }
 
+    /** Makes this a flow between regions, whose window {@code lossRate} limits. */
+    void crossRegions(double lossRate) {
+      isRemote = true;
+      durationMs =
+          Math.max(
+                  getMedianMs(REMOTE_GROUP | sizeClass),
+                  REMOTE_ROUND_TRIP_MS * (3 + packets * Math.sqrt(lossRate / 1.5)))
+              * Math.exp(HEALTHY_SIGMA * random.nextGaussian());
+    }
+
     void blockPackets() {
       isUnanswered = isNew;
       durationMs += 3000;
@@ -131,7 +147,7 @@ final class TestLink {
           (float) octets,
           (float) packets,
           (float) octets,
-          sizeClass,
+          (isRemote ? REMOTE_GROUP : 0) | sizeClass,
           0,
           traits,
           port,
@@ -197,12 +213,15 @@ final class TestLink {
         timeline, usualUtilization, 10, hasArrivalSurge, arrivalRatio, maxSliceLatencyMs);
   }
 
-  private double getMedianMs(long sizeClass) {
-    return 0.3 + Math.scalb(1e-6, (int) sizeClass) * healthyMsPerMegabyte;
+  private double getMedianMs(long groupKey) {
+    int sizeClass = GroupKey.getSizeClass(groupKey);
+    return groupKey >= REMOTE_GROUP
+        ? REMOTE_ROUND_TRIP_MS * (1 + Math.max(0, sizeClass - 14))
+        : (0.3 + Math.scalb(1e-6, sizeClass) * healthyMsPerMegabyte);
   }
 
-  private ThroughputDistribution createDistribution(long sizeClass) {
-    double median = 1000 * Math.scalb(1.0, (int) sizeClass) / getMedianMs(sizeClass);
+  private ThroughputDistribution createDistribution(long groupKey) {
+    double median = 1000 * Math.scalb(1.0, GroupKey.getSizeClass(groupKey)) / getMedianMs(groupKey);
     float[] density = new float[LogThroughput.BIN_COUNT];
     for (int bin = 0; bin < density.length; bin++) {
       double throughput = LogThroughput.decode((2 * bin + 1) * LogThroughput.UNITS_PER_BIN / 2);

@@ -1,5 +1,6 @@
 package io.waveline.analysis.detection.attribution.causes;
 
+import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.verdict.Symptom;
@@ -16,6 +17,11 @@ public final class CollidingFlows implements Cause {
 
   /** This only just rules the cause out, so that earlier windows in which it won still count. */
   private static final double LOSS_EVIDENCE = 9;
+
+  /** A fit to few flows varies widely, so it must beat a queue by these nats or last this long. */
+  private static final double SETTLED_EVIDENCE = 4;
+
+  private static final long MAX_UNSETTLED_MS = 40_000;
 
   @Override
   public String getName() {
@@ -42,7 +48,8 @@ public final class CollidingFlows implements Cause {
                 .load()
                 .queueDepths()
                 .isKnownDelay(harm.getValue(Parameter.DELAY_MS), suspect.speedGbps());
-    if (!isKnownDelay && !ShallowQueue.isPossible(suspect, fault)) {
+    boolean fitsQueue = isKnownDelay || ShallowQueue.isPossible(suspect, fault);
+    if (!(fitsQueue || isUnsettledFit(suspect, fault)) || QueueLoss.exceedsMaxLoss(fault)) {
       return Optional.empty();
     }
     double evidence =
@@ -53,8 +60,18 @@ public final class CollidingFlows implements Cause {
             .mapToDouble(flows -> PathHarms.compareWithQueue(fault, flows, PathHarms.QUEUE))
             .min()
             .orElseThrow();
-    if (!isKnownDelay && !isRuledOut(evidence)) {
-      return Optional.of(compareWithShallowQueue(suspect, fault));
+    boolean showsQueue =
+        isKnownDelay
+            && (fault.getSymptom() != Symptom.LOSS
+                || harm.getValue(Parameter.DELAY_MS) > SquareRootLaw.MAX_DELAY_MS);
+    if (!showsQueue && !isRuledOut(evidence)) {
+      return Optional.of(
+          (fitsQueue && !ShallowQueue.needsMoreFlows(suspect, fault))
+              ? compareWithShallowQueue(suspect, fault)
+              : new Comparison(
+                  UNDECIDED_EVIDENCE,
+                  Category.UNSPECIFIC,
+                  "too few flows have been seen to tell a fault from a full queue"));
     }
     return Optional.of(
         new Comparison(
@@ -65,13 +82,40 @@ public final class CollidingFlows implements Cause {
                 : "the flows of one direction have the delay of this fabric's full queues"));
   }
 
-  private static Comparison compareWithShallowQueue(Suspect suspect, LinkFault fault) {
-    if (ShallowQueue.needsMoreFlows(suspect, fault)) {
-      return new Comparison(
-          UNDECIDED_EVIDENCE,
-          Category.UNSPECIFIC,
-          "too few flows have been seen to tell mild loss from a full queue");
+  /** Returns whether the sample is young, and the harm of a known queue fits it nearly as well. */
+  private static boolean isUnsettledFit(Suspect suspect, LinkFault fault) {
+    if (fault.blocksFlows()
+        || !fault.hasPreciseDurations()
+        || !fault.isSampledAfter(suspect.nowMs() - MAX_UNSETTLED_MS)) {
+      return false;
     }
+    QueueDepths depths = suspect.load().queueDepths();
+    if (ShallowQueue.needsMoreFlows(suspect, fault)
+        && depths.isNearKnownDelay(
+            fault.pathFit().harm().getValue(Parameter.DELAY_MS), suspect.speedGbps())) {
+      return true;
+    }
+    Fit queue =
+        fault
+            .flows()
+            .refineFit(
+                PathHarms.QUEUE
+                    .withRange(Parameter.TIMEOUT_RATE, 0, QueueLoss.MAX_TIMEOUT_RATE)
+                    .withRange(Parameter.VARYING_DELAY, 0, 0)
+                    .withPrior(
+                        harm ->
+                            (depths.isKnownDelay(
+                                        harm.getValue(Parameter.DELAY_MS), suspect.speedGbps())
+                                    || ShallowQueue.containsHarm(suspect, harm))
+                                ? 0
+                                : Double.NEGATIVE_INFINITY),
+                fault.pathFit(),
+                Parameter.DELAY_MS);
+    return Double.isFinite(queue.logPrior())
+        && fault.flows().compareLikelihoods(fault.pathFit(), queue) < SETTLED_EVIDENCE;
+  }
+
+  private static Comparison compareWithShallowQueue(Suspect suspect, LinkFault fault) {
     return ShallowQueue.isLossWithoutDelay(suspect, fault)
         ? new Comparison(
             LOSS_EVIDENCE, Category.UNSPECIFIC, "packets are lost, and no flows show a queue")

@@ -44,6 +44,11 @@ public final class Congestion implements Cause {
   /** However many records measure a load, its error is no less than that of this many. */
   private static final double MAX_EFFECTIVE_RECORD_COUNT = 12;
 
+  /** The new flows of a link over their usual number, if one of six or of two links is drained. */
+  private static final double MIN_REROUTED_ARRIVAL_RATIO = 1.2;
+
+  private static final double MAX_REROUTED_ARRIVAL_RATIO = 2;
+
   @Override
   public String getName() {
     return "congestion";
@@ -165,10 +170,26 @@ public final class Congestion implements Cause {
   /** Returns the share of the time around {@code timeMs} in which the direction can be full. */
   static double estimateFullShare(Suspect suspect, Direction direction, long timeMs) {
     double usual = Math.min(direction.usualUtilization(), FULL_UTILIZATION);
-    double utilization =
-        direction.timeline().estimateUtilization(timeMs, suspect.load().sliceLatencyMs());
+    double utilization = estimateUtilization(suspect, direction, timeMs);
     return Math.clamp(
         (utilization - usual) / Math.max(NOTABLE_SHARE, FULL_UTILIZATION - usual), 0, 1);
+  }
+
+  /**
+   * A full link slows the large flows that carry most bytes, so its exported load understates the
+   * demand. The flows that a route change moves to a core link have the usual sizes, so their
+   * number measures the demand too.
+   */
+  private static double estimateUtilization(Suspect suspect, Direction direction, long timeMs) {
+    double exported =
+        direction.timeline().estimateUtilization(timeMs, suspect.load().sliceLatencyMs());
+    if (suspect.isHostLink() || direction.arrivalRatio() < MIN_REROUTED_ARRIVAL_RATIO) {
+      return exported;
+    }
+    double demand =
+        direction.usualUtilization()
+            * Math.min(MAX_REROUTED_ARRIVAL_RATIO, direction.arrivalRatio());
+    return demand < FULL_UTILIZATION ? exported : Math.max(exported, Math.min(1, demand));
   }
 
   private static boolean isFullForSomeFlows(Suspect suspect, LinkFault fault, Direction direction) {
@@ -188,10 +209,7 @@ public final class Congestion implements Cause {
 
   static double estimateUtilization(Suspect suspect, LinkFault fault, Direction direction) {
     return fault.averageOverSlowFlows(
-        flow ->
-            direction
-                .timeline()
-                .estimateUtilization(flow.getExposureMs(), suspect.load().sliceLatencyMs()));
+        flow -> estimateUtilization(suspect, direction, flow.getExposureMs()));
   }
 
   private static String describeLoad(Suspect suspect, LinkFault fault, Direction direction) {

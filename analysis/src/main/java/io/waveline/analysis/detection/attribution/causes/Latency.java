@@ -129,7 +129,7 @@ final class Latency {
    * Returns whether {@code fit} beats {@code rival} beyond the model's error, without their priors.
    */
   private static boolean fitsBetter(FlowSelection flows, Fit fit, Fit rival) {
-    return flows.compareFits(fit, rival.addLogPrior(fit.logPrior() - rival.logPrior()))
+    return flows.compareLikelihoods(fit, rival)
         > MIN_QUEUE_EVIDENCE + MIN_QUEUE_EVIDENCE_PER_FLOW * flows.indexes().length;
   }
 

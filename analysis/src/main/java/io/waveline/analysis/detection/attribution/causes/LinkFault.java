@@ -52,6 +52,10 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return flows.listFlows().stream().anyMatch(flow -> !flow.hasCoarseDuration());
   }
 
+  boolean isSampledAfter(long timeMs) {
+    return flows.listFlows().stream().allMatch(flow -> flow.getEndMs() > timeMs);
+  }
+
   boolean sparesFlows() {
     return fit.harm().getValue(SHARE) < 1;
   }

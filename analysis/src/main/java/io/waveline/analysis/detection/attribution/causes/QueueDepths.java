@@ -30,6 +30,18 @@ public final class QueueDepths {
   /** A size is known if this share of the links had it. */
   private static final double MIN_SHARE = 0.12;
 
+  /** Deep queues also seem shallow if they are partly filled, or if no small flow shows them. */
+  private static final double MIN_SHALLOW_SHARE = 0.25;
+
+  /**
+   * Many busy links fill at most this part of their buffers. They lose the second share of their
+   * weight against a larger size that has the third weight.
+   */
+  private static final double MAX_PARTIAL_FILL = 0.3;
+
+  private static final double PARTIAL_DISCOUNT = 0.75;
+  private static final double MIN_REPEATED_WEIGHT = 2.5;
+
   /** A link with a reduced rate has a queue and a ceiling too, so it takes three such links. */
   private static final float CEILING_WEIGHT = 0.4f;
 
@@ -76,14 +88,27 @@ public final class QueueDepths {
     double megabytes = computeMegabytes(delayMs, speedGbps);
     double nearWeight = 0;
     double totalWeight = 0;
+    double partialWeight = 0;
     for (Queue queue : queuesByLink.values()) {
       double factor = Math.max(queue.megabytes / megabytes, megabytes / queue.megabytes);
       nearWeight +=
           queue.weight
               * ((factor <= USUAL_ERROR_FACTOR ? 0.5 : 0) + (factor <= MAX_ERROR_FACTOR ? 0.5 : 0));
-      totalWeight += queue.megabytes > 0 ? queue.weight : 0;
+      if (queue.megabytes > 0) {
+        totalWeight += queue.weight;
+        partialWeight += queue.megabytes < MAX_PARTIAL_FILL * megabytes ? queue.weight : 0;
+      }
+    }
+    if (nearWeight >= MIN_REPEATED_WEIGHT) {
+      totalWeight -= PARTIAL_DISCOUNT * partialWeight;
     }
     return nearWeight >= Math.max(1, MIN_SHARE * totalWeight);
+  }
+
+  /** Returns whether a known delay is within the error of a fit of {@code delayMs} to few flows. */
+  boolean isNearKnownDelay(double delayMs, double speedGbps) {
+    return isKnownDelay(delayMs * USUAL_ERROR_FACTOR, speedGbps)
+        || isKnownDelay(delayMs / USUAL_ERROR_FACTOR, speedGbps);
   }
 
   /**
@@ -101,7 +126,8 @@ public final class QueueDepths {
       }
       totalWeight += queue.weight;
     }
-    return shallowWeight > MIN_SHARE * totalWeight
+    double minShare = totalWeight >= 2 * MIN_REPEATED_WEIGHT ? MIN_SHALLOW_SHARE : MIN_SHARE;
+    return shallowWeight > minShare * totalWeight
         && computeMegabytes(delayMs - PathHarms.MIN_NOTABLE_DELAY_MS, speedGbps)
             <= MAX_ERROR_FACTOR * weightedMegabytes / shallowWeight;
   }

@@ -11,8 +11,6 @@ import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
-import io.waveline.analysis.verdict.Symptom;
-import java.util.List;
 
 /**
  * Tells a full queue with hardly any delay from mild loss. Both give large flows a ceiling, but
@@ -47,24 +45,32 @@ final class ShallowQueue {
 
   /** Returns whether the fabric has such queues, and they can do as much harm as {@code fault}. */
   static boolean isPossible(Suspect suspect, LinkFault fault) {
-    Harm harm = fault.pathFit().harm();
     return !fault.blocksFlows()
-        && harm.getValue(TIMEOUT_RATE) <= MAX_TIMEOUT_RATE
-        && harm.getCeilingMsPerMegabyte() <= SharedBottleneck.MAX_MS_PER_MEGABYTE
-        && suspect.load().queueDepths().isShallowDelay(harm.getValue(DELAY_MS), suspect.speedGbps())
+        && containsHarm(suspect, fault.pathFit().harm())
         && fault.hasPreciseDurations();
   }
 
-  static boolean needsMoreFlows(Suspect suspect, LinkFault fault) {
-    List<LinkFlow> flows = fault.flows().listFlows();
-    return flows.size() < SUFFICIENT_FLOW_COUNT
-        && flows.stream().allMatch(flow -> flow.getEndMs() > suspect.nowMs() - MAX_WAIT_MS);
+  static boolean containsHarm(Suspect suspect, Harm harm) {
+    return harm.getValue(TIMEOUT_RATE) <= MAX_TIMEOUT_RATE
+        && harm.getCeilingMsPerMegabyte() <= SharedBottleneck.MAX_MS_PER_MEGABYTE
+        && suspect
+            .load()
+            .queueDepths()
+            .isShallowDelay(harm.getValue(DELAY_MS), suspect.speedGbps());
   }
 
-  /** Returns whether packets are lost, and neither direction delays the ACKs of other flows. */
+  static boolean needsMoreFlows(Suspect suspect, LinkFault fault) {
+    return fault.flows().indexes().length < SUFFICIENT_FLOW_COUNT
+        && fault.isSampledAfter(suspect.nowMs() - MAX_WAIT_MS);
+  }
+
+  /**
+   * Returns whether the loss exceeds a queue's, and neither direction delays the ACKs of other
+   * flows.
+   */
   static boolean isLossWithoutDelay(Suspect suspect, LinkFault fault) {
     Harm harm = fault.pathFit().harm();
-    return (fault.getSymptom() == Symptom.LOSS || !mayBeFairShare(suspect, harm))
+    return (!mayBeFairShare(suspect, harm) || QueueLoss.exceedsUsualLoss(fault))
         && (harm.getValue(DELAY_MS) < MIN_DELAY_MS || !(hasDelay(fault, 0) || hasDelay(fault, 1)));
   }
 

@@ -31,7 +31,7 @@ final class SquareRootLaw {
   private static final double MAX_WINDOW_MEGABYTES = 0.5;
 
   /** Loss adds no delay. With a longer one, remote flows show the factor of a slow host. */
-  private static final double MAX_DELAY_MS = 0.25;
+  static final double MAX_DELAY_MS = 0.25;
 
   /** The distances count if they gain this many nats, and the second value for each flow. */
   private static final double MIN_EVIDENCE = 4;

@@ -132,7 +132,7 @@ final class DelayColumns {
             * columns.getSumShare(flow, durationMs, (dataRounds + manyRounds) * delayMs, spread);
   }
 
-  private static int countSlowStartRounds(float packetCount) {
+  static int countSlowStartRounds(float packetCount) {
     return Math.getExponent(1 + Math.max(0, packetCount - 1) / INITIAL_WINDOW_PACKETS);
   }
 

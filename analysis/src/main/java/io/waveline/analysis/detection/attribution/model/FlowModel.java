@@ -186,6 +186,11 @@ public final class FlowModel {
     return sum;
   }
 
+  /** Returns the median duration of the peers of a flow. */
+  float findHealthyMs(int flow) {
+    return columns.durations[flow].findDurationMs(0.5f);
+  }
+
   /** See {@link HealthyDuration#computeDepth}. */
   int computeDepth(int flow) {
     return columns.durations[flow].computeDepth(flows.get(flow).durationMs());

@@ -155,6 +155,11 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
         - rival.logPrior();
   }
 
+  /** Returns {@link #compareFits} without the priors of the two fits. */
+  public double compareLikelihoods(Fit fit, Fit rival) {
+    return compareFits(fit, rival.addLogPrior(fit.logPrior() - rival.logPrior()));
+  }
+
   /** Returns the time of the flow with which the evidence for {@code fit} reaches its maximum. */
   public long findLatestHarmMs(Fit fit) {
     long latestMs = 0;
