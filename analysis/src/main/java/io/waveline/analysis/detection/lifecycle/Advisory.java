@@ -46,7 +46,7 @@ final class Advisory {
   private long onsetMs;
 
   /** The latest proposed subject, and the consecutive proposals of it. */
-  private Subject proposedSubject;
+  Subject proposedSubject;
 
   private int repeatCount;
   private int requiredRepeatCount = MIN_PROPOSAL_COUNT;
@@ -76,6 +76,11 @@ final class Advisory {
     return (subject.cause() == AdvisoryCause.SWITCH && proposed.cause() == AdvisoryCause.SWITCH)
         ? subject.device().equals(proposed.device())
         : subject.containsLink(proposal.linkId()) || proposed.containsLink(leadingLinkId);
+  }
+
+  /** Returns whether one of the last {@code windowCount} windows had a proposal. */
+  boolean wasProposedWithin(int windowCount) {
+    return unsupportedWindowCount <= windowCount;
   }
 
   /** Takes the strongest matching proposal of the window that ends at {@code endMs}. */

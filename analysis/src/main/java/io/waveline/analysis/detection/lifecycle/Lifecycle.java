@@ -30,6 +30,9 @@ public final class Lifecycle {
   /** A conclusion supports an advisory for this many windows after the latest slow flows. */
   private static final int MAX_QUIET_WINDOWS = 3;
 
+  /** One window can have too few slow flows to show that they copy a fault; this many rarely do. */
+  private static final int COPY_WINDOWS = 3;
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
@@ -99,11 +102,27 @@ public final class Lifecycle {
       location = widened;
     }
     if (kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete) {
-      raiseAlarm(evidence, conclusion);
+      if (!conclusion.isTraced() || !wasPossibleCopy(candidate)) {
+        raiseAlarm(evidence, conclusion);
+      }
     } else if (candidate.countQuietWindows() <= MAX_QUIET_WINDOWS
         && (kind == Kind.SWITCH || !isTiedWithAlarm)) {
       proposals.add(Proposal.create(candidate, kind, conclusion, location, topology));
     }
+  }
+
+  /**
+   * Returns whether a recent set with the candidate still stands: one with an alarmed link, which
+   * only wrong inputs give, or any if this window has too few slow flows to refute it.
+   */
+  private boolean wasPossibleCopy(Candidate candidate) {
+    return watchlist.advisories.entries.stream()
+        .anyMatch(
+            advisory ->
+                advisory.subject.cause() == AdvisoryCause.LINK_SET
+                    && advisory.proposedSubject.containsLink(topology.getLinkId(candidate.link))
+                    && advisory.wasProposedWithin(COPY_WINDOWS)
+                    && (!candidate.isCause || advisory.proposedSubject.listLinks(topology).anyMatch(watchlist::hasOpenAlarm)));
   }
 
   /** Peers that give up on an unreachable host say nothing about the cause, but its port does. */
@@ -141,7 +160,7 @@ public final class Lifecycle {
     for (Advisory advisory : List.copyOf(watchlist.advisories.entries)) {
       WindowEvidence evidence = selectLeadingLink(advisory);
       AdvisoryReason reason =
-          isAlarmed(advisory.subject)
+          (isAlarmed(advisory.subject) && (advisory.isOpen || !advisory.wasProposedWithin(0)))
               ? AdvisoryReason.ALARMED
               : advisory.advanceWindow(
                   evidence,

@@ -5,6 +5,7 @@ import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  * or routes are misstated, some flows that are traced over one of its uplinks take another. That
  * uplink then has a copy of any fault on their true paths, in its outgoing direction only.
  */
-record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isConfirmed) {
+record MistracedFlows(Topology topology, RoutingView routing, PossiblePaths paths, IntPredicate isConfirmed) {
   /**
    * The share of the slow flows that must be able to reach the fault. The rest has other causes.
    */
@@ -31,6 +32,19 @@ record MistracedFlows(Topology topology, PossiblePaths paths, IntPredicate isCon
   private static final double MAX_REMOTE_RATE_RATIO = 0.6;
 
   IntStream findFaultyLinks(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+    int[] faultyLinks =
+        evidenceByLink.values().stream()
+            .filter(this::mayBeFaulty)
+            .mapToInt(other -> other.candidate.link)
+            .filter(link -> link != evidence.candidate.link && !topology.isHostLink(link))
+            .sorted()
+            .toArray();
+    return IntStream.concat(
+        new Detours(routing, this::isUnconfirmedUplink).findReachedLinks(evidence, faultyLinks),
+        findSimilarFaults(evidence, evidenceByLink));
+  }
+
+  private IntStream findSimilarFaults(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
     Candidate candidate = evidence.candidate;
     return IntStream.range(0, 2)
         .filter(

@@ -30,12 +30,14 @@ public final class Positions {
   private static final int MAX_NAMED_LINK_COUNT = 8;
 
   private final Topology topology;
+  private final RoutingView routing;
   private final PossiblePaths paths;
   private final CounterMap statistics;
   private final Map<Integer, Double> contradictedSwitches;
 
   public Positions(RoutingView routing, PortProfile ports, CounterMap statistics) {
     this.statistics = statistics;
+    this.routing = routing;
     topology = routing.getTopology();
     paths = new PossiblePaths(routing);
     contradictedSwitches = ports.findContradictedSwitches();
@@ -63,7 +65,7 @@ public final class Positions {
       location =
           addLinks(
               location,
-              new MistracedFlows(topology, paths, this::isConfirmed)
+              new MistracedFlows(topology, routing, paths, this::isConfirmed)
                   .findFaultyLinks(evidence, evidenceByLink),
               "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
     }

@@ -145,7 +145,7 @@ final class PossiblePaths {
         TCP_PROTOCOL);
   }
 
-  private static IpAddress getAddress(Topology topology, int host) {
+  static IpAddress getAddress(Topology topology, int host) {
     return Objects.requireNonNull(topology.getDevice(host).address(), "a host has no address");
   }
 }
