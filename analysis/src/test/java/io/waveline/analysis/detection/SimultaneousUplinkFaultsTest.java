@@ -5,12 +5,10 @@ import static io.waveline.analysis.detection.TestFabric.delayFlows;
 import static io.waveline.analysis.detection.TestFabric.getUplinkId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class SimultaneousUplinkFaultsTest {
   @Test
-  @ExpectedFailure(bug = "detector G4", message = "alarms for independent faults")
   void namesDifferentFaultsOnAllUplinksOfASwitch() {
     TestFabric fabric = new TestFabric().runWindows(12, HEALTHY);
     fabric.runWindows(

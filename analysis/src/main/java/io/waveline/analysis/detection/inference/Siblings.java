@@ -52,6 +52,9 @@ final class Siblings {
    */
   private static final double MIN_OWN_SHARE = 0.3;
 
+  /** A sibling with another kind of harm opposes a common cause by these nats in each window. */
+  private static final float OTHER_HARM_EVIDENCE = 8;
+
   private static final double MIN_RATE_BOUND = 0.4;
   private static final double MIN_COMPARED_GAIN = 1;
   private static final double MIN_RESPONSIBILITY = 0.05;
@@ -72,6 +75,9 @@ final class Siblings {
    * By {@link #getOverlapKey}: what each selected cause without an alarm explains on a candidate.
    */
   private final Long2ObjectOpenHashMap<List<Overlap>> overlaps = new Long2ObjectOpenHashMap<>();
+
+  /** Of the selected causes on core links that have no alarm. */
+  private final Int2ObjectOpenHashMap<HarmProfile> profileByLink = new Int2ObjectOpenHashMap<>();
 
   /** By cell of another link: the outliers that {@code cause} explains. */
   private record Overlap(int causeLink, WindowEvidence cause, float[] counts) {}
@@ -98,6 +104,10 @@ final class Siblings {
     }
     for (WindowEvidence cause : evidences) {
       if (cause.isSelected() && cause.candidate.alarm == null) {
+        if (cause.candidate.sample != null && hasSelectedPeer(cause.candidate.link)) {
+          profileByLink.put(
+              cause.candidate.link, HarmProfile.create(cause.candidate.sample, observation));
+        }
         countOverlaps(cause, candidateLinks::get)
             .forEach(
                 (link, counts) ->
@@ -107,6 +117,17 @@ final class Siblings {
                         .add(new Overlap(cause.candidate.link, cause, counts)));
       }
     }
+  }
+
+  /** Returns whether a switch of the core link {@code link} has another cause in the same tier. */
+  private boolean hasSelectedPeer(int link) {
+    return !topology.isHostLink(link)
+        && IntStream.range(0, 2)
+            .flatMap(end -> IntStream.of(listSiblings(topology, link, end)))
+            .map(directedLink -> directedLink >> 1)
+            .filter(other -> other != link && sumTiers(other) == sumTiers(link))
+            .mapToObj(evidenceByLink::get)
+            .anyMatch(other -> other != null && other.isSelected());
   }
 
   private double estimateFabricRate(int band) {
@@ -192,7 +213,11 @@ final class Siblings {
     float[] noCounts = new float[Episode.CELL_COUNT];
     for (int index = 0; index < increments.length; index++) {
       int link = directedLinks[index] >> 1;
-      if (isCompared(candidate.link, link)) {
+      if (isCompared(candidate.link, link)
+          && links.contains(link)
+          && hasOtherHarm(candidate.link, link)) {
+        increments[index] = OTHER_HARM_EVIDENCE;
+      } else if (isCompared(candidate.link, link)) {
         SiblingExcess excess =
             splitExcess(evidence, link, links, shared.getOrDefault(link, noCounts), firstBand);
         increments[index] = testSibling(evidence, pattern, firstBand, directedLinks[index], excess);
@@ -208,6 +233,17 @@ final class Siblings {
                 directedLinks[index] >> 1,
                 shared.getOrDefault(directedLinks[index] >> 1, noCounts),
                 firstBand));
+  }
+
+  private boolean hasOtherHarm(int link, int sibling) {
+    HarmProfile own = profileByLink.get(link);
+    HarmProfile other = profileByLink.get(sibling);
+    return own != null
+        && other != null
+        && own.differsFrom(
+            other,
+            getEndDevice(topology, link, 0) == getEndDevice(topology, sibling, 0)
+                && !isInterRegion(topology, link));
   }
 
   private boolean sharesMostOutliers(int link, float[] shared, int firstBand) {

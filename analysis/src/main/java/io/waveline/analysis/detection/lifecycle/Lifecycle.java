@@ -122,7 +122,11 @@ public final class Lifecycle {
                 advisory.subject.cause() == AdvisoryCause.LINK_SET
                     && advisory.proposedSubject.containsLink(topology.getLinkId(candidate.link))
                     && advisory.wasProposedWithin(COPY_WINDOWS)
-                    && (!candidate.isCause || advisory.proposedSubject.listLinks(topology).anyMatch(watchlist::hasOpenAlarm)));
+                    && (!candidate.isCause
+                        || advisory
+                            .proposedSubject
+                            .listLinks(topology)
+                            .anyMatch(watchlist::hasOpenAlarm)));
   }
 
   /** Peers that give up on an unreachable host say nothing about the cause, but its port does. */

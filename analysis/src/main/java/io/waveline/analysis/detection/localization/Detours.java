@@ -2,29 +2,30 @@ package io.waveline.analysis.detection.localization;
 
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.tracing.LinkBundle;
+import io.waveline.fabric.tracing.Tracer;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.ArrayList;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import io.waveline.fabric.forwarding.FlowKey;
-import io.waveline.fabric.forwarding.RoutingView;
-import io.waveline.fabric.tracing.LinkBundle;
-import io.waveline.fabric.tracing.Tracer;
 
 /**
  * Tests whether a link's slow flows are those that would meet a fault if one switch sent them over
- * another uplink. The later switches still hash as stated, so only some flows could meet it, whereas
- * a fault of the link itself slows the others too.
+ * another uplink. The later switches still hash as stated, so only some flows could meet it,
+ * whereas a fault of the link itself slows the others too.
  */
 final class Detours {
   private static final int MAX_FLOW_COUNT = 64;
+  private static final int MAX_CONTROL_ATTEMPTS = 7;
   private static final double MIN_EVIDENCE = 3;
 
   /** The other slow flows have other causes, or ports and protocols that hash differently. */
@@ -43,7 +44,9 @@ final class Detours {
     topology = routing.getTopology();
   }
 
-  /** Returns those of {@code faultyLinks} that a detour gives the slow flows of {@code evidence}. */
+  /**
+   * Returns those of {@code faultyLinks} that a detour gives the slow flows of {@code evidence}.
+   */
   IntStream findReachedLinks(WindowEvidence evidence, int[] faultyLinks) {
     if (faultyLinks.length == 0) {
       return IntStream.empty();
@@ -58,7 +61,7 @@ final class Detours {
             .toList();
     return groupBySwitch(members).entrySet().stream()
         .filter(entry -> 2 * entry.getValue().size() > members.size())
-        .flatMapToInt(entry -> testSwitch(entry.getKey(), entry.getValue(), members, faultyLinks));
+        .flatMapToInt(entry -> testSwitch(evidence.candidate.link, entry.getKey(), entry.getValue(), members, faultyLinks));
   }
 
   private Map<Integer, List<Passage>> groupBySwitch(List<Member> members) {
@@ -81,8 +84,7 @@ final class Detours {
     return passagesBySwitch;
   }
 
-  private IntStream testSwitch(
-      int device, List<Passage> passages, List<Member> members, int[] faultyLinks) {
+  private IntStream testSwitch(int suspectedLink, int device, List<Passage> passages, List<Member> members, int[] faultyLinks) {
     BitSet distrusted = new BitSet();
     distrusted.set(device);
     Tracer tracer = new Tracer(routing, distrusted);
@@ -90,9 +92,15 @@ final class Detours {
         passages.stream().map(passage -> findReachableLinks(tracer, passage.key)).toList();
     List<IntSet> controls =
         passages.stream()
-            .map(passage -> findReachableLinks(tracer, createControlKey(passage)))
+            .flatMap(
+ passage ->
+ IntStream.range(0, MAX_CONTROL_ATTEMPTS)
+ .mapToObj(attempt -> createControlKey(passage, attempt, isAttached(suspectedLink, device)))
+ .map(key -> findReachableLinks(tracer, key))
+ .filter(links -> links.intStream().anyMatch(link -> isAttached(link, device)))
+ .findFirst().stream())
             .toList();
-    return IntStream.of(faultyLinks)
+    return IntStream.of(faultyLinks).filter(link -> !isAttached(link, device))
         .filter(
             link -> {
               double chance =
@@ -118,14 +126,21 @@ final class Detours {
     return evidence;
   }
 
-  /** Returns a flow from the same host with a pseudorandom destination and port. */
-  private FlowKey createControlKey(Passage passage) {
-    int hash = HashCommon.mix(passage.member.flow.record.hash() + passage.member.flow.record.ports());
+  private boolean isAttached(int link, int device) {
+    return topology.getSourceDevice(2 * link) == device || topology.getTargetDevice(2 * link) == device;
+  }
+
+  /**
+   * Returns a flow from the same host with a pseudorandom port. A link beyond the switch selects
+   * its flows by their destinations, so only for another link may those differ too.
+   */
+  private FlowKey createControlKey(Passage passage, int attempt, boolean hasAnyDestination) {
+    int hash = HashCommon.murmurHash3(passage.member.flow.record.ports() * MAX_CONTROL_ATTEMPTS + attempt);
     int host = topology.getSourceDevice(2 * Math.floorMod(hash, topology.getHostCount()));
     FlowKey key = passage.key;
     return new FlowKey(
         key.source(),
-        PossiblePaths.getAddress(topology, host),
+        hasAnyDestination ? PossiblePaths.getAddress(topology, host) : key.destination(),
         hash >>> Short.SIZE,
         key.destinationPort(),
         key.protocol());

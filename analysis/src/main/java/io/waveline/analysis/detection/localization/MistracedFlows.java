@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
  * or routes are misstated, some flows that are traced over one of its uplinks take another. That
  * uplink then has a copy of any fault on their true paths, in its outgoing direction only.
  */
-record MistracedFlows(Topology topology, RoutingView routing, PossiblePaths paths, IntPredicate isConfirmed) {
+record MistracedFlows(
+    Topology topology, RoutingView routing, PossiblePaths paths, IntPredicate isConfirmed) {
   /**
    * The share of the slow flows that must be able to reach the fault. The rest has other causes.
    */
@@ -44,7 +45,8 @@ record MistracedFlows(Topology topology, RoutingView routing, PossiblePaths path
         findSimilarFaults(evidence, evidenceByLink));
   }
 
-  private IntStream findSimilarFaults(WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+  private IntStream findSimilarFaults(
+      WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
     Candidate candidate = evidence.candidate;
     return IntStream.range(0, 2)
         .filter(
