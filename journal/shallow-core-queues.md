@@ -1,4 +1,4 @@
-# W68: bulk copies in shallow queues of core links (half fixed)
+# W68: bulk copies in shallow queues of core links (open for lossy copies)
 
 **Found** by the suite `operations`: 11 false alarms in 472 copies that sampling may miss.
 
@@ -34,4 +34,29 @@ Of the five, one is that loss of 5%, one is a set of [mistraced uplinks](mistrac
 - **Telling a copy's loss from a fault's.** Most remaining false alarms are copies that lose 0.1 to 0.5%. On 40 such episodes and 31 of loss, the evidence against a fit without loss was 0 to 44 nats for copies,
   and 1 to 24 for faults up to 0.5%. The evidence for a delay overlapped too: even the healthy direction fits 0.03 to 0.1 ms. An advisory for both would end the alarms for one-way loss up to about 1%.
 
-**Tests.** `ShallowQueueTest`. Its `raisesNoAlarmForABulkCopyThatLosesPackets` is the expected failure `lossy-core-copy`.
+## Copies with little loss
+
+The weekly mix still had 10 false alarms in 121 copies. We recorded nine, and only two lose 0.1% or more.
+
+| Episodes | Cause | Change |
+| --- | --- | --- |
+| 3 | Even 0.007% loss slows flows between regions, and any such sign counted as a fault | `RemoteLoss` estimates the rate from their windows. Its median was mostly within a factor of 2 of the true rate |
+| 3 | One or two stray flows fitted timeouts | Loss needs evidence against a queue with the usual loss (`QueueLoss`) |
+| 1 | A fit to 68 flows missed the known delay | A harm waits up to 40 s while a known queue fits nearly as well. Partly filled queues dilute a known size less |
+| 2 | 0.27 and 0.33% loss | None |
+
+On replay, three of the nine remain: those two, and one of 0.08%. In return, the timeouts of over 1% loss now refute a known delay, and so does the absence of delayed ACKs if loss can account for the fitted delay.
+
+| Paired with 41da501f, 24 fresh seeds from 9,740,000 | Before | After |
+| --- | --- | --- |
+| False alarms in runs with 432 copies | 28 | 11 |
+| Of 209 one-way faults, mostly loss of 0.1 to 3%: an alarm | FA0 | FA1 |
+| Only an advisory | FV0 | FV1 |
+| Nothing | FN0 | FN1 |
+| Mean time to an alarm | FT0 s | FT1 s |
+
+**Failed.** Timeouts alone do not separate copies from loss of up to 0.8%: an advisory for all of that would have replaced about 25 of 68 alarms. Requiring either the windows or the timeouts to be decisive
+lost 18 of 182 alarms for loss, against 13 with their sum. Requiring a quarter of all learned queues to be shallow added nine false alarms in one run with few of them, so it applies from five links on.
+The simulator's unsampled copies leave no trace on their other hops or hosts, and none of the weekly runs has port counters.
+
+**Tests.** `ShallowQueueTest` and `CoreLinkCausesTest`. `raisesNoAlarmForABulkCopyThatLosesPackets` is the expected failure `lossy-core-copy`.

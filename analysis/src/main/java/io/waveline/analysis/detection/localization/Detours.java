@@ -61,7 +61,14 @@ final class Detours {
             .toList();
     return groupBySwitch(members).entrySet().stream()
         .filter(entry -> 2 * entry.getValue().size() > members.size())
-        .flatMapToInt(entry -> testSwitch(evidence.candidate.link, entry.getKey(), entry.getValue(), members, faultyLinks));
+        .flatMapToInt(
+            entry ->
+                testSwitch(
+                    evidence.candidate.link,
+                    entry.getKey(),
+                    entry.getValue(),
+                    members,
+                    faultyLinks));
   }
 
   private Map<Integer, List<Passage>> groupBySwitch(List<Member> members) {
@@ -84,7 +91,12 @@ final class Detours {
     return passagesBySwitch;
   }
 
-  private IntStream testSwitch(int suspectedLink, int device, List<Passage> passages, List<Member> members, int[] faultyLinks) {
+  private IntStream testSwitch(
+      int suspectedLink,
+      int device,
+      List<Passage> passages,
+      List<Member> members,
+      int[] faultyLinks) {
     BitSet distrusted = new BitSet();
     distrusted.set(device);
     Tracer tracer = new Tracer(routing, distrusted);
@@ -93,14 +105,20 @@ final class Detours {
     List<IntSet> controls =
         passages.stream()
             .flatMap(
- passage ->
- IntStream.range(0, MAX_CONTROL_ATTEMPTS)
- .mapToObj(attempt -> createControlKey(passage, attempt, isAttached(suspectedLink, device)))
- .map(key -> findReachableLinks(tracer, key))
- .filter(links -> links.intStream().anyMatch(link -> isAttached(link, device)))
- .findFirst().stream())
+                passage ->
+                    IntStream.range(0, MAX_CONTROL_ATTEMPTS)
+                        .mapToObj(
+                            attempt ->
+                                createControlKey(
+                                    passage, attempt, isAttached(suspectedLink, device)))
+                        .map(key -> findReachableLinks(tracer, key))
+                        .filter(
+                            links -> links.intStream().anyMatch(link -> isAttached(link, device)))
+                        .findFirst()
+                        .stream())
             .toList();
-    return IntStream.of(faultyLinks).filter(link -> !isAttached(link, device))
+    return IntStream.of(faultyLinks)
+        .filter(link -> !isAttached(link, device))
         .filter(
             link -> {
               double chance =
@@ -127,7 +145,8 @@ final class Detours {
   }
 
   private boolean isAttached(int link, int device) {
-    return topology.getSourceDevice(2 * link) == device || topology.getTargetDevice(2 * link) == device;
+    return topology.getSourceDevice(2 * link) == device
+        || topology.getTargetDevice(2 * link) == device;
   }
 
   /**
@@ -135,7 +154,8 @@ final class Detours {
    * its flows by their destinations, so only for another link may those differ too.
    */
   private FlowKey createControlKey(Passage passage, int attempt, boolean hasAnyDestination) {
-    int hash = HashCommon.murmurHash3(passage.member.flow.record.ports() * MAX_CONTROL_ATTEMPTS + attempt);
+    int hash =
+        HashCommon.murmurHash3(passage.member.flow.record.ports() * MAX_CONTROL_ATTEMPTS + attempt);
     int host = topology.getSourceDevice(2 * Math.floorMod(hash, topology.getHostCount()));
     FlowKey key = passage.key;
     return new FlowKey(
