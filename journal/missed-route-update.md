@@ -9,9 +9,9 @@ The link is then published in a set. An alarm needs three windows without such a
 
 | 120 seeds from 9,750,000, on which it was developed; 112 faults | Before | After |
 | --- | --- | --- |
-| False alarms | 22 | DFA |
-| Alarms | 79 | DA |
-| Advisories | 14 | DV |
+| False alarms | 22 | 14 |
+| Alarms | 79 | 79 |
+| Advisories | 14 | 14 |
 
 On 40 seeds of `fault-behind-wrong-seed.yaml`, false alarms went from 6 to 5, the 94 alarms stayed, and one of 21 advisories was lost.
 

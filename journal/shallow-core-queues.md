@@ -47,13 +47,13 @@ The weekly mix still had 10 false alarms in 121 copies. We recorded nine, and on
 
 On replay, three of the nine remain: those two, and one of 0.08%. In return, the timeouts of over 1% loss now refute a known delay, and so does the absence of delayed ACKs if loss can account for the fitted delay.
 
-| Paired with 41da501f, 24 fresh seeds from 9,740,000 | Before | After |
+| Paired with 41da501f, 24 seeds from 9,740,000, which led to one correction | Before | After |
 | --- | --- | --- |
 | False alarms in runs with 432 copies | 28 | 11 |
-| Of 209 one-way faults, mostly loss of 0.1 to 3%: an alarm | FA0 | FA1 |
-| Only an advisory | FV0 | FV1 |
-| Nothing | FN0 | FN1 |
-| Mean time to an alarm | FT0 s | FT1 s |
+| Of 209 one-way faults, mostly loss of 0.1 to 3%: an alarm | 131 | 128 |
+| Only an advisory | 19 | 25 |
+| Nothing | 59 | 56 |
+| Mean time to an alarm | 32.8 s | 36.1 s |
 
 **Failed.** Timeouts alone do not separate copies from loss of up to 0.8%: an advisory for all of that would have replaced about 25 of 68 alarms. Requiring either the windows or the timeouts to be decisive
 lost 18 of 182 alarms for loss, against 13 with their sum. Requiring a quarter of all learned queues to be shallow added nine false alarms in one run with few of them, so it applies from five links on.

@@ -9,7 +9,8 @@ The two faults are named after 31 and 38 s.
 
 **Failed.** One window's outliers were too few, and flows whose ACKs cross another faulty sibling blurred their depths: the test below did not pass, and the two faults stayed unnamed.
 
-**Limit.** Like faults on all links give the records of a wrong seed or of a failing switch, and keep the advisory. So do unlike faults with about the same mean slowdown,
-which is the expected failure `border-faults.yaml:3186`.
+**Limit.** Like faults on all links give the records of a wrong seed or of a failing switch, and keep the advisory. So do unlike faults with about the same mean slowdown:
+flapping beside 0.5% loss on long links kept it on two of three seeds.
+The expected failure is `namesEqualFaultsOnAllUplinksOfASwitch`.
 
 **Tests.** `SimultaneousUplinkFaultsTest`, and `simultaneous:2907` in `regressions/runs.txt`.
