@@ -24,5 +24,4 @@ An independent model listed these after reading the journal and the manual.
 
 | Id | Behaviour | State |
 | --- | --- | --- |
-| detector E9 | A fault like a standing queue that is shorter than a switch's overlong active timeout gets no alarm | hidden-load.md has four failed attempts. `doctor` names the switch |
 | cluster 36 | Reversed next hops on a switch that reports no interface put the alarm on a sibling, and `doctor` only notes the risk | The records equal those of a fault on that sibling; see wrong-inputs.md |

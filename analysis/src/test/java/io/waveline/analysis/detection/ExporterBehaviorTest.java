@@ -336,15 +336,24 @@ class ExporterBehaviorTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector E9", message = "alarms of a fault of 60 s")
   void namesAFaultThatIsShorterThanTheActiveTimeout() {
+    assertShortFaultIsNamed(12);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "detector E9", message = "alarms of a fault of 30 s")
+  void namesAFaultOfHalfAMinuteDespiteALongTimeout() {
+    assertShortFaultIsNamed(6);
+  }
+
+  private void assertShortFaultIsNamed(int windowCount) {
     for (int window = 0; window < WARM_UP_WINDOWS + 24; window++) {
       addLongSlice(RACK);
-      boolean isFaulty = window >= WARM_UP_WINDOWS && window < WARM_UP_WINDOWS + 12;
+      boolean isFaulty = window >= WARM_UP_WINDOWS && window < WARM_UP_WINDOWS + windowCount;
       fabric.runWindows(1, isFaulty ? SLOW_UPLINK : HEALTHY);
     }
     assertThat(fabric.listAlarmChanges())
-        .as("alarms of a fault of 60 s")
+        .as("alarms of a fault of %d s", 5 * windowCount)
         .contains(UPLINK + " raised");
   }
 

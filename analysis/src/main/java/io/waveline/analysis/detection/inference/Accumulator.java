@@ -76,7 +76,9 @@ final class Accumulator {
     } else if (!isSuspended || candidate.quietWindowCount == 0) {
       candidate.quietWindowCount++;
     }
-    if (candidate.quietWindowCount == STALE_WINDOWS / 2 && candidate.alarm == null) {
+    if (candidate.quietWindowCount == STALE_WINDOWS / 2
+        && candidate.alarm == null
+        && !PendingSlices.holdsEvidence(candidate, observation)) {
       // The next alarm must rule chance out with new flows.
       candidate.limitScores(ONSET_SCORE);
     }
@@ -112,6 +114,7 @@ final class Accumulator {
     double maxIncrement = 0;
     double[] divergences = computeDivergences();
     double threshold = Hypotheses.computeThreshold(observation.getTopology());
+    boolean isHeld = PendingSlices.holdsEvidence(candidate, observation);
     boolean[] withdrawn = new boolean[Hypotheses.PATTERN_COUNT];
     for (int pattern = 0; pattern < withdrawn.length; pattern++) {
       withdrawn[pattern] = isWithdrawn(pattern);
@@ -128,7 +131,9 @@ final class Accumulator {
         candidate.scores[hypothesis] =
             (float)
                 Math.clamp(
-                    candidate.scores[hypothesis] + increment - drift,
+                    candidate.scores[hypothesis]
+                        + Math.max(increment, isHeld ? drift : increment)
+                        - drift,
                     0,
                     MAX_SCORE + Math.max(0, increment));
         maxIncrement = Math.max(maxIncrement, increment);

@@ -199,8 +199,9 @@ final class Assessor {
     return candidate.sample != null
         && candidate.alarm == null
         && candidate.getScore() >= Hypotheses.computeSuspectScore(observation.getTopology())
-        && candidate.quietWindowCount
-            <= (candidate.episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0);
+        && (candidate.quietWindowCount
+                <= (candidate.episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0)
+            || PendingSlices.holdsEvidence(candidate, observation));
   }
 
   private static Assessment assessSuspect(

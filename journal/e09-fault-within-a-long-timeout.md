@@ -1,0 +1,13 @@
+# detector E9: a fault shorter than an overlong active timeout got no alarm
+
+Found by a model that tested slow exporters; hidden-load.md has four failed attempts to tell such a fault from a queue sooner.
+
+**Cause.** A fault like a standing queue waits until a long flow would have been exported. If it ended before, its score fell and it was no longer assessed.
+
+**Fix.** On a link between switches, a slowdown that has had slow flows for 50 s keeps its score and stays a suspect until the wait is over. It is then judged as any other, so its alarm can come after its end.
+
+**Result.** On 8 calibration runs with timeouts of 60 or 80 s, 20 of 24 faults of 60 s were named instead of 10. Their 64 elephant events raised no alarm, nor did 65 events of five kinds in 5 further runs.
+
+**Still open.** Shorter faults, for which a late alarm would be of little use, and faults on host links.
+
+**Test.** `ExporterBehaviorTest.namesAFaultThatIsShorterThanTheActiveTimeout`.
