@@ -49,7 +49,7 @@ public final class RouteAdmission {
   /**
    * The answer to a batch.
    *
-   * @param refusal why nothing was changed, if {@code result} is {@code REFUSED}
+   * @param refusal why nothing was changed, if that is known
    * @param unknownDevices some devices that are not in the topology; their updates are kept
    */
   public record Outcome(CommandResult result, String refusal, List<String> unknownDevices) {

@@ -70,7 +70,8 @@ final class RouteCapacity {
             MEASUREMENT_TIMEOUT_MS,
             () -> {
               checks.remove(check);
-              requestRepeat(check);
+              requestRepeat(
+                  check, "this node is still applying earlier routes; repeat the request");
             }));
   }
 
@@ -97,7 +98,10 @@ final class RouteCapacity {
         && !isSmall(sizes.pendingBytes())
         && sizes.historyBytes() > limitBytes / 2) {
       // The rest is kept for the feed that the pending updates wait for.
-      requestRepeat(check);
+      requestRepeat(
+          check,
+          "updates of %d bytes wait for the route feed of another region; repeat the request"
+              .formatted(sizes.pendingBytes()));
       return;
     }
     if ((sizes.growthBytes() == 0
@@ -127,8 +131,8 @@ final class RouteCapacity {
     unappliedBytes = 0;
   }
 
-  private static void requestRepeat(Check check) {
-    check.onRejected().accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, "", List.of()));
+  private static void requestRepeat(Check check, String reason) {
+    check.onRejected().accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, reason, List.of()));
   }
 
   private void admitBatch(Check check, long growthBytes) {

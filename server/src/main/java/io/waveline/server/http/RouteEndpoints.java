@@ -8,6 +8,7 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.UnavailableException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -87,6 +88,9 @@ final class RouteEndpoints {
                         regions,
                         /* isFutureDataset= */ false,
                         callback));
+    if (outcome.result() == CommandResult.UNKNOWN && !outcome.refusal().isEmpty()) {
+      throw new UnavailableException(outcome.refusal());
+    }
     if (NodeAccess.requireKnown(outcome.result()) == CommandResult.REFUSED) {
       throw new InvalidInputException(outcome.refusal());
     }
