@@ -20,7 +20,7 @@ final class DiskWorker {
   private static final ExecutorService EXECUTOR =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("relay-disk").factory());
 
-  private final long timeoutMs;
+  private long timeoutMs;
   private Future<?> latestOperation = CompletableFuture.completedFuture(true);
 
   DiskWorker(long timeoutMs) {
@@ -59,6 +59,12 @@ final class DiskWorker {
               action.run();
               return true;
             });
+  }
+
+  /** Waits for the running operation, and lets later ones take any time. */
+  void disableTimeout() {
+    awaitIdle();
+    timeoutMs = Long.MAX_VALUE;
   }
 
   void awaitIdle() {

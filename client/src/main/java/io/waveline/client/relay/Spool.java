@@ -272,6 +272,9 @@ final class Spool {
   /** Syncs and closes the file that is being written. */
   void close() throws IOException {
     synchronized (this) {
+      if (memoryBytes > 0) {
+        worker.disableTimeout();
+      }
       writeMemoryChunks();
       while (canAwaitDisk() && memoryBytes > 0 && awaitReaderOrDisk()) {
         writeMemoryChunks();

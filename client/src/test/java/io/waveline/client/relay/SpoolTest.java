@@ -174,6 +174,24 @@ class SpoolTest {
   }
 
   @Test
+  @Timeout(60)
+  void closesOnADiskThatIsSlowerThanTheWriteTimeout() throws IOException {
+    Disk slowDisk =
+        createProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              Thread.sleep(method.getName().equals("open") ? 2_200 : 0);
+              return method.invoke(disk, arguments);
+            });
+    Spool spool = new Spool(slowDisk, MAX_BYTES);
+    appendChunks(spool, 0, 1);
+
+    spool.close();
+
+    assertThat(readWatermarks(new Spool(disk, MAX_BYTES))).containsExactly(0L);
+  }
+
+  @Test
   void writesQueuedChunksTogetherAndPassesEachOnce() throws IOException {
     AtomicInteger writeCount = new AtomicInteger();
     Disk countingDisk =
