@@ -6,5 +6,6 @@
 
 **Fix.** A device whose name is gone continues as the device with a new name and its address. A switch without an address is matched by its link ids and ifindexes.
 A host that replaces another on the same port with the same address therefore inherits its baseline, like a host whose workload changes.
+An advisory names its device, so a renamed host's is superseded and raised again under the new name.
 
 **Test.** `RemovedBaselinesTest.keepsTheBaselineOfRenamedDevices`. In `restoresABaselineWithinAnHour`, the wrong host now has its own address, since it would otherwise be a renamed one.
