@@ -9,7 +9,8 @@ Keeping the evidence for longer was rejected without being built: a sample of 1,
 
 A host behind a dead link retransmits, for seconds after the outage, the flows that it began during it. If those reach odds of 400 after a repeated outage, the link gets an alarm.
 The first 300 ms do not count, since a host that had paused may start its backlog then. Of 60 simulated links that were down for 5 to 10% of every 45 to 100 s, 15 got an alarm
-within five minutes, against 3 in 41da501f. None of 60 hosts with such pauses did. The same seeds were used to design the rule.
+within five minutes, against 3 in 41da501f. None of 60 hosts with such pauses did. Those seeds were used to design the rule;
+on fresh ones 4 of 60 got an alarm, against 1, and again no pausing host.
 
 A closed port stalls flows all the time, and two runs of them passed for two outages: about 10 of 754 advisories in the weekly mix. The flows between two outages must now succeed.
 

@@ -48,6 +48,8 @@ with an advisory is attributed in every window. The runs with one main port took
 
 ## Open
 
+[Later fixes](w68-weekly-host-alarms.md) cover policers on up to two ports and mild factors.
+
 | Cause | What the episodes show |
 | --- | --- |
 | A policer that drops packets of most of a host's flows | Its records are those of loss. The other ports supported the fault by a median of 15 nats under policers, and 16 under faults. `BlockingCausesTest.raisesNoAlarmForAPolicerOnAllFlowsOfTheHost` is expected to fail |

@@ -15,6 +15,22 @@ many windows, or gained steadily, because no other cause described the event.
 
 The twelfth was a bulk copy whose queue delay was not known.
 
+## Paired with 41da501f
+
+The fixed build includes other fixes of the same time, but not that of the queue sizes. No run has port counters, and these runs give no weekly rate.
+
+| Runs | 41da501f | Fixed |
+| --- | --- | --- |
+| 12 dense runs with 2,484 events, used while fixing: false alarms | 10, of which 6 in 614 lossy policers | 3, of which 2 policers |
+| The weekly run 9600006428, used while fixing: false alarms | 3 | 2 bulk copies with an unknown queue delay, one of them new |
+| The same run: advisories | 97, of which 15 shuffles and 3 closed ports | 80, of which 4 and 0 |
+| 4 fresh runs with 256 faults of host links, 112 during another event: alarms within 120 s | 102 | 102; 3 lost and 3 gained |
+| 8 runs on hosts with four services, with the first form of the fixes: alarms for 240 faults | 144 | 141 |
+| The same runs: false alarms in 220 rate limits | 6 | 6 |
+
+Of 754 advisories in the weekly mix, 474 were lasting slowdowns by starved hosts, migrations and unsampled copies, and 52 were rebooting hosts whose peers kept trying.
+Those remain, since their impairment is certain and the records do not show its cause.
+
 ## What failed
 
 - Limiting the load to 100% only after smoothing removed the same three alarms as `PartialLoad`. But noise on busy links then looked like congestion, and 2 of 209 faults lost their alarm in replay.

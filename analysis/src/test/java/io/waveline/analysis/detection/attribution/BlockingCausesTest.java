@@ -43,14 +43,14 @@ class BlockingCausesTest {
   void attributesBlockedSubnetsToAFilter() {
     link.impairFlows(flow -> isAttempt(flow) && flow.peer < 16, Flow::blockPackets);
 
-    assertOnlyCause(AddressFilter.class);
+    link.assertOnlyCause(AddressFilter.class);
   }
 
   @Test
   void attributesBlockedPeersInAllRacksToAFilter() {
     link.impairFlows(flow -> flow.peer % 3 == 0, Flow::blockPackets);
 
-    assertOnlyCause(AddressFilter.class);
+    link.assertOnlyCause(AddressFilter.class);
   }
 
   @ParameterizedTest
@@ -110,7 +110,7 @@ class BlockingCausesTest {
     silenceHostRepeatedly();
     link.impairFlows(flow -> !flow.isServed, flow -> flow.isExported = false);
 
-    assertOnlyCause(RepeatedPauses.class);
+    link.assertOnlyCause(RepeatedPauses.class);
     assertThat(link.attributeCause().findLeadingAlternative().comparison().category().isAmbiguous())
         .isTrue();
   }
@@ -273,14 +273,14 @@ class BlockingCausesTest {
     link.isHostLink = false;
     link.impairFlows(flow -> flow.peer < 8, Flow::blockPackets);
 
-    assertOnlyCause(FailingServers.class);
+    link.assertOnlyCause(FailingServers.class);
   }
 
   @Test
   void waitsForMoreThanTenStalledFlowsOnACoreLink() {
     link.isHostLink = false;
     link.impairFlows(flow -> (flow.startMs - ONSET_MS) % 3000 == 0, Flow::blockPackets);
-    assertOnlyCause(FailingServers.class);
+    link.assertOnlyCause(FailingServers.class);
 
     link.impairFlows(flow -> (flow.startMs - ONSET_MS) % 1000 == 0, Flow::blockPackets);
     assertThat(link.attributeCause().isLinkFault()).isTrue();
@@ -317,13 +317,5 @@ class BlockingCausesTest {
     Alternative best = link.attributeCause().alternatives().getFirst();
     assertThat(best.cause()).isInstanceOf(expected);
     assertThat(best.computeLogOdds()).isNegative();
-  }
-
-  private void assertOnlyCause(Class<? extends Cause> expected) {
-    assertThat(link.attributeCause().alternatives())
-        .filteredOn(alternative -> !alternative.isRuledOut())
-        .extracting(Alternative::cause)
-        .singleElement()
-        .isInstanceOf(expected);
   }
 }

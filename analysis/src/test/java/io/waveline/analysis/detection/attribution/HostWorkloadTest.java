@@ -2,9 +2,7 @@ package io.waveline.analysis.detection.attribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.detection.attribution.Attribution.Alternative;
 import io.waveline.analysis.detection.attribution.TestLink.Flow;
-import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.NewTraffic;
 import io.waveline.analysis.detection.attribution.causes.PartialLoad;
 import io.waveline.analysis.detection.attribution.causes.TenantLimit;
@@ -20,7 +18,7 @@ class HostWorkloadTest {
   void attributesThePaceOfANewWorkloadToIt() {
     startWorkload().impairFlows(flow -> flow.port == NEW_PORT, HostWorkloadTest::addShortTimeouts);
 
-    assertOnlyCause(NewTraffic.class);
+    link.assertOnlyCause(NewTraffic.class);
     assertThat(link.attributeCause().findLeadingAlternative().comparison().category().isAmbiguous())
         .isFalse();
   }
@@ -60,7 +58,7 @@ class HostWorkloadTest {
   void attributesAShortDelayOfABusyLinkToItsLoad() {
     loadLink().impairFlows(flow -> flow.addLatency(0.4));
 
-    assertOnlyCause(PartialLoad.class);
+    link.assertOnlyCause(PartialLoad.class);
   }
 
   @Test
@@ -81,7 +79,7 @@ class HostWorkloadTest {
     link.onsetMs = TestLink.NOW_MS - 20_000;
     splitTenants().impairFlows(HostWorkloadTest::isLimited, flow -> flow.losePackets(0.02));
 
-    assertOnlyCause(TenantLimit.class);
+    link.assertOnlyCause(TenantLimit.class);
 
     link.onsetMs = TestLink.NOW_MS - 45_000;
     assertThat(link.attributeCause().isLinkFault()).isTrue();
@@ -99,7 +97,7 @@ class HostWorkloadTest {
               }
             });
 
-    assertOnlyCause(TenantLimit.class);
+    link.assertOnlyCause(TenantLimit.class);
   }
 
   private TestLink startWorkload() {
@@ -137,13 +135,5 @@ class HostWorkloadTest {
 
   private static boolean isLimited(Flow flow) {
     return flow.isUpward && flow.port <= 443;
-  }
-
-  private void assertOnlyCause(Class<? extends Cause> expected) {
-    assertThat(link.attributeCause().alternatives())
-        .filteredOn(alternative -> !alternative.isRuledOut())
-        .extracting(Alternative::cause)
-        .singleElement()
-        .isInstanceOf(expected);
   }
 }

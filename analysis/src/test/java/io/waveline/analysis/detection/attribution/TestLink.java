@@ -1,5 +1,9 @@
 package io.waveline.analysis.detection.attribution;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.attribution.Attribution.Alternative;
+import io.waveline.analysis.detection.attribution.causes.Cause;
 import io.waveline.analysis.detection.attribution.causes.QueueDepths;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.attribution.causes.Suspect.NearbyQueue;
@@ -171,6 +175,14 @@ final class TestLink {
 
   Attribution attributeCause() {
     return Attribution.attributeCause(describeSuspect(), selectFlows());
+  }
+
+  void assertOnlyCause(Class<? extends Cause> expected) {
+    assertThat(attributeCause().alternatives())
+        .filteredOn(alternative -> !alternative.isRuledOut())
+        .extracting(Alternative::cause)
+        .singleElement()
+        .isInstanceOf(expected);
   }
 
   Suspect describeSuspect() {
