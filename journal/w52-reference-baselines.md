@@ -16,7 +16,7 @@ With a limit of one octave for offsets, two healthy hosts that drifted by factor
 excess was significant, at a mild rate of 0.121 instead of 0.106. The null model's tolerance had learned the fault too. And the factor of 1.25 for drift covered the rest.
 Parallel links drift together, so `ParallelBaselines` compares a core link with their median, at a tolerance of 1.07. In a trial against the fabric's rate, a limit of 0.4 nats named the ramp 185 s after it had reached its size, and 0.15 nats 55 s before. The limit of 0.15 was chosen on that test.
 
-**Still open.** A ramp is named later than a step. Host links are [audited](host-audits.md). Links between regions have no comparable peers. The following figures are from before the comparison with parallel links. In the two-hour ramps on 96 hosts, three of four faults got an alarm within 30 s as steps of the size reached after 58 minutes, but only after 75 to 77 minutes as ramps. The baseline that measures the departure lags, and in a small fabric the peer groups probably absorb a part of the fault. A limit of 0.4 nats instead of 1.5 named two faults 5 to 6 minutes earlier, one 6 minutes later and one not within the run, and was dropped.
+**Still open.** A ramp is named later than a step. Host links are [audited](host-audits.md). Links between regions are compared with their parallel links too; a longer one keeps the rates that its reference certainly had. A delay that grows to 0.1 ms is named there, and one of 0.06 ms is not, although it is as a step. The following figures are from before the comparison with parallel links. In the two-hour ramps on 96 hosts, three of four faults got an alarm within 30 s as steps of the size reached after 58 minutes, but only after 75 to 77 minutes as ramps. The baseline that measures the departure lags, and in a small fabric the peer groups probably absorb a part of the fault. A limit of 0.4 nats instead of 1.5 named two faults 5 to 6 minutes earlier, one 6 minutes later and one not within the run, and was dropped.
 
 **Cost.** The checkpoint has a new section, with 4 bytes for each host and about 90 for each link with an excess. A link whose queue stays full is listed under `congestion` for as long. A slow drift of a healthy host by over a factor of 3 is now attributed like a step, and can get an advisory.
 

@@ -16,6 +16,8 @@ Against a healthy link alone, the flows of a deep queue gave no evidence either 
 
 In three simulated runs, congestion followed the faults of 16 alarmed links. With the first of the two tests alone, 4 of the 7 repaired links' alarms ended within 300 s, and none of the 9 others.
 
+An independent model showed that a fault which had become milder lost its alarm in an incast. Each halving of the harm, down to a 32nd, must now be refuted too, so fewer alarms end than in those runs.
+
 **What stays ambiguous.** If the queue slows the flows as much as the fault did, no flow shows the repair, and the alarm stays open until the congestion ends.
 
 **Cost.** Samples for up to 128 alarms, when suspects do not need them ([time](cost-of-fixes.md)).

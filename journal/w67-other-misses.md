@@ -14,6 +14,20 @@ Found by an independent model with its own workloads: 411 of 430 clear faults an
 - **Outages of under a second, in overlays and pools.** Clock errors blur their gaps, so filters or slow services won, and the link got nothing. If the host answers late both at a handshake's
   retransmission and at other times, it now gets the advisory. That names 3 of 5 such recorded faults, and none of 559 recorded episodes of other events with blocked flows. The test is `ShortOutagesTest`.
 
+**Tried and left out.** A busy link's sample of 1,280 flows covers 30 s, so the evidence of rare slow flows stops growing (`BusyHostTest`). Sampling fewer healthy flows after 30 s passed that test,
+and gave four more faults of 18 paired runs an alarm, but lost the advisory of `spread-fault:9440070256`. It is untried on host links alone. Keeping a slowly rising score from expiring named one more fault, and gave two
+drifting hosts an advisory.
+
+50 runs of `operations`, `congested-link`, `few-flows`, `through-acks`, `loss` and `latency` from seed 610,000 had 291 clear and marginal faults. At 41da501f, 19 had no new alarm or advisory:
+
+| Count | Cause |
+| --- | --- |
+| 7 | The link's load had risen, mostly to between 20 and 60%, and congestion was not ruled out |
+| 6 | A core link's evidence stayed near or below the threshold |
+| 2 | Rare slow flows of a busy host |
+| 2 | An advisory for an earlier event on the link was still open, which `evaluate` does not count |
+| 2 | Slow services fitted better: short outages in an overlay, and a ceiling on few flows |
+
 ## Open
 
 | Miss | What the recorded episodes show | Next step |

@@ -49,7 +49,7 @@ class AlarmReviewTest {
 
   @Test
   void endsTheAlarmOfARepairedLinkThatIsCongested() {
-    runIncast(HEALTHY);
+    runIncast(fabric, HEALTHY);
     assertThat(fabric.listAlarmChanges())
         .as("alarm changes beside an incast")
         .containsExactly("host20 raised", "host20 RELOCALIZED");
@@ -57,11 +57,21 @@ class AlarmReviewTest {
 
   @Test
   void keepsTheAlarmOfAFaultyLinkThatIsCongested() {
-    runIncast(AlarmReviewTest::blockSomeFlows);
+    runIncast(fabric, AlarmReviewTest::blockSomeFlows);
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");
   }
 
-  private void runIncast(Consumer<Flow> fault) {
+  @Test
+  void keepsTheAlarmOfACongestedLinkWhoseFaultBecomesMilder() {
+    TestFabric run =
+        new TestFabric()
+            .runWindows(30, HEALTHY)
+            .runWindows(20, TestFabric.delayFlows(80, flow -> flow.hasHost(HOST)));
+    runIncast(run, TestFabric.delayFlows(10, flow -> flow.hasHost(HOST)));
+    assertThat(run.listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  private static void runIncast(TestFabric fabric, Consumer<Flow> fault) {
     for (int window = 0; window < 40; window++) {
       for (int sender = 0; sender < 200; sender++) {
         fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));

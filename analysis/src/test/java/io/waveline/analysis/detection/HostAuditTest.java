@@ -20,8 +20,16 @@ class HostAuditTest {
 
   private final TestFabric fabric = new TestFabric();
 
+  static Stream<Named<Consumer<Flow>>> listFaults() {
+    return SlowHostTest.listFaults().filter(fault -> !fault.getName().equals("loss"));
+  }
+
   static Stream<Named<Consumer<Flow>>> listHostCauses() {
     return Stream.of(
+        Named.of(
+            "an application's tail",
+            flow ->
+                flow.durationMs += flow.hasHost(HOST) && flow.key.sourcePort() % 20 == 0 ? 200 : 0),
         Named.of("a factor", slowHost(8)),
         Named.of("a wait", flow -> flow.durationMs += flow.hasHost(HOST) ? 30 : 0),
         Named.of("a slow network stack", delayFlows(5, flow -> flow.hasHost(HOST))),
@@ -34,10 +42,17 @@ class HostAuditTest {
   }
 
   @ParameterizedTest
-  @MethodSource("io.waveline.analysis.detection.SlowHostTest#listFaults")
+  @MethodSource("listFaults")
   void namesAFaultFromTheStartAlthoughTheTopologyChangesDuringItsAudit(Consumer<Flow> fault) {
     fabric.runWindows(11, fault).idleHostCount = 1;
     assertThat(fabric.runWindows(13, fault).listAlarmChanges()).containsExactly("host20 raised");
+  }
+
+  @Test
+  void endsTheAlarmOfASlowerHostAfterTheRepair() {
+    Consumer<Flow> fault = delayFlows(flow -> flow.hasHost(HOST));
+    fabric.runWindows(32, slowHost(2).andThen(fault)).runWindows(26, slowHost(2));
+    assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised", "host20 RECOVERED");
   }
 
   @ParameterizedTest

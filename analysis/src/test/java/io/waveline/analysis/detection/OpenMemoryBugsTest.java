@@ -23,6 +23,14 @@ class OpenMemoryBugsTest {
     assertAlarm(HOST_LINK);
   }
 
+  /** These are the records of the slow network stack in {@link HostAuditTest}. */
+  @Test
+  @ExpectedFailure(bug = "detector A8", message = NO_ALARM)
+  void namesAHostLinkThatHasAShortDelayFromTheStart() {
+    fabric.runWindows(24, delayFlows(5, flow -> flow.hasHost(HOST)));
+    assertAlarm(HOST_LINK);
+  }
+
   @Test
   void namesAGradualFaultWithinTwoMinutesOfTheSizeThatIsNamedAsAStep() {
     assertRampIsNamedLikeStep(UPLINK, 0.06);
@@ -33,11 +41,23 @@ class OpenMemoryBugsTest {
     assertRampIsNamedLikeStep(HOST_LINK, 0.5);
   }
 
+  @Test
+  void namesAGradualFaultBetweenRegionsWithinTwoMinutesOfASizeThatIsNamedAsAStep() {
+    fabric.spineRegion = "east";
+    assertRampIsNamedLikeStep(UPLINK, 0.1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W52", message = NO_ALARM)
+  void namesAMarginalGradualFaultBetweenRegions() {
+    fabric.spineRegion = "east";
+    assertRampIsNamedLikeStep(UPLINK, 0.06);
+  }
+
   private void assertRampIsNamedLikeStep(String link, double delayMs) {
-    TestFabric stepped =
-        new TestFabric()
-            .runWindows(50, HEALTHY)
-            .runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
+    TestFabric stepped = new TestFabric();
+    stepped.spineRegion = fabric.spineRegion;
+    stepped.runWindows(50, HEALTHY).runWindows(24, delayFlows(delayMs, flow -> flow.crosses(link)));
     assertThat(stepped.listAlarmChanges()).containsExactly(link + " raised");
     fabric.runWindows(50, HEALTHY);
     for (int step = 1; step <= 20; step++) {

@@ -51,6 +51,7 @@ final class TestFabric {
   EcmpHash statedHash = EcmpHash.MURMUR3;
 
   int statedSeedOffset;
+  String spineRegion = "";
   int[] destinationPorts = SERVICE_PORTS;
   Predicate<Flow> isGenerated = _ -> true;
   boolean reportsInterfaces = true;
@@ -402,7 +403,7 @@ final class TestFabric {
           new Device(
               "spine" + spine,
               "spine",
-              "",
+              spineRegion,
               getExporterAddress(RACK_COUNT + spine),
               EcmpHash.MURMUR3,
               0,

@@ -13,6 +13,7 @@ import io.waveline.analysis.detection.attribution.model.ServiceFactors;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tests whether a link's fault has ended although another cause keeps its flows slow. */
 public final class RepairEvidence {
@@ -26,6 +27,8 @@ public final class RepairEvidence {
 
   /** Slow start sends this many octets in three round trips. */
   private static final double MAX_SMALL_FLOW_OCTETS = 100_000;
+
+  private static final int TESTED_SIZE_COUNT = 6;
 
   private RepairEvidence() {}
 
@@ -47,13 +50,32 @@ public final class RepairEvidence {
             ? List.of(Scope.UP, Scope.DOWN)
             : List.of(harm.scope());
     if (!scopes.stream()
-        .allMatch(scope -> refutesHarm(flows.filterFlows(scope::reachesData), harm))) {
+        .allMatch(scope -> refutesAnySize(flows.filterFlows(scope::reachesData), harm))) {
       return false;
     }
     Attribution attribution = Attribution.attributeCause(suspect, flows);
     return !attribution.isLinkFault()
         && !attribution.fault().blocksFlows()
         && attribution.findLeadingAlternative().comparison().category() == Category.CONGESTION;
+  }
+
+  /** The fault may have become milder since its harm was fitted. */
+  private static boolean refutesAnySize(FlowSelection flows, Harm harm) {
+    return Stream.iterate(harm, RepairEvidence::halveHarm)
+        .limit(TESTED_SIZE_COUNT)
+        .distinct()
+        .allMatch(size -> refutesHarm(flows, size));
+  }
+
+  private static Harm halveHarm(Harm harm) {
+    Harm halved = harm;
+    for (Parameter parameter :
+        List.of(Parameter.DELAY_MS, Parameter.MS_PER_MEGABYTE, Parameter.TIMEOUT_RATE)) {
+      if (harm.getValue(parameter) > 0) {
+        halved = halved.withValue(parameter, harm.getValue(parameter) / 2);
+      }
+    }
+    return halved;
   }
 
   /** A queue's ceiling spares the small flows, and a factor approximates its delay on those. */

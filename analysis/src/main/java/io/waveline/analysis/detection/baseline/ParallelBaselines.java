@@ -26,10 +26,7 @@ final class ParallelBaselines {
    */
   static Optional<double[][]> findRates(
       Topology topology, int link, LinkBaselines reference, LearnedWindow window) {
-    // Between regions, parallel links differ in length.
-    if (topology.isHostLink(link)
-        || topology.getRegionIndex(topology.getSourceDevice(2 * link))
-            != topology.getRegionIndex(topology.getTargetDevice(2 * link))) {
+    if (topology.isHostLink(link)) {
       return Optional.empty();
     }
     double[][] rates = new double[2][BAND_COUNT];

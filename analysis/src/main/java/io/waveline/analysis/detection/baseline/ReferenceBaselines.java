@@ -1,5 +1,7 @@
 package io.waveline.analysis.detection.baseline;
 
+import io.waveline.analysis.detection.scoring.LogThroughput;
+import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
@@ -18,6 +20,8 @@ public final class ReferenceBaselines {
 
   /** A fall of an offset by this many octaves is one level of departure. */
   private static final double OCTAVES_PER_LEVEL = 0.25;
+
+  private static final int SLOW_HOST_OFFSET = -2 * LogThroughput.UNITS_PER_OCTAVE;
 
   private final HostOffsets offsets;
 
@@ -83,9 +87,11 @@ public final class ReferenceBaselines {
   }
 
   /** A fault against a typical host is in the reference too, so both get the fabric's rates. */
-  private void unlearnFault(int link, HostOffsets.Pair healthy, LearnedWindow window) {
+  private void unlearnFault(int link, HostOffsets.Pair audited, LearnedWindow window) {
+    HostOffsets.Pair healthy = audited;
     if (healthy.equals(HostOffsets.Pair.TYPICAL)) {
       references.remove(link);
+      healthy = estimateHealthyOffsets(link, window);
     }
     Reference reference =
         references.computeIfAbsent(link, _ -> new Reference(new LinkBaselines(1), 0));
@@ -93,6 +99,22 @@ public final class ReferenceBaselines {
     reference.beginSpreading();
     window.hosts().setOffsets(link, healthy);
     offsets.setOffsets(link, healthy);
+  }
+
+  /**
+   * Offsets above the host's own would keep the alarm open after the repair. Stalled flows have not
+   * lowered them, and otherwise they rise only to those of a slow host.
+   */
+  private static HostOffsets.Pair estimateHealthyOffsets(int link, LearnedWindow window) {
+    HostOffsets.Pair learned = window.hosts().getOffsets(link);
+    boolean hasStalls =
+        window.model().getExcessRate(link, 0, Severity.STALLED)
+                + window.model().getExcessRate(link, 1, Severity.STALLED)
+            > 0;
+    return hasStalls
+        ? learned
+        : new HostOffsets.Pair(
+            Math.max(learned.up(), SLOW_HOST_OFFSET), Math.max(learned.down(), SLOW_HOST_OFFSET));
   }
 
   /** Returns the reference offsets of a host link. */

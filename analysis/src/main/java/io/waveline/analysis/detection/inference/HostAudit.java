@@ -26,8 +26,10 @@ record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
   /** Latency without large flows beats a queue only after 45 s. */
   private static final long TIMEOUT_MS = 80_000;
 
-  /** Flows that are within a third of an octave of the expected throughput need no attribution. */
-  private static final int MIN_OFFSET_FALL = LogThroughput.UNITS_PER_OCTAVE / 3;
+  /**
+   * Flows that are within an eighth of an octave of the expected throughput need no attribution.
+   */
+  private static final int MIN_OFFSET_FALL = LogThroughput.UNITS_PER_OCTAVE / 8;
 
   /** On fewer flows, the host often wins by chance. */
   private static final int MIN_FLOW_COUNT = 100;

@@ -37,8 +37,6 @@ public final class NetworkStack implements Cause {
   /** The stack of a busy guest can wait for a scheduler's time slice in each round trip. */
   private static final double MAX_CHRONIC_DELAY_MS = 15;
 
-  private static final double MIN_DELAYS_PER_TIMEOUT = 200;
-
   private static final Mechanism SLOW_STACK =
       LinkFault.addModelError(
           Mechanism.create(Scope.BOTH_DIRECTIONS)
@@ -92,8 +90,8 @@ public final class NetworkStack implements Cause {
   }
 
   /**
-   * Returns whether a stack that has always been slow can do the harm of {@code fault}. It
-   * multiplies its delay and divides its rate by one factor, and the spread of both also fits short
+   * Returns whether a host that has always been slow can do the harm of {@code fault}. Its stack
+   * multiplies its delay and divides its rate by one factor, and an application's tail fits
    * timeouts.
    */
   public static boolean canExplainChronicHarm(Suspect suspect, LinkFault fault) {
@@ -103,10 +101,8 @@ public final class NetworkStack implements Cause {
     boolean hasLongDelay =
         fault.getSymptom() == Symptom.LATENCY
             && delayMs > Math.max(MAX_CHRONIC_DELAY_MS, factor * MAX_INTERRUPT_DELAY_MS);
-    boolean hasLongTimeouts =
-        PathHarms.computeTimeoutExcess(harm) > 1
-            && harm.getValue(Parameter.TIMEOUT_MS) >= MIN_DELAYS_PER_TIMEOUT * delayMs;
-    return !(fault.blocksFlows() || hasLongDelay || hasLongTimeouts);
+    boolean leavesUnanswered = fault.blocksFlows() && harm.getValue(Parameter.RESUMED_SHARE) < 0.5;
+    return !(leavesUnanswered || hasLongDelay);
   }
 
   private static boolean isReceiveQueue(Harm harm) {
