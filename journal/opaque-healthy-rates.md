@@ -20,6 +20,6 @@
 Neither version had a false alarm there, or in 432 other events behind opaque hashes. 35 runs of seven cases of the suites named the same faults in both, in 1,114 and 1,121 s.
 
 **Cost.** Sets are narrower, so a weaker second fault is less often inside the first one's set by chance. Four faults were gained and two lost. One of those, on seed 9440022256, had an alarm after 77 s
-and now stays a suspect beside a stronger fault. It is the expected failure `hidden-opaque-fault`; nothing was tried for it.
+and stayed a suspect beside a stronger fault, until [it got a set of its own](hidden-opaque-fault.md).
 
 **Test.** Seeds 9440067256 and 9440070256 of that scenario. The second needs both changes.

@@ -44,7 +44,7 @@ public final class Advisories {
   List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs) {
     Map<Advisory, Proposal> selected = new LinkedHashMap<>();
     for (Proposal proposal : proposals) {
-      findOrAddAdvisory(proposal)
+      findOrAddAdvisory(proposal, proposals)
           .ifPresent(
               advisory ->
                   selected.merge(
@@ -64,7 +64,7 @@ public final class Advisories {
   }
 
   /** The feed identifies an advisory by its subject, so an equal subject takes precedence. */
-  private Optional<Advisory> findOrAddAdvisory(Proposal proposal) {
+  private Optional<Advisory> findOrAddAdvisory(Proposal proposal, List<Proposal> proposals) {
     Optional<Advisory> match =
         entries.stream()
             .filter(advisory -> advisory.subject.equals(proposal.subject()))
@@ -72,7 +72,10 @@ public final class Advisories {
             .or(
                 () ->
                     entries.stream()
-                        .filter(advisory -> advisory.matchesProposal(proposal))
+                        .filter(
+                            advisory ->
+                                advisory.matchesProposal(proposal)
+                                    && !hasOtherCause(advisory, proposal, proposals))
                         .findFirst());
     if (match.isPresent() || entries.size() >= MAX_ADVISORY_COUNT) {
       return match;
@@ -89,6 +92,18 @@ public final class Advisories {
                 entry.isOpen
                     && entry.subject.cause() == AdvisoryCause.HOST_OR_LINK
                     && entry.subject.containsLink(linkId));
+  }
+
+  /**
+   * Returns whether an open set lacks the link of {@code proposal}, and one of its own is faulty.
+   */
+  private static boolean hasOtherCause(
+      Advisory advisory, Proposal proposal, List<Proposal> proposals) {
+    return advisory.isOpen
+        && advisory.subject.cause() == AdvisoryCause.LINK_SET
+        && proposal.subject().cause() == AdvisoryCause.LINK_SET
+        && !advisory.subject.containsLink(proposal.linkId())
+        && proposals.stream().anyMatch(other -> advisory.subject.containsLink(other.linkId()));
   }
 
   public void writeTo(BinaryWriter writer) {
