@@ -7,14 +7,13 @@
 **Fix.** `OutageHistory` keeps the times of a candidate's interruptions. A second one after 20 to 120 s raises `host_or_link`, which outlasts the pauses between them. All 16 links are now named.
 Keeping the evidence for longer was rejected without being built: a sample of 1,280 flows would still lose the first outage.
 
-A host behind a dead link retransmits, for seconds after the outage, the flows that it began during it. If those reach odds of 400 after a repeated outage, the link gets an alarm.
-The first 300 ms do not count, since a host that had paused may start its backlog then. Of 60 simulated links that were down for 5 to 10% of every 45 to 100 s, 15 got an alarm
-within five minutes, against 3 in 41da501f. None of 60 hosts with such pauses did. Those seeds were used to design the rule;
-on fresh ones 4 of 60 got an alarm, against 1, and again no pausing host.
+**A failed attempt** (93b59755). A host behind a dead link retransmits, for seconds after the outage, the flows that it began during it. An alarm at odds of 400 for those flows,
+without the first 300 ms, named 15 of 60 simulated links instead of 3, and on fresh seeds 4 instead of 1, with no alarm for 120 pausing hosts. But simulated pauses have no backlog.
+An independent model showed that a host which opens its backlog over 1 or 3 s has the same excess of flows, and got an alarm in 12 of 12 runs. The rule was removed.
 
 A closed port stalls flows all the time, and two runs of them passed for two outages: about 10 of 754 advisories in the weekly mix. The flows between two outages must now succeed.
 
-**Still open.** A host that opens few connections gets an advisory and no alarm. In the test's traffic the host retransmits nothing, so its records are exactly those of two pauses.
+**Still open.** These links mostly get an advisory and no alarm. In the test's traffic the host retransmits nothing, so its records are exactly those of two pauses.
 
 **Cost.** A host that pauses twice within two minutes gets an advisory. A host that has stopped stays a candidate for 150 s.
 

@@ -27,6 +27,7 @@ The fixed build includes other fixes of the same time, but not that of the queue
 | 4 fresh runs with 256 faults of host links, 112 during another event: alarms within 120 s | 102 | 102; 3 lost and 3 gained |
 | 8 runs on hosts with four services, with the first form of the fixes: alarms for 240 faults | 144 | 141 |
 | The same runs: false alarms in 220 rate limits | 6 | 6 |
+| 4 such runs on fresh seeds: alarms for 120 faults; false alarms | 69; 5 | 68; 4, all rate limits |
 
 Of 754 advisories in the weekly mix, 474 were lasting slowdowns by starved hosts, migrations and unsampled copies, and 52 were rebooting hosts whose peers kept trying.
 Those remain, since their impairment is certain and the records do not show its cause.

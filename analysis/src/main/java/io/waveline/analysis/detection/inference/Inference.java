@@ -228,15 +228,11 @@ public final class Inference {
         .slowdown()
         .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.link, slowdown));
     boolean hadAlarm = candidate.alarm != null;
-    Conclusion conclusion = concludeWithOutages(assessment);
-    lifecycle.applyConclusion(assessment.evidence(), conclusion);
+    lifecycle.applyConclusion(assessment.evidence(), concludeWithOutages(assessment));
     if (!hadAlarm && candidate.alarm != null) {
       assessment.attribution().ifPresent(candidate.alarm::setHarmIfAbsent);
-      candidate.alarmReason = conclusion.description();
-      candidate.alarmAlternatives =
-          assessment.createConclusion().kind() == conclusion.kind()
-              ? assessment.describeAlternatives()
-              : List.of();
+      candidate.alarmReason = assessment.describeConclusion();
+      candidate.alarmAlternatives = assessment.describeAlternatives();
       if (new BaselineChange(candidate, observation).isStartUpFault()) {
         startUpFaultLinks.set(candidate.link);
       }
@@ -270,19 +266,10 @@ public final class Inference {
         && assessment.attribution().filter(Attribution::isImpairmentCertain).isPresent()) {
       candidate.outages.addSample(candidate.sample.listFlows());
     }
-    return candidate
-        .outages
-        .createConclusion(
-            observation.context().getEndMs(),
-            () -> candidate.sample == null ? List.of() : candidate.sample.listFlows())
-        .filter(
-            repeated ->
-                switch (conclusion.kind()) {
-                  case UNDECIDED, OTHER_CAUSE -> true;
-                  case HOST_OR_LINK -> repeated.kind() == Conclusion.Kind.LINK_FAULT;
-                  case LINK_FAULT, SWITCH -> false;
-                })
-        .orElse(conclusion);
+    return conclusion.kind() == Conclusion.Kind.UNDECIDED
+            || conclusion.kind() == Conclusion.Kind.OTHER_CAUSE
+        ? candidate.outages.createConclusion(observation.context().getEndMs()).orElse(conclusion)
+        : conclusion;
   }
 
   /**

@@ -1,19 +1,15 @@
 package io.waveline.analysis.detection.inference;
 
-import io.waveline.analysis.detection.attribution.causes.Cause;
-import io.waveline.analysis.detection.attribution.sample.HostActivity;
 import io.waveline.analysis.detection.attribution.sample.Interruption;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.attribution.sample.Stalls;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
-import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** The latest interruptions of a host, which can be too far apart to be in one sample. */
 public final class OutageHistory {
@@ -91,34 +87,18 @@ public final class OutageHistory {
     return nowMs - toMs <= MAX_INTERVAL_MS + EXPORT_DELAY_MS;
   }
 
-  /**
-   * Returns the conclusion if a repeated interruption has just been exported: a link fault if
-   * {@code flows} show that the host kept running, and otherwise that of an advisory.
-   */
-  Optional<Conclusion> createConclusion(long nowMs, Supplier<List<LinkFlow>> flows) {
-    if (outageCount < 2 || nowMs - toMs > EXPORT_DELAY_MS) {
-      return Optional.empty();
-    }
-    boolean isLinkFault = showsRunningHost(flows.get());
-    String outages =
-        "flows have stopped %d times in %d s".formatted(outageCount, (toMs - fromMs) / 1000);
-    return Optional.of(
-        new Conclusion(
-            isLinkFault ? Conclusion.Kind.LINK_FAULT : Conclusion.Kind.HOST_OR_LINK,
-            Symptom.FLAPPING,
-            fromMs,
-            Topology.NONE,
-            isLinkFault
-                ? outages + ", and the host retransmits those that it began meanwhile"
-                : "could be a host that pauses: its " + outages));
-  }
-
-  /** The sample can lack the retransmissions after the first interruption, so it is left out. */
-  private boolean showsRunningHost(List<LinkFlow> flows) {
-    HostActivity activity =
-        new HostActivity(
-            flows.stream().filter(flow -> flow.startMs() > toMs - MIN_INTERVAL_MS).toList());
-    return activity.computeLateRetryEvidence() >= FastLog.log(Cause.MIN_ODDS);
+  /** Returns the advisory's conclusion if a repeated interruption has just been exported. */
+  Optional<Conclusion> createConclusion(long nowMs) {
+    return outageCount > 1 && nowMs - toMs <= EXPORT_DELAY_MS
+        ? Optional.of(
+            new Conclusion(
+                Conclusion.Kind.HOST_OR_LINK,
+                Symptom.FLAPPING,
+                fromMs,
+                Topology.NONE,
+                "could be a host that pauses: its flows have stopped %d times in %d s"
+                    .formatted(outageCount, (toMs - fromMs) / 1000)))
+        : Optional.empty();
   }
 
   void writeTo(BinaryWriter writer) {

@@ -88,13 +88,9 @@ public final class OpenAlarm {
           lostReviewCount >= MIN_LOST_REVIEW_COUNT
               && !evidence.candidate.hasSwitchEvidence
               && !isUnobserved;
-      AlarmReason reason =
-          isExplained
-              ? AlarmReason.RELOCALIZED
-              : recovery.advanceWindow(evidence, isUnobserved, observation);
-      return evidence.candidate.outages.isRecurring(observation.context().getEndMs())
-          ? null
-          : reason;
+      return isExplained
+          ? AlarmReason.RELOCALIZED
+          : recovery.advanceWindow(evidence, isUnobserved, observation);
     }
     RoutingView routing = observation.context().routing();
     int link = evidence.candidate.link;

@@ -4,8 +4,6 @@ import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.GroupKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.Predicate;
 
@@ -35,16 +33,12 @@ public final class HostActivity {
   /** The points at which the rate of retransmissions is evaluated between two flows. */
   private static final int INTEGRATION_POINT_COUNT = 4;
 
-  /** A host starts the flows that were due in its pause within this time after it. */
-  private static final long BACKLOG_MS = 300;
-
   private record Span(long fromMs, long toMs) {}
 
   /** A successful flow, and the time since the previous one. No outage lies between them. */
   private record Arrival(LinkFlow flow, long gapMs) {}
 
   private final List<Span> outages = new ArrayList<>();
-  private final NavigableSet<Long> resumptionTimesMs = new TreeSet<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private final List<LinkFlow> stalledFlows = new ArrayList<>();
 
@@ -62,7 +56,6 @@ public final class HostActivity {
         if (isOutage(run)) {
           // This flow defines the outage's end, so its time shows no retransmission.
           addOutage(run, previousMs, flow.startMs());
-          resumptionTimesMs.add(flow.startMs());
         } else if (previousMs <= flow.startMs()) {
           arrivals.add(new Arrival(flow, flow.startMs() - previousMs));
         }
@@ -77,21 +70,7 @@ public final class HostActivity {
 
   /** Returns the log-likelihood ratio of a running host over a paused one, in nats. */
   public double computeEvidence() {
-    return Math.max(computeMeteredEvidence(), computeRetryEvidence(arrivals));
-  }
-
-  /**
-   * Returns the evidence of the retransmissions alone, which a stopped service does not cause. It
-   * leaves out the flows right after an outage, where a host that had paused starts its backlog.
-   */
-  public double computeLateRetryEvidence() {
-    return computeRetryEvidence(
-        arrivals.stream().filter(arrival -> !mayBeBacklog(arrival.flow)).toList());
-  }
-
-  private boolean mayBeBacklog(LinkFlow flow) {
-    Long resumedMs = resumptionTimesMs.floor(flow.startMs());
-    return resumedMs != null && flow.startMs() - resumedMs < BACKLOG_MS;
+    return Math.max(computeMeteredEvidence(), computeRetryEvidence());
   }
 
   /** Returns whether {@code run}, of consecutive stalled flows, is an outage. */
@@ -139,37 +118,33 @@ public final class HostActivity {
         / (1 + arrivals.size());
   }
 
-  private double computeRetryEvidence(List<Arrival> selected) {
+  private double computeRetryEvidence() {
     int flagTraits = LinkFlow.NEW_CONNECTION | LinkFlow.REUSED_CONNECTION;
     LongToDoubleFunction handshakes = timeMs -> countRetries(timeMs, HANDSHAKE_TIMEOUT_MS);
     LongToDoubleFunction requests = timeMs -> countRetries(timeMs, REQUEST_TIMEOUT_MS);
     LongToDoubleFunction mixed =
         timeMs -> (handshakes.applyAsDouble(timeMs) + requests.applyAsDouble(timeMs)) / 2;
     return compareRates(
-            selected, flow -> isClient(flow) && flow.hasTrait(LinkFlow.NEW_CONNECTION), handshakes)
+            flow -> isClient(flow) && flow.hasTrait(LinkFlow.NEW_CONNECTION), handshakes)
         + compareRates(
-            selected, flow -> isClient(flow) && flow.hasTrait(LinkFlow.REUSED_CONNECTION), requests)
+            flow -> isClient(flow) && flow.hasTrait(LinkFlow.REUSED_CONNECTION), requests)
         + compareRates(
-            selected,
             flow -> isClient(flow) && !flow.hasTrait(flagTraits) && GroupKey.isTcp(flow.groupKey()),
             mixed)
         + compareRates(
-            selected,
-            LinkFlow::isTunneled,
-            timeMs -> TUNNELED_CLIENT_SHARE * mixed.applyAsDouble(timeMs));
+            LinkFlow::isTunneled, timeMs -> TUNNELED_CLIENT_SHARE * mixed.applyAsDouble(timeMs));
   }
 
   /**
    * Compares two Poisson processes of the host's flows of one class, given their number: one with a
    * relative rate of 1 plus {@code retryRate}, and one with a constant rate.
    */
-  private static double compareRates(
-      List<Arrival> selected, Predicate<LinkFlow> isMember, LongToDoubleFunction retryRate) {
+  private double compareRates(Predicate<LinkFlow> isMember, LongToDoubleFunction retryRate) {
     double logRatio = 0;
     int flowCount = 0;
     double sampledMs = Double.MIN_NORMAL;
     double retryMs = 0;
-    for (Arrival arrival : selected) {
+    for (Arrival arrival : arrivals) {
       LinkFlow flow = arrival.flow;
       double stepMs = (double) arrival.gapMs / INTEGRATION_POINT_COUNT;
       for (int point = 0; point < INTEGRATION_POINT_COUNT; point++) {
