@@ -101,7 +101,16 @@ final class FollowerTracker {
     return contact == null ? Envelope.Stamp.NONE : contact.envelope().stamp();
   }
 
+  /**
+   * No response restores a lost majority, since it may have waited through a pause of this node.
+   */
   void recordResponse(int memberId, Envelope envelope) {
+    if (isMajorityLost()) {
+      refreshMajority();
+      if (isMajorityLost()) {
+        return;
+      }
+    }
     boolean wasResponsive = isResponsive(memberId);
     Contact previous = contacts.put(memberId, new Contact(loop.getMonotonicMs(), envelope));
     disconnectedIds.clear(memberId);

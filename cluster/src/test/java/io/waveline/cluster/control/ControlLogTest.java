@@ -8,6 +8,7 @@ import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,29 @@ class ControlLogTest {
     IntStream.range(0, nodeCount).forEach(cluster::startNode);
     cluster.waitUntilReady();
     assertThat(cluster.getNode(0).values()).hasSize(230);
+  }
+
+  /** Pauses the leader after each event of a proposal, so that one pause precedes a response. */
+  @Test
+  void resumedLeaderIgnoresResponsesFromBeforeItsPause() {
+    for (int eventCount = 0; eventCount < 60; eventCount++) {
+      ControlCluster cluster = ControlCluster.startReady(1, 3);
+      int leaderId = cluster.getLeaderId();
+      ControlLog<Integer> leader = cluster.getNode(leaderId).log();
+      leader.propose(cluster.createCommand(), _ -> {}, _ -> {});
+      AtomicInteger remainingCount = new AtomicInteger(eventCount);
+      cluster.simulation.runUntil(() -> remainingCount.decrementAndGet() < 0, 1_000);
+      cluster.getMachine(leaderId).pause();
+      cluster.isolate(List.of(leaderId));
+      cluster.simulation.runFor(30_000);
+      cluster.commitValues((leaderId + 1) % 3, 1);
+
+      cluster.getMachine(leaderId).resume();
+
+      assertThat(cluster.simulation.runUntil(leader::isReady, 5_000))
+          .as("readiness after a pause at event %d", eventCount)
+          .isFalse();
+    }
   }
 
   @Test
