@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.checkpoint.Checkpoint;
 import io.waveline.analysis.checkpoint.Section;
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.cluster.pipeline.protocol.Assignment;
+import io.waveline.cluster.pipeline.protocol.StepFailures.Remedy;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,24 @@ class StepFailureTest {
   }
 
   @Test
+  void reachesEveryRemedyWhenTheOnlyNodeEndsRightAfterEachStart() {
+    PipelineCluster single = new PipelineCluster(1);
+    TestSender onlySender = single.startSender();
+    onlySender.sendWindows(0, 2);
+    single.waitUntil(onlySender::isResolved);
+    single.failingSteps.failWindow(getWindowStartMs(2), FailingSteps.Mode.LOCALIZER_ENDS_PROCESS);
+    single.getMachine(0).kill();
+    single.startNode(0);
+
+    for (Remedy expected :
+        List.of(Remedy.SKIP_MESSAGES, Remedy.RESET_DETECTOR, Remedy.RESET_CHECKPOINT)) {
+      assertThat(single.simulation.runUntil(() -> getLoggedRemedy(single) == expected, 600_000))
+          .as("remedy %s", expected)
+          .isTrue();
+    }
+  }
+
+  @Test
   void lastRemedyKeepsTheAdvisories() {
     Section section = new Section("advisories", 1);
     Checkpoint checkpoint = new Checkpoint(0);
@@ -140,6 +161,11 @@ class StepFailureTest {
 
     assertThat(cluster.simulation.getNowMs() - startMs).isLessThan(4 * Windows.LENGTH_MS);
     cluster.assertOfflineDigests(0, 14);
+  }
+
+  private static Remedy getLoggedRemedy(PipelineCluster single) {
+    byte[] encoded = single.getAnalyzer(0).getState().getAssignment();
+    return encoded == null ? Remedy.NONE : Assignment.decode(encoded).stepFailures().remedy();
   }
 
   private void sendWindows(int windowCount) {

@@ -208,7 +208,7 @@ public final class AttemptLeader {
     boolean followsCommit = state.getNextWindowStartMs() != lastNextWindowMs;
     lastNextWindowMs = state.getNextWindowStartMs();
     stepRunning &= !followsCommit;
-    if (assignment != null && countStepFailures(assignment, nowMs)) {
+    if (assignment != null && countStepFailures(assignment, liveNodes, nowMs)) {
       restartReason =
           "window %d failed, remedy %s: %s"
               .formatted(
@@ -296,9 +296,12 @@ public final class AttemptLeader {
   }
 
   /** Returns whether the next window has failures that are not logged. Nodes repeat the others. */
-  private boolean countStepFailures(Assignment current, long nowMs) {
+  private boolean countStepFailures(Assignment current, List<Node> liveNodes, long nowMs) {
     long nextWindowMs = state.getNextWindowStartMs();
-    if (current.stepFailures().getRemedy(nextWindowMs).isReset()
+    if (liveNodes.size() == 1 && hasFailedParticipant(current, liveNodes)) {
+      // The next attempt may end this process before its report, and no other node would count it.
+      failuresByReporter.put(services.localId(), services.stepExecutor().listFailures());
+    } else if (current.stepFailures().getRemedy(nextWindowMs).isReset()
         && rebalanceAgeMs < LAST_REMEDY_PERIOD_MS) {
       return false;
     }
