@@ -3,6 +3,7 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -87,6 +88,22 @@ class RouteCapacityTest {
     assertThat(results).containsExactly(CommandResult.ACCEPTED, CommandResult.UNKNOWN);
   }
 
+  @Test
+  @ExpectedFailure(
+      bug = "concurrent-route-batches",
+      message = "batches that fit only one at a time")
+  void admitsOneOfTwoLargeBatchesThatReachDifferentNodesAtOnce() {
+    RouteCapacity otherNode =
+        new RouteCapacity(simulation.getMachine("other").start().loop(), 4 << 20);
+
+    submitBatch(createBatch("a", TABLE_SIZE, 0));
+    otherNode.addCheck(createCheck(createBatch("b", TABLE_SIZE, 0)), /* isCurrent= */ true);
+
+    assertThat(results)
+        .as("batches that fit only one at a time")
+        .containsOnlyOnce(CommandResult.ACCEPTED);
+  }
+
   private void commitBatch(RouteBatch batch) {
     submitBatch(batch);
     if (results.getLast() == CommandResult.ACCEPTED) {
@@ -95,14 +112,16 @@ class RouteCapacityTest {
   }
 
   private void submitBatch(RouteBatch batch) {
-    capacity.addCheck(
-        new RouteCapacity.Check(
-            batch,
-            isRegionAhead,
-            () -> results.add(CommandResult.ACCEPTED),
-            outcome -> results.add(outcome.result())),
-        /* isCurrent= */ true);
+    capacity.addCheck(createCheck(batch), /* isCurrent= */ true);
     runDueChecks();
+  }
+
+  private RouteCapacity.Check createCheck(RouteBatch batch) {
+    return new RouteCapacity.Check(
+        batch,
+        isRegionAhead,
+        () -> results.add(CommandResult.ACCEPTED),
+        outcome -> results.add(outcome.result()));
   }
 
   private void applyBatch(RouteBatch batch) {
