@@ -10,6 +10,14 @@ public interface CopyStore {
    */
   void fetchMissingCopies(Consumer<Boolean> onFinished);
 
+  /**
+   * Returns whether the last complete pass lacked copies that only absent members can supply. A new
+   * disk then stays unready, but those members can be removed.
+   */
+  default boolean awaitsAbsentMembers() {
+    return false;
+  }
+
   /** Returns how many members with complete stores it takes to read the data. */
   default int getMinSourceCount() {
     return 1;

@@ -90,7 +90,8 @@ final class CopyTracker {
       if (complete) {
         groupIndex = targetGroupIndex;
       }
-      if (getCompleteGroupIndex() != INCOMPLETE) {
+      if (getCompleteGroupIndex() != INCOMPLETE
+          && copyStores.stream().noneMatch(progress -> progress.copyStore.awaitsAbsentMembers())) {
         store.setCopiesMissing(false);
       }
     }

@@ -77,6 +77,14 @@ final class HolderSelector {
     return membership.findMember(memberId).isPresent();
   }
 
+  /** Returns the other members that do not answer the leader. */
+  List<Integer> listAbsentIds() {
+    return membership.getMembers().stream()
+        .map(Member::id)
+        .filter(id -> id != membership.getLocalMember().id() && !membership.isProbablyAlive(id))
+        .toList();
+  }
+
   boolean isHealthy(int memberId) {
     Long failureMs = failureTimesMs.get(memberId);
     return takesCopiesOf(membership.getLocalMember().id(), memberId)

@@ -23,12 +23,19 @@ final class SegmentCatchUp {
   private static final int MAX_CONCURRENT_FETCHES = 8;
   private static final long UNREACHABLE_TIMEOUT_MS = 15_000;
 
+  /**
+   * The result of a pass.
+   *
+   * @param awaitedIds the absent members without which a retained segment has too few fragments
+   */
+  record Result(boolean complete, Set<Integer> awaitedIds) {}
+
   private final EventLoop loop;
   private final int localId;
   private final SegmentTransport transport;
   private final HolderSelector selector;
   private final SegmentRepair repair;
-  private final Consumer<Boolean> onFinished;
+  private final Consumer<Result> onFinished;
 
   /** For each peer, the start of its consecutive failed listings. It is shared with the retries. */
   private final Map<Integer, Long> failureStartTimesMs;
@@ -38,6 +45,12 @@ final class SegmentCatchUp {
   private final Map<SegmentId, BitSet> fragmentIndexes = new HashMap<>();
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
   private final Set<Integer> queriedIds = new HashSet<>();
+  private final Set<Integer> absentIds = new HashSet<>();
+  private final Set<Integer> awaitedIds = new HashSet<>();
+
+  /** Retention may have deleted a peer's fragments of the windows before this one. */
+  private long retainedFromMs = Long.MIN_VALUE;
+
   private int unreachableCount;
   private int openRequestCount;
   private boolean complete = true;
@@ -50,7 +63,7 @@ final class SegmentCatchUp {
       HolderSelector selector,
       SegmentRepair repair,
       Map<Integer, Long> failureStartTimesMs,
-      Consumer<Boolean> onFinished) {
+      Consumer<Result> onFinished) {
     this.failureStartTimesMs = failureStartTimesMs;
     this.loop = loop;
     this.localId = localId;
@@ -64,6 +77,7 @@ final class SegmentCatchUp {
     List<Integer> peerIds = selector.listAliveNeighbours();
     queriedIds.addAll(peerIds);
     queriedIds.add(localId);
+    absentIds.addAll(selector.listAbsentIds());
     long startMs = loop.getMonotonicMs();
     needsListing = !peerIds.isEmpty();
     openRequestCount = peerIds.size() + 1;
@@ -74,6 +88,7 @@ final class SegmentCatchUp {
             needsListing = false;
             failureStartTimesMs.remove(peerId);
             repair.markDuplicateFragments(copies);
+            recordOldestWindow(copies);
             copies.stream()
                 .filter(copy -> repair.needsCopy(copy.id()))
                 .forEach(copy -> addSource(peerId, copy));
@@ -88,6 +103,31 @@ final class SegmentCatchUp {
           });
     }
     finishListing();
+  }
+
+  private void recordOldestWindow(List<ListedCopy> copies) {
+    copies.stream()
+        .map(ListedCopy::id)
+        .filter(id -> id.kind() != SegmentKind.INDEX)
+        .mapToLong(SegmentId::windowStartMs)
+        .min()
+        .ifPresent(oldestMs -> retainedFromMs = Math.max(retainedFromMs, oldestMs));
+  }
+
+  /** Beside this disk and one absent member, a segment that was fully stored is still readable. */
+  private void recordAbsentHolders(SegmentId id) {
+    BitSet indexes = fragmentIndexes.get(id);
+    if (indexes == null || id.windowStartMs() < retainedFromMs) {
+      return;
+    }
+    List<Integer> holderIds =
+        selector.listFragmentCandidates(id.originId()).stream()
+            .filter(absentIds::contains)
+            .toList();
+    if (holderIds.size() > 1
+        && indexes.cardinality() + holderIds.size() >= SegmentFragment.DATA_COUNT) {
+      awaitedIds.addAll(holderIds);
+    }
   }
 
   private void addSource(int peerId, ListedCopy copy) {
@@ -134,7 +174,7 @@ final class SegmentCatchUp {
       if (complete) {
         failureStartTimesMs.clear();
       }
-      onFinished.accept(complete);
+      onFinished.accept(new Result(complete, awaitedIds));
     }
   }
 
@@ -150,6 +190,7 @@ final class SegmentCatchUp {
               return;
             }
             complete &= allExpired && succeeded;
+            recordAbsentHolders(id);
           }
           loop.schedule(
               repair.getCatchUpDelayMs(),

@@ -4,17 +4,28 @@ import io.waveline.cluster.control.CopyStore;
 import io.waveline.cluster.control.Membership;
 import io.waveline.runtime.EventLoop;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Detects this node's lost and corrupt segments, and has them fetched again. */
 final class SegmentCopies implements CopyStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCopies.class);
+
+  /** The period of the passes that find out whether the unreadable segments have expired. */
+  private static final long ABSENT_HOLDER_RETRY_MS = 300_000;
+
+  private final EventLoop loop;
   private final Membership membership;
   private final SegmentLog dataLog;
   private final SegmentLog indexLog;
   private final HolderSelector selector;
-  private final CopyStore catchUp;
+  private final Consumer<Consumer<SegmentCatchUp.Result>> catchUp;
   private final SegmentScrubber scrubber;
+  private Set<Integer> awaitedIds = Set.of();
+  private long nextRetryMs;
   private boolean hasCorruptCopies;
   private boolean replacingCorruptCopies;
 
@@ -26,7 +37,8 @@ final class SegmentCopies implements CopyStore {
       SegmentLog indexLog,
       HolderSelector selector,
       LongSupplier scrubDelayMs,
-      CopyStore catchUp) {
+      Consumer<Consumer<SegmentCatchUp.Result>> catchUp) {
+    this.loop = loop;
     this.membership = membership;
     this.dataLog = dataLog;
     this.indexLog = indexLog;
@@ -40,12 +52,18 @@ final class SegmentCopies implements CopyStore {
 
   @Override
   public void fetchMissingCopies(Consumer<Boolean> onFinished) {
-    Runnable fetch = () -> reportLostFiles(() -> catchUp.fetchMissingCopies(onFinished));
+    Runnable fetch = () -> reportLostFiles(() -> runPass(onFinished));
     if (membership.areCopiesMissing()) {
       scrubber.runAfterFirstPass(fetch);
     } else {
       fetch.run();
     }
+  }
+
+  /** A member that is being added has lost no fragment. */
+  @Override
+  public boolean awaitsAbsentMembers() {
+    return !awaitedIds.isEmpty() && membership.isVoter(membership.getLocalMember().id());
   }
 
   @Override
@@ -58,18 +76,45 @@ final class SegmentCopies implements CopyStore {
 
   void runMaintenance() {
     reportLostFiles(() -> {});
+    if (membership.areCopiesMissing() && awaitsAbsentMembers() && isRetryDue()) {
+      nextRetryMs = Long.MAX_VALUE;
+      membership.reportLostCopies();
+    }
     if (hasCorruptCopies
         && !replacingCorruptCopies
         && membership.isReady()
         && !membership.areCopiesMissing()) {
       hasCorruptCopies = false;
       replacingCorruptCopies = true;
-      catchUp.fetchMissingCopies(
-          complete -> {
+      catchUp.accept(
+          result -> {
             replacingCorruptCopies = false;
-            hasCorruptCopies |= !complete;
+            hasCorruptCopies |= !result.complete();
           });
     }
+  }
+
+  private void runPass(Consumer<Boolean> onFinished) {
+    nextRetryMs = Long.MAX_VALUE;
+    catchUp.accept(
+        result -> {
+          if (result.complete()) {
+            awaitedIds = result.awaitedIds();
+            nextRetryMs = loop.getMonotonicMs() + ABSENT_HOLDER_RETRY_MS;
+            if (membership.areCopiesMissing() && awaitsAbsentMembers()) {
+              LOGGER.warn(
+                  "too few fragments to refill this disk; start or remove the members {}",
+                  awaitedIds);
+            }
+          }
+          onFinished.accept(result.complete());
+        });
+  }
+
+  private boolean isRetryDue() {
+    return nextRetryMs != Long.MAX_VALUE
+        && (loop.getMonotonicMs() >= nextRetryMs
+            || !selector.listAbsentIds().containsAll(awaitedIds));
   }
 
   private void reportLostFiles(Runnable onFinished) {

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -73,7 +74,7 @@ public final class SegmentStore {
             repair::getCatchUpDelayMs,
             onFinished -> {
               if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
-                onFinished.accept(true);
+                onFinished.accept(new SegmentCatchUp.Result(true, Set.of()));
               } else {
                 new SegmentCatchUp(
                         loop, localId, transport, selector, repair, failureStartTimesMs, onFinished)

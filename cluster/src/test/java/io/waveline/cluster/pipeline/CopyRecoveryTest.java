@@ -219,6 +219,43 @@ class CopyRecoveryTest {
     assertWindowsVerify(cluster, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newDiskIsUnreadyUntilAbsentFragmentHoldersReturnOrAreRemoved(boolean removesHolders) {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    List<Integer> absentIds = List.of(5, 6);
+    absentIds.forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(10_000);
+
+    replaceDisk(cluster, 4);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(4)::isReady, 40_000)).isFalse();
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
+    cluster.waitUntil(sender::isResolved);
+    absentIds.forEach(removesHolders ? id -> removeAndStop(cluster, 0, id) : cluster::startNode);
+    cluster.waitUntil(cluster.getAnalyzer(4)::isReady);
+    if (!removesHolders) {
+      List.of(2, 3).forEach(id -> cluster.getMachine(id).kill());
+      assertWindowsVerify(cluster, 0);
+    }
+  }
+
+  @Test
+  void newDiskBecomesReadyWhileOneFragmentHolderIsAbsent() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(6).kill();
+
+    for (int id : List.of(3, 4, 5)) {
+      replaceDisk(cluster, id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
   /** The ids 39 and 250 start their searches for an unused index at the same one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
