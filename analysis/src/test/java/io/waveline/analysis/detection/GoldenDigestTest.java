@@ -23,7 +23,9 @@ class GoldenDigestTest {
           4,
           "de0bcc32d126cbdb257a67a0f2c2d0ad",
           5,
-          "1cbf5764740b70edb6f1661299135c15");
+          "5bd3f564fa0e0852f7b569f094753d80",
+          6,
+          "38cf4bf1db28db29fdc1e78e9c2b8568");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
