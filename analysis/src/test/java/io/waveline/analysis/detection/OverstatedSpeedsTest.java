@@ -11,6 +11,7 @@ import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,13 +20,41 @@ class OverstatedSpeedsTest {
   private static final String UPLINK = TestFabric.getUplinkId(0, 1);
 
   private final TestFabric fabric = new TestFabric();
+  private long statedSpeedBps = 40_000_000_000L;
+  private long octetsPerWindow;
+  private long outputOctets;
 
   /** If the other uplinks have the inventory's speed, the slow one is degraded. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void judgesCongestionByTheSpeedThatMostPortsState(boolean areAllSlow) {
+    runBusyUplink(areAllSlow);
+
+    assertThat(fabric.listAlarmChanges()).hasSize(areAllSlow ? 0 : 1);
+    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
+        .filteredOn(problem -> problem.kind() == InputProblem.Kind.OVERSTATED_SPEEDS)
+        .hasSize(areAllSlow ? 1 : 0);
+  }
+
+  @Test
+  void ignoresTheMaximumOfA32BitSpeed() {
+    statedSpeedBps = 0xffff_ffffL;
+    runBusyUplink(true);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void ignoresASpeedThatThePortsOwnOctetsExceed() {
+    statedSpeedBps = 10_000_000_000L;
+    runBusyUplink(true);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  /** The uplink has slow flows at a load of 35 Gbit/s. */
+  private void runBusyUplink(boolean areAllSlow) {
     fabric.speedFactor = 10;
     runPolledWindows(12, HEALTHY, areAllSlow);
+    octetsPerWindow = 22_000_000_000L;
     for (int slice = 0; slice < 5; slice++) {
       Flow elephant =
           Stream.generate(() -> fabric.new Flow(0, 2 * TestFabric.HOSTS_PER_RACK))
@@ -44,16 +73,12 @@ class OverstatedSpeedsTest {
                       && flow.durationMs < 5000),
           areAllSlow);
     }
-
-    assertThat(fabric.listAlarmChanges()).hasSize(areAllSlow ? 0 : 1);
-    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
-        .filteredOn(problem -> problem.kind() == InputProblem.Kind.OVERSTATED_SPEEDS)
-        .hasSize(areAllSlow ? 1 : 0);
   }
 
   private void runPolledWindows(int windowCount, Consumer<Flow> impairment, boolean areAllSlow) {
     IpAddress agent = TestFabric.getExporterAddress(0);
     for (int window = 0; window < windowCount; window++) {
+      outputOctets += octetsPerWindow;
       int sequence = fabric.verdicts.size();
       FlowMessageWriter writer =
           new FlowMessageWriter()
@@ -66,10 +91,21 @@ class OverstatedSpeedsTest {
                   sequence,
                   fabric.getWindowStartMs());
       for (int spine = 0; spine < TestFabric.SPINE_COUNT; spine++) {
-        long speedBps = areAllSlow || spine == 1 ? 40_000_000_000L : 400_000_000_000L;
+        long speedBps = areAllSlow || spine == 1 ? statedSpeedBps : 400_000_000_000L;
         writer.addCounters(
             new InterfaceCounters(
-                101 + spine, sequence, speedBps, InterfaceCounters.UP, 0, 0, 0, 0, 0, 0, 0, 0));
+                101 + spine,
+                sequence,
+                speedBps,
+                InterfaceCounters.UP,
+                0,
+                0,
+                0,
+                0,
+                spine == 1 ? outputOctets : 0,
+                0,
+                0,
+                0));
       }
       fabric.extraMessages.add(writer.finish().toByteArray());
       fabric.runWindows(1, impairment);

@@ -85,7 +85,7 @@ public final class PortMonitor {
           && isBelowInventorySpeed(reading, topology)
           && !isPolled(port >> 1)
           && isActiveLink.test(port >> 1)) {
-        statedSpeeds.putSpeed(port >> 1, reading.getSpeedGbps());
+        statedSpeeds.putSpeed(reading);
       }
       TrackedPort tracked = trackedPorts.get(port);
       boolean isAbnormal =
@@ -96,7 +96,11 @@ public final class PortMonitor {
         continue;
       }
       if (tracked != null && (isAbnormal || isCandidateLink.test(port >> 1))) {
-        trackedPorts.put(port, tracked.addReading(reading));
+        TrackedPort updated = tracked.addReading(reading);
+        trackedPorts.put(port, updated);
+        if (updated.isSpeedContradicted()) {
+          statedSpeeds.refuteSpeed(port >> 1);
+        }
       } else if (isCandidateLink.test(port >> 1)
           || (isAbnormal && trackedPorts.size() < MAX_TRACKED_PORT_COUNT)) {
         PortReading previous =

@@ -15,10 +15,26 @@ final class StatedSpeeds {
   /** Fewer links may each have been degraded from the start. */
   private static final int MIN_EXCESS_LINK_COUNT = 3;
 
+  /** SNMP's 32-bit ifSpeed has this value for every faster port. */
+  private static final long SATURATED_SPEED_BPS = 0xffff_ffffL;
+
+  /** The entry of a link whose port has carried more than its stated speed. */
+  private static final float REFUTED_SPEED = 0;
+
   private final SortedMap<Integer, Float> speedsGbps = new TreeMap<>();
 
-  void putSpeed(int link, double speedGbps) {
-    speedsGbps.put(link, (float) speedGbps);
+  void putSpeed(PortReading reading) {
+    if (reading.counters().speedBps() != SATURATED_SPEED_BPS) {
+      speedsGbps.merge(
+          reading.port() >> 1,
+          (float) reading.getSpeedGbps(),
+          (former, latest) -> former == REFUTED_SPEED ? former : latest);
+    }
+  }
+
+  /** Ignores the stated speeds of {@code link} from now on, if it has one. */
+  void refuteSpeed(int link) {
+    speedsGbps.replace(link, REFUTED_SPEED);
   }
 
   /**
@@ -31,11 +47,12 @@ final class StatedSpeeds {
     }
     speedsGbps.keySet().removeIf(hadFullSpeed::test);
     Double2IntOpenHashMap excessBySpeed = new Double2IntOpenHashMap();
-    speedsGbps.keySet().forEach(link -> excessBySpeed.addTo(topology.getSpeedGbps(link), 1));
+    SortedMap<Integer, Float> overstated = new TreeMap<>(speedsGbps);
+    overstated.values().removeIf(speedGbps -> speedGbps == REFUTED_SPEED);
+    overstated.keySet().forEach(link -> excessBySpeed.addTo(topology.getSpeedGbps(link), 1));
     for (int link = 0; link < topology.getLinkCount(); link++) {
       excessBySpeed.addTo(topology.getSpeedGbps(link), hadFullSpeed.test(link) ? -1 : 0);
     }
-    SortedMap<Integer, Float> overstated = new TreeMap<>(speedsGbps);
     overstated
         .keySet()
         .removeIf(link -> excessBySpeed.get(topology.getSpeedGbps(link)) < MIN_EXCESS_LINK_COUNT);

@@ -1,0 +1,11 @@
+# An understated port speed made faults pass as congestion
+
+**Found** by an independent model testing [the fix of detector E1](e01-overstated-speeds.md). Agents stated 4,294,967,295 bit/s or 1 Gbit/s for links of 25 Gbit/s, and none of six faults at 18% load got an alarm.
+
+**Cause.** The ports' speed replaced the inventory's unless the link's usual load contradicted it.
+
+**Fix.** The maximum of a 32-bit speed is ignored. A candidate whose port carries more than its stated speed keeps the inventory's from then on. All six faults now get an alarm at either speed.
+
+**Cost.** The contradiction takes two counter samples. A fault on a link whose load is close to the stated speed can still pass as congestion, while `doctor` reports the conflict.
+
+**Tests.** `OverstatedSpeedsTest.ignoresTheMaximumOfA32BitSpeed` and `ignoresASpeedThatThePortsOwnOctetsExceed`.
