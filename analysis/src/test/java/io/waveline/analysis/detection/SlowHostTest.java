@@ -120,6 +120,25 @@ class SlowHostTest {
     assertThat(listAdvisoryChanges(fabric)).endsWith(ADVISORY + " raised");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheAdvisoryThroughCongestionUntilTheHostIsFast(boolean staysSlow) {
+    fabric.runWindows(12, SLOW_HOST);
+    Consumer<Flow> host = staysSlow ? SLOW_HOST : HEALTHY;
+    for (int window = 0; window < 24; window++) {
+      for (int sender = 0; sender < 200; sender++) {
+        fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));
+      }
+      fabric.runWindows(1, host.andThen(delayFlows(flow -> flow.destination == HOST)));
+    }
+    fabric.runWindows(30, host);
+
+    assertThat(listAdvisoryChanges(fabric))
+        .isEqualTo(
+            List.of(ADVISORY + " raised", ADVISORY + " RECOVERED").subList(0, staysSlow ? 1 : 2));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
   static Stream<List<Integer>> listFactorSequences() {
     return Stream.of(List.of(3, 10, 50), List.of(4, 40));
   }

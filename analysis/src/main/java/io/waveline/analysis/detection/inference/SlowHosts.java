@@ -25,6 +25,10 @@ public final class SlowHosts {
     return entry == null ? null : entry.slowdown;
   }
 
+  public boolean hasSlowdown(int link) {
+    return entriesByLink.containsKey(link);
+  }
+
   void putSlowdown(int link, HostSlowdown slowdown) {
     entriesByLink.put(link, new Entry(slowdown, hasLearnedAdvisory(link)));
   }

@@ -33,6 +33,9 @@ public final class Lifecycle {
   /** One window can have too few slow flows to show that they copy a fault; this many rarely do. */
   private static final int COPY_WINDOWS = 3;
 
+  /** The advisory of a slow host outlasts this many windows of congestion. */
+  private static final int MAX_CONGESTED_WINDOWS = 120;
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
@@ -168,7 +171,7 @@ public final class Lifecycle {
               ? AdvisoryReason.ALARMED
               : advisory.advanceWindow(
                   evidence,
-                  evidence != null && otherCauseLinks.get(evidence.candidate.link),
+                  evidence != null && hasOtherCause(advisory, evidence.candidate),
                   evidence != null && hidesImpairment(evidence.candidate),
                   observation);
       if (reason != null) {
@@ -184,6 +187,16 @@ public final class Lifecycle {
       }
     }
     return changes;
+  }
+
+  /** A queue slows the flows of a slow and of a fast host alike, so it refutes no slowdown. */
+  private boolean hasOtherCause(Advisory advisory, Candidate candidate) {
+    boolean mayHideSlowHost =
+        candidate.isCongested()
+            && advisory.subject.cause() == AdvisoryCause.HOST_OR_LINK
+            && watchlist.slowHosts.hasSlowdown(candidate.link)
+            && advisory.wasProposedWithin(MAX_CONGESTED_WINDOWS);
+    return otherCauseLinks.get(candidate.link) && !mayHideSlowHost;
   }
 
   /** Returns whether flows that fit the candidate's baseline are no sign of recovery. */
