@@ -19,6 +19,9 @@ In three simulated runs, congestion followed the faults of 16 alarmed links. Wit
 An independent model showed that a fault which had become milder lost its alarm in an incast. Each halving of the harm, down to a 32nd, must now be refuted too, so fewer alarms end than in those runs.
 
 **What stays ambiguous.** If the queue slows the flows as much as the fault did, no flow shows the repair, and the alarm stays open until the congestion ends.
+A host that pauses every 60 s keeps it open too, since each pause restarts the wait for healthy flows. Ignoring such outages was rejected without a trial: it would close the alarm of a lossy link that has begun to flap.
+A mute that ends in either state raises the alarm again. Extending it would withhold the alarm of a link that is still faulty for as long as the congestion lasts.
+The expected failures are `OpenMemoryBugsTest.endsTheAlarmOfARepairedLink*` and `ClusterStateTest.raisesNoAlarmAtTheEndOfAMuteWhileCongestionHidesTheRepair`.
 
 **Cost.** Samples for up to 128 alarms, when suspects do not need them ([time](cost-of-fixes.md)).
 

@@ -28,6 +28,8 @@ The last three rows were measured before and after, on `cloud` fabrics of 240 or
 | 10, half in an overlay: 140 idle timeouts, beside loss and latency | From 11 to 2 | 37 of 46 in both | From 30.4 to 33.7 s |
 | 20: 80 bulk copies of one to three flows before any queue is known, beside latency | From 18 to 16 | 143 of 152 in both | 26.4 s in both |
 
+The remaining copies are the expected failure `HostLinkDelayTest.raisesNoAlarmForAnUnsampledBulkCopyBeforeTheQueueDelayIsKnown`.
+
 ## Paired with the release
 
 ```

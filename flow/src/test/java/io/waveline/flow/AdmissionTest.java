@@ -329,6 +329,23 @@ class AdmissionTest {
         .isEqualTo(partnerSink.messages.getLast().hashContent());
   }
 
+  @Test
+  @ExpectedFailure(bug = "second-redefinition", message = "order of the stale copy")
+  void copyOfARelayThatMissedTheSecondOfTwoRedefinitionsLoses() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
+    Datagram changed = createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4));
+    Datagram reverted = createMessage(20_000_000, 20, buildIpfixTemplate(256, 2, 4, 1, 4));
+    Datagram data = createMessage(50_000_000, 50, buildSet(256, encode(4, 7, 1000)));
+    List.of(original, changed, data).forEach(admission::accept);
+    List.of(original, changed, reverted, data).forEach(partner::accept);
+
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast()))
+        .as("order of the stale copy")
+        .isPositive();
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})
   void copyOfARelayThatMissedARedefinitionLoses(int first, int second) {

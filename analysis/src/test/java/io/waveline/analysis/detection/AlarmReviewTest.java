@@ -71,7 +71,7 @@ class AlarmReviewTest {
     assertThat(run.listAlarmChanges()).containsExactly("host20 raised");
   }
 
-  private static void runIncast(TestFabric fabric, Consumer<Flow> fault) {
+  static void runIncast(TestFabric fabric, Consumer<Flow> fault) {
     for (int window = 0; window < 40; window++) {
       for (int sender = 0; sender < 200; sender++) {
         fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));

@@ -6,14 +6,16 @@ import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** Faults that the detector's memory still hides or delays. */
+/** Faults and repairs that the detector's memory still hides or delays. */
 class OpenMemoryBugsTest {
   private static final int HOST = 20;
   private static final String HOST_LINK = "host" + HOST;
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final String NO_ALARM = "the faulty link has no alarm";
+  private static final String STALE_ALARM = "alarm changes of a repaired link";
 
   private final TestFabric fabric = new TestFabric();
 
@@ -74,6 +76,30 @@ class OpenMemoryBugsTest {
     for (int flap = 0; flap < 4; flap++) {
       RareOutagesTest.runPeriod(fabric, 14);
     }
+    assertAlarm(HOST_LINK);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W63", message = STALE_ALARM)
+  void endsTheAlarmOfARepairedLinkWhoseHostPausesEveryMinute() {
+    raiseAlarm(SlowHostTest.createLoss());
+    fabric.runWindows(4, HEALTHY);
+    for (int pause = 0; pause < 6; pause++) {
+      RareOutagesTest.runPeriod(fabric, 12);
+    }
+    assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W63", message = STALE_ALARM)
+  void endsTheAlarmOfARepairedLinkWhoseQueueResemblesAMilderFault() {
+    raiseAlarm(delayFlows(80, flow -> flow.hasHost(HOST)));
+    AlarmReviewTest.runIncast(fabric, HEALTHY);
+    assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+  }
+
+  private void raiseAlarm(Consumer<TestFabric.Flow> fault) {
+    fabric.runWindows(30, HEALTHY).runWindows(20, fault);
     assertAlarm(HOST_LINK);
   }
 

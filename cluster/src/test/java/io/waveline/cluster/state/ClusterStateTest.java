@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.AlarmReason;
+import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
@@ -140,6 +141,26 @@ class ClusterStateTest {
     apply(createCommit(2, 224, recover("b")));
 
     assertThat(state.getOpenAlarms()).extracting(AlarmEvent::link).containsExactly("a");
+  }
+
+  /** The detector reports the repair only after the congestion that hides it. */
+  @Test
+  @ExpectedFailure(bug = "W63", message = "events of a repaired link")
+  void raisesNoAlarmAtTheEndOfAMuteWhileCongestionHidesTheRepair() {
+    apply(createCommit(1, 0, raise("a")));
+    apply(new Command.ActivateAnalysis(AnalysisSettings.ANALYSIS_VERSION));
+    apply(new Command.StartAttempt(2, new byte[0]));
+    assertThat(apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 180_000, 1))).isTrue();
+    Findings congestion =
+        new Findings(List.of(), List.of(new Findings.Congestion("a", 1)), List.of(), List.of());
+    for (int window = 1; window < 60; window++) {
+      apply(
+          createCommit(
+              2, window, WindowLine.Status.COMPLETE, window < 42 ? congestion : Findings.NONE));
+    }
+    assertThat(apply(createCommit(2, 60, recover("a")))).isTrue();
+
+    assertThat(state.getLastAlarmOffset()).as("events of a repaired link").isEqualTo(2);
   }
 
   @Test

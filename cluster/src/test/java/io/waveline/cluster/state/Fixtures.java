@@ -48,6 +48,15 @@ final class Fixtures {
 
   static Command.CommitWindow createCommit(
       long attempt, long windowIndex, WindowLine.Status status, AlarmChange... changes) {
+    return createCommit(attempt, windowIndex, status, Findings.NONE, changes);
+  }
+
+  static Command.CommitWindow createCommit(
+      long attempt,
+      long windowIndex,
+      WindowLine.Status status,
+      Findings findings,
+      AlarmChange... changes) {
     long startMs = getWindowMs(windowIndex);
     WindowLine line =
         new WindowLine(
@@ -57,7 +66,7 @@ final class Fixtures {
             1,
             windowIndex,
             "digest-" + windowIndex,
-            Findings.NONE,
+            findings,
             null);
     return new Command.CommitWindow(
         attempt,

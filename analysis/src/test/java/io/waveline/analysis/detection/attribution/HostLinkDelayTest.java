@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,22 @@ class HostLinkDelayTest {
     TestLink link = createDelay(delayMs);
     addQueues(link, linkCount);
     assertThat(link.attributeCause().isLinkFault()).isEqualTo(isLinkFault);
+  }
+
+  /** The queue of a single bulk flow limits only flows that are larger than any in the sample. */
+  @Test
+  @ExpectedFailure(bug = "W68", message = "link fault for an unknown queue")
+  void raisesNoAlarmForAnUnsampledBulkCopyBeforeTheQueueDelayIsKnown() {
+    TestLink link =
+        createDelay(QUEUE_DELAY_MS)
+            .impairFlows(flow -> flow.isUpward, flow -> flow.limitRate(1000))
+            .impairFlows(flow -> flow.isExported = flow.octets < 2e6);
+    link.onsetMs = NOW_MS - 50_000;
+    boolean isFaultBeforeLearning = link.attributeCause().isLinkFault();
+    addQueues(link, 3);
+
+    assertThat(link.attributeCause().isLinkFault()).isFalse();
+    assertThat(isFaultBeforeLearning).as("link fault for an unknown queue").isFalse();
   }
 
   @Test
