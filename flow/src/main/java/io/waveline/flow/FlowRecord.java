@@ -25,6 +25,9 @@ public final class FlowRecord {
 
   public static final int HAS_TCP_SEQUENCE = 32;
 
+  /** A bit of {@link #tcpFlags}. */
+  public static final int TCP_ACK = 0x10;
+
   public static final int MICROSECONDS = 1;
   public static final int MILLISECONDS = 1_000;
   public static final int SECONDS = 1_000_000;

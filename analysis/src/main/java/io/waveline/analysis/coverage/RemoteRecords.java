@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
+import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -51,7 +52,9 @@ public final class RemoteRecords {
     Set<LocalFlow> localFlows = new HashSet<>();
     for (int row = 0; row < records.size; row++) {
       long seed = HashCommon.murmurHash3(records.endUs[row]) + row;
-      long weight = hasVolume ? computeWeight(row, records.size, recordCount) : 0;
+      // Only an ACK shows that the other end has sent packets, of which its rack has a record.
+      boolean isAnswered = (records.tcpFlags[row] & FlowRecord.TCP_ACK) != 0;
+      long weight = hasVolume && isAnswered ? computeWeight(row, records.size, recordCount) : 0;
       int source = topology.findHost(records.sourceHigh[row], records.sourceLow[row]);
       int destination =
           topology.findHost(records.destinationHigh[row], records.destinationLow[row]);

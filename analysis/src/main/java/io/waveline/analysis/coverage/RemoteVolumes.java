@@ -5,7 +5,10 @@ import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
-/** By rack switch: the estimated number of other racks' records with one of its hosts at an end. */
+/**
+ * By rack switch: the estimated number of other racks' answered TCP records with one of its hosts
+ * at an end.
+ */
 final class RemoteVolumes {
   /** Half of the records are inbound if both racks export a flow, and otherwise none or all. */
   private static final double MIN_INBOUND_SHARE = 0.25;

@@ -25,7 +25,7 @@ class GoldenDigestTest {
           5,
           "5bd3f564fa0e0852f7b569f094753d80",
           6,
-          "38cf4bf1db28db29fdc1e78e9c2b8568");
+          "b31d78bb03cfad65620f0091b495b584");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

@@ -40,7 +40,6 @@ final class RecordTraits {
 
   private static final long LONG_RECORD_US = 4_000_000;
   static final int SYN = 0x02;
-  private static final int ACK = 0x10;
 
   /** The largest mean size of IPv4 packets that carry only TCP and link-layer headers. */
   private static final int MAX_HEADER_OCTETS = 80;
@@ -211,7 +210,7 @@ final class RecordTraits {
       traits[row] &= ~(isOtherProtocol << SMALL_PACKETS | (isUntimed | lacksCounters) << RANKED);
     }
     for (int row = 0; row < rowCount; row++) {
-      int isSyn = testZero((columns.tcpFlags[row] & (SYN | ACK)) ^ SYN);
+      int isSyn = testZero((columns.tcpFlags[row] & (SYN | FlowRecord.TCP_ACK)) ^ SYN);
       int hasSmallPackets = testTrait(row, SMALL_PACKETS);
       traits[row] = setStalled(traits[row] | hasSmallPackets << ACK_ONLY, hasSmallPackets & isSyn);
     }
