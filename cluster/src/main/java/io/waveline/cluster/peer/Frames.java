@@ -21,7 +21,21 @@ final class Frames {
   /** Asks the node that opened the connection to open a reversed one. The content is a channel. */
   static final int REVERSAL_REQUEST = 5;
 
+  /** The acceptor's first frame on a control connection. The receiver ignores it. */
+  static final int PADDING = 6;
+
+  /** Exceeds the Ethernet MTU, but takes only two packets, each of which may be lost. */
+  private static final int PADDING_BYTES = 2_048;
+
   private Frames() {}
+
+  /**
+   * Returns the padding of handshakes, pings and pongs. The control channel decides which members
+   * are live, so it must fail on a path that drops large packets, as the other channels do.
+   */
+  static byte[] createPadding(Channel channel) {
+    return new byte[channel == Channel.CONTROL ? PADDING_BYTES : 0];
+  }
 
   static byte[][] encode(int type, long requestId, long historyId, byte[]... content) {
     byte[][] parts = new byte[content.length + 1][];

@@ -34,6 +34,7 @@ record Handshake(
         .writeString(channel.name())
         .writeBytes(followerIds.toByteArray())
         .writeBoolean(reversed)
+        .writeBytes(Frames.createPadding(channel))
         .toByteArray();
   }
 

@@ -192,7 +192,12 @@ final class OutboundLink implements Connection.Handler {
 
   private void sendPingIfDue(long nowMs) {
     if (bytesSincePing > 0 && answerDeadlineMs == NO_DEADLINE && nowMs >= nextPingMs) {
-      connection.send(Frames.encode(Frames.PING, 0, historyFilter.getLocalId()));
+      connection.send(
+          Frames.encode(
+              Frames.PING,
+              0,
+              historyFilter.getLocalId(),
+              Frames.createPadding(handshake.channel())));
       nextPingMs = nowMs + timeoutFactor * PING_PERIOD_MS;
       long backlogBytes = Math.min(bytesSincePing, connection.getQueuedBytes() + (4 << 20));
       answerDeadlineMs = nowMs + timeoutFactor * PING_TIMEOUT_MS + backlogBytes / MIN_BYTES_PER_MS;

@@ -425,7 +425,7 @@ public final class PeerMessenger {
           handshake.senderId(), handshake.senderAddress(), reader.readLong());
       latestInboundLinks.put(handshake.senderId(), this);
       if (type == Frames.PING) {
-        connection.send(Frames.encode(Frames.PONG, 0, historyFilter.getLocalId()));
+        sendPaddedFrame(Frames.PONG, channel);
         return;
       }
       receivedBytes.merge(channel, (long) reader.getRemaining(), Long::sum);
@@ -478,6 +478,14 @@ public final class PeerMessenger {
       handshake = received;
       addresses.put(received.senderId(), received.senderAddress());
       lastFailureMs.remove(received.senderId());
+      if (received.channel() == Channel.CONTROL) {
+        sendPaddedFrame(Frames.PADDING, Channel.CONTROL);
+      }
+    }
+
+    private void sendPaddedFrame(int type, Channel channel) {
+      connection.send(
+          Frames.encode(type, 0, historyFilter.getLocalId(), Frames.createPadding(channel)));
     }
 
     private void acceptReversal(Handshake received) {

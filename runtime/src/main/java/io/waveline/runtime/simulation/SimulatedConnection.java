@@ -124,6 +124,7 @@ final class SimulatedConnection implements Connection {
         && !packets.isEmpty()
         && packets.getFirst().arrivalUs() <= simulation.getNowUs()) {
       if (!network.isOpen(process.getMachine(), remoteMachine)
+          || packets.getFirst().getSize() > network.getMaxFrameBytes(process.getMachine())
           || (receiver.open && (receiver.process.isPaused() || !receiver.reading))) {
         network.addStalledConnection(this);
         return;

@@ -21,6 +21,7 @@ public final class SimulatedNetwork {
   private final Set<String> inboundBlockedHosts = new HashSet<>();
   private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
   private final Map<String, Integer> siteByHost = new HashMap<>();
+  private final Map<String, Integer> maxFrameBytesByHost = new HashMap<>();
   private long siteDelayUs;
   private Latency latency = new Latency(0.1, 2);
   private Latency connectionDelay = new Latency(0, 0);
@@ -92,7 +93,13 @@ public final class SimulatedNetwork {
     blockedConnectDirections.add(new Direction(sourceHost, targetHost));
   }
 
+  /** Stalls each connection at the first larger frame from {@code host}, as a wrong MTU does. */
+  public void limitFrameSize(String host, int maxBytes) {
+    maxFrameBytesByHost.put(host, maxBytes);
+  }
+
   public void heal() {
+    maxFrameBytesByHost.clear();
     blockedConnectDirections.clear();
     inboundBlockedHosts.clear();
     blockedDirections.clear();
@@ -123,6 +130,10 @@ public final class SimulatedNetwork {
     return target.isPowered()
         && (blockedDirections.isEmpty()
             || !blockedDirections.contains(new Direction(source.getHost(), target.getHost())));
+  }
+
+  int getMaxFrameBytes(SimulatedMachine source) {
+    return maxFrameBytesByHost.getOrDefault(source.getHost(), Integer.MAX_VALUE);
   }
 
   long drawLatencyUs(SimulatedMachine first, SimulatedMachine second) {

@@ -1,0 +1,53 @@
+package io.waveline.cluster.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MtuMismatchTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void treatsANodeWhoseLargePacketsAreDroppedAsDown(int faultyId) {
+    assertOneShortPause(faultyId, 1_400);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "jumbo-mtu-mismatch", message = "pauses of publication")
+  void treatsANodeWhoseLargestJumboFramesAreDroppedAsDown() {
+    assertOneShortPause(1, 4_000);
+  }
+
+  private static void assertOneShortPause(int faultyId, int maxFrameBytes) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+
+    cluster
+        .simulation
+        .getNetwork()
+        .limitFrameSize(PipelineCluster.getHost(faultyId), maxFrameBytes);
+
+    List<Long> pausesMs = new ArrayList<>();
+    for (int window = 1; window < 30; window++) {
+      long startMs = cluster.simulation.getNowMs();
+      sender.sendWindows(window, window + 1);
+      cluster.simulation.runUntil(sender::isResolved, 120_000);
+      long delayMs = cluster.simulation.getNowMs() - startMs;
+      if (delayMs > Windows.LENGTH_MS) {
+        pausesMs.add(delayMs);
+      }
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+    }
+    assertThat(pausesMs)
+        .as("pauses of publication")
+        .hasSizeLessThan(2)
+        .allMatch(pauseMs -> pauseMs < 20_000);
+  }
+}
