@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.common.Json;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.evaluation.RunResult.FaultClass;
 import io.waveline.evaluation.report.Report;
@@ -72,6 +73,34 @@ class EvaluationTest {
                   .getLength())
           .isPositive();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "persistent-connections", message = "alarms among persistent connections")
+  void namesFaultsIfNearlyAllConnectionsArePersistent() throws Exception {
+    List<Fault> faults =
+        evaluate(
+                1,
+                false,
+                """
+            duration_s: 240
+            traffic:
+              services:
+                - {name: rpc, port: 8443, persistent: true, share: 100, request_interval_s: 0.5, median_bytes: 2.0e+5}
+                - {name: admin, port: 22, share: 0.1}
+            export: {both_directions: true}
+            events:
+              - {type: loss, start_s: 110, loss_rate: 0.03, direction: both, target: {tier: host}}
+              - {type: latency, start_s: 110, added_latency_ms: 20, direction: both, target: {tier: host}}
+            """)
+            .getFirst()
+            .faults();
+
+    assertThat(faults).hasSize(2).allMatch(Fault::isPromised);
+    assertThat(faults)
+        .map(Fault::namedS)
+        .as("alarms among persistent connections")
+        .doesNotContainNull();
   }
 
   @Test
