@@ -19,3 +19,5 @@ get the advisory, which is [W69](w69-slow-service-advisory.md). The host and its
 
 **One factor during a surge (no bug).** The original input ends 25 s after the onset. In seven variants of direction, lag and size of the surge, the advisory came after 25 or 30 s
 (`UniformSlowdownTest.namesTheLinkOfABusyHostThatSlowsDuringASurge`).
+
+`attributesOnePortOnOneOrSeveralParallelLinksToItsService` now has no healthy parallel links. Its former input equalled that of `findsLatencyOnOnePortOfOneLink`, with the opposite expectation.

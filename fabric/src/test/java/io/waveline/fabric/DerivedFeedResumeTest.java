@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
@@ -80,6 +81,20 @@ final class DerivedFeedResumeTest {
     assertThat(followEvents(input, clock, null).getUpdates())
         .extracting(RouteUpdate::timeMs)
         .containsOnly(0L, 10_000L);
+  }
+
+  @Test
+  void doesNotPostponeTheEventsBehindALateOne() throws Exception {
+    InputStream watermark =
+        new ByteArrayInputStream("{\"time_ms\":11000,\"watermark\":true}".getBytes(UTF_8));
+
+    RouteBatch batch =
+        followEvents(
+            new SequenceInputStream(watermark, openEvents(2)),
+            InstantSource.fixed(Instant.ofEpochMilli(40_000)),
+            null);
+
+    assertThat(batch.getUpdates()).extracting(RouteUpdate::timeMs).endsWith(20_000L);
   }
 
   private static void assertEqualsOneRun(

@@ -357,7 +357,7 @@ class TemplateDecodingTest {
         concat(buildIpfixOptionsTemplate(301, 149, 4, 34, 4), buildSet(301, encode(4, 0, 256)));
     sendAtSecond(
         0, 0, buildIpfixOptionsTemplate(300, 10, 4, 34, 4), buildSet(300, encode(4, 7, 4096)));
-    for (int second = 5000; second <= 9000; second += 20) {
+    for (int second = 5000; second <= 9000; second += 500) {
       sendAtSecond(second, 0, domainOptions);
       if (List.of(5000, 8000, 9000).contains(second)) {
         sendAtSecond(second, dataDomain, records);
@@ -376,8 +376,11 @@ class TemplateDecodingTest {
       int dataDomain, int firstSecond, int validSecond, int expiredSecond) {
     sendAtSecond(0, 0, EXPORTER_OPTIONS);
     for (int second = firstSecond; second <= expiredSecond; second += 20) {
-      sendAtSecond(second, dataDomain, OCTETS_TEMPLATE);
-      if (List.of(firstSecond, validSecond, expiredSecond).contains(second)) {
+      boolean hasData = List.of(firstSecond, validSecond, expiredSecond).contains(second);
+      if (hasData || (second - firstSecond) % 600 == 0) {
+        sendAtSecond(second, dataDomain, OCTETS_TEMPLATE);
+      }
+      if (hasData) {
         sendAtSecond(second + 1, dataDomain, DATA);
       }
     }

@@ -92,7 +92,7 @@ final class ExportGenerator {
   int maxPeerCount = Integer.MAX_VALUE;
 
   /** Whether the sample has both directions of a connection. */
-  boolean exportsReverseFlows = true;
+  boolean exportsReverseFlows;
 
   private final SplittableRandom peerRandom = new SplittableRandom(1);
   private final Topology topology;

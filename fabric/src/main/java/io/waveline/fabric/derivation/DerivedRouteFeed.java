@@ -157,19 +157,19 @@ public final class DerivedRouteFeed {
   private @Nullable LinkEvent waitForEvent(
       FutureTask<@Nullable LinkEvent> nextEvent, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
-    IdleTimer idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS);
+    IdleTimer idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS, System.nanoTime());
     while (true) {
       try {
         return nextEvent.get(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        if (idleTimer.pollInterval()) {
+        if (idleTimer.pollInterval(System.nanoTime())) {
           long nowMs = readClockMs(clock);
           // The second poll notices a pause just before the clock was read.
-          if (backlog == null && idleTimer.pollInterval()) {
+          if (backlog == null && idleTimer.pollInterval(System.nanoTime())) {
             writeWatermark(nowMs - maxDelayMs);
           }
           followBacklog(clock, maxDelayMs);
-          idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS);
+          idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS, System.nanoTime());
         } else if (intermediateRoutes.hasNextStep() && !idleTimer.wasInterrupted()) {
           writeUpdates(intermediateRoutes.runNextStep());
         }

@@ -9,10 +9,11 @@ import java.util.concurrent.TimeUnit;
 final class IdleTimer {
   private final long intervalNanos;
   private long remainingNanos;
-  private long previousPollNanos = System.nanoTime();
+  private long previousPollNanos;
   private boolean wasInterrupted;
 
-  IdleTimer(long intervalMs) {
+  IdleTimer(long intervalMs, long nowNanos) {
+    previousPollNanos = nowNanos;
     intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMs);
     remainingNanos = intervalNanos;
   }
@@ -21,9 +22,9 @@ final class IdleTimer {
    * Returns whether the interval has ended. Half of it between two calls is a pause, after which at
    * least a quarter remains.
    */
-  boolean pollInterval() {
-    long elapsedNanos = System.nanoTime() - previousPollNanos;
-    previousPollNanos += elapsedNanos;
+  boolean pollInterval(long nowNanos) {
+    long elapsedNanos = nowNanos - previousPollNanos;
+    previousPollNanos = nowNanos;
     if (elapsedNanos > intervalNanos / 2) {
       remainingNanos = Math.max(remainingNanos, intervalNanos / 4);
       wasInterrupted = true;
