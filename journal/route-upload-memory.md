@@ -25,11 +25,12 @@ With a heap of 256 MiB, seven kinds of input (prefixes, devices, next hops and f
 
 An independent model testing that limit filled it with one region's pending updates, and the feed that they waited for was then refused for good. A region that is ahead
 now has to repeat its batch from half of the limit on, and repeats that leave nothing pending are always accepted.
+Another found the last of three restarting feeds refused for one changed route. While pending updates fill the limit, the slowest region may exceed it by 1/32.
 
 ## Cost
 
 32,000,000 lines in one batch need a heap of 8 GiB. A refusal ends the feed, and windows wait until the heap is raised. Each node checks its own heap and
-its own open requests, so analyzers need equal heaps, and large batches that several nodes admit at once can pass the limit.
+its own open requests, so analyzers need equal heaps, and large batches that several nodes admit at once can pass the limit (concurrent-route-batches).
 
 ## Test
 

@@ -47,6 +47,9 @@ final class RouteCapacity {
   private long unappliedBytes;
   private long maxHistoryBytes;
 
+  /** The growth that was admitted beyond the limit since a measured batch last fitted. */
+  private long excessBytes;
+
   RouteCapacity(EventLoop loop, long limitBytes) {
     this.loop = loop;
     this.limitBytes = limitBytes;
@@ -104,10 +107,9 @@ final class RouteCapacity {
               .formatted(sizes.pendingBytes()));
       return;
     }
-    if ((sizes.growthBytes() == 0
-            && !check.staysPending()
-            && check.batch().findLatestTimeMs() <= check.batch().getWatermarkMs())
-        || hasRoom(sizes.historyBytes(), sizes.growthBytes())) {
+    boolean fits = hasRoom(sizes.historyBytes(), sizes.growthBytes());
+    if (fits || mayExceedLimit(check, sizes)) {
+      excessBytes = fits ? 0 : excessBytes + sizes.growthBytes();
       admitBatch(check, sizes.growthBytes());
       return;
     }
@@ -138,6 +140,15 @@ final class RouteCapacity {
   private void admitBatch(Check check, long growthBytes) {
     proposedBytes.put(check.batch(), growthBytes);
     check.onAdmitted().run();
+  }
+
+  /** Pending updates are freed only by the slowest region's batch, which may have a few changes. */
+  private boolean mayExceedLimit(Check check, Sizes sizes) {
+    return !check.staysPending()
+        && check.batch().findLatestTimeMs() <= check.batch().getWatermarkMs()
+        && (sizes.growthBytes() == 0
+            || (isSmall(excessBytes + sizes.growthBytes())
+                && hasRoom(sizes.historyBytes() - sizes.pendingBytes(), sizes.growthBytes())));
   }
 
   private boolean hasRoom(long historyBytes, long growthBytes) {

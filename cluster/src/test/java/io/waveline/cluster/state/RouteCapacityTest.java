@@ -41,6 +41,18 @@ class RouteCapacityTest {
   }
 
   @Test
+  void acceptsFewChangesOfTheSlowestRegionWhilePendingUpdatesFillTheLimit() {
+    RouteCapacity.Sizes sizes = new RouteCapacity.Sizes(5 << 20, 2 << 20, 50_000);
+
+    for (int timeMs = 0; timeMs < 3; timeMs++) {
+      capacity.finishCheck(createCheck(createBatch("a", 100, timeMs)), sizes);
+    }
+
+    assertThat(results)
+        .containsExactly(CommandResult.ACCEPTED, CommandResult.ACCEPTED, CommandResult.REFUSED);
+  }
+
+  @Test
   void refusesNewTablesButAcceptsRepeatsAndChanges() {
     commitBatch(createBatch("a", TABLE_SIZE, 0));
     commitBatch(createBatch("b", TABLE_SIZE, 0));
