@@ -16,3 +16,12 @@ The second dataset then took 9.7 s (9.2 to 10.1), against 9.4 s (8.9 to 9.6) for
 A cache of likelihoods between the causes' searches had 6% hits, and was dropped.
 
 W74's second reproduction needs 110 alarm events published within 20 s. On four cores of a loaded machine, its control took 18.1 and 19.5 s for that, and with d35e9d7 18.7 and 20.1 s in alternating runs. Either can therefore still stop before the check.
+
+## With many records
+
+`waveline analyze` of `medium`, seed 9800001 (40.6M records), on four cores of such a machine, with three alternating runs. Both builds raise two alarms.
+
+| Seconds | d35e9d7 | 44675faa |
+| --- | --- | --- |
+| Elapsed | 21.6 (20.8 to 21.7) | 28.7 (27.5 to 30.9) |
+| CPU | 44.4 (42.7 to 44.5) | 60.4 (58.2 to 65.3) |
