@@ -8,6 +8,9 @@ was ready although it could not decode the segments. Replacing two more disks in
 **Fix.** A pass reports the absent members that could complete such a segment, unless a peer's retention may have reached its window. The node stays unready,
 and repeats the pass when one of them returns or is removed, and every five minutes. The pass still counts as complete, or dead members could not be removed.
 
+Another independent model found that removing one of two awaited members ended the wait for both. A wait now continues for the remaining one
+(`newDiskWaitsForTheOtherAbsentHolderAfterOneIsRemoved`).
+
 **Cost.** That node answers 503 meanwhile. One absent member causes no wait, since its crash can leave a partly stored segment; so two disks
 that are replaced at once while a member is down can still be ready too early.
 

@@ -26,9 +26,18 @@ final class SegmentCatchUp {
   /**
    * The result of a pass.
    *
-   * @param awaitedIds the absent members without which a retained segment has too few fragments
+   * @param awaitedIds the absent members without which a retained segment has too few fragments,
+   *     where there are several
+   * @param soleAbsentIds the same where there is one, which begins no wait but continues one
    */
-  record Result(boolean complete, Set<Integer> awaitedIds) {}
+  record Result(boolean complete, Set<Integer> awaitedIds, Set<Integer> soleAbsentIds) {
+    Set<Integer> selectAwaitedIds(Set<Integer> previousIds) {
+      Set<Integer> ids = new HashSet<>(soleAbsentIds);
+      ids.retainAll(previousIds);
+      ids.addAll(awaitedIds);
+      return ids;
+    }
+  }
 
   private final EventLoop loop;
   private final int localId;
@@ -47,6 +56,7 @@ final class SegmentCatchUp {
   private final Set<Integer> queriedIds = new HashSet<>();
   private final Set<Integer> absentIds = new HashSet<>();
   private final Set<Integer> awaitedIds = new HashSet<>();
+  private final Set<Integer> soleAbsentIds = new HashSet<>();
 
   /** Retention may have deleted a peer's fragments of the windows before this one. */
   private long retainedFromMs = Long.MIN_VALUE;
@@ -124,9 +134,8 @@ final class SegmentCatchUp {
         selector.listFragmentCandidates(id.originId()).stream()
             .filter(absentIds::contains)
             .toList();
-    if (holderIds.size() > 1
-        && indexes.cardinality() + holderIds.size() >= SegmentFragment.DATA_COUNT) {
-      awaitedIds.addAll(holderIds);
+    if (indexes.cardinality() + holderIds.size() >= SegmentFragment.DATA_COUNT) {
+      (holderIds.size() > 1 ? awaitedIds : soleAbsentIds).addAll(holderIds);
     }
   }
 
@@ -174,7 +183,7 @@ final class SegmentCatchUp {
       if (complete) {
         failureStartTimesMs.clear();
       }
-      onFinished.accept(new Result(complete, awaitedIds));
+      onFinished.accept(new Result(complete, awaitedIds, soleAbsentIds));
     }
   }
 

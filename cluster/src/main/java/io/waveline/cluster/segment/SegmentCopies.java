@@ -99,7 +99,7 @@ final class SegmentCopies implements CopyStore {
     catchUp.accept(
         result -> {
           if (result.complete()) {
-            awaitedIds = result.awaitedIds();
+            awaitedIds = result.selectAwaitedIds(awaitedIds);
             nextRetryMs = loop.getMonotonicMs() + ABSENT_HOLDER_RETRY_MS;
             if (membership.areCopiesMissing() && awaitsAbsentMembers()) {
               LOGGER.warn(

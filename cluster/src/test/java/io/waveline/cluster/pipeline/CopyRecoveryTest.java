@@ -243,6 +243,23 @@ class CopyRecoveryTest {
   }
 
   @Test
+  void newDiskWaitsForTheOtherAbsentHolderAfterOneIsRemoved() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    List.of(5, 6).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(10_000);
+    replaceDisk(cluster, 4);
+    cluster.simulation.runFor(40_000);
+
+    removeAndStop(cluster, 0, 5);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(4)::isReady, 40_000)).isFalse();
+    cluster.startNode(6);
+    cluster.waitUntil(cluster.getAnalyzer(4)::isReady);
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
   void newDiskBecomesReadyWhileOneFragmentHolderIsAbsent() {
     PipelineCluster cluster = new PipelineCluster(7);
     publishErasureCodedWindows(cluster);
