@@ -121,6 +121,21 @@ a delay and a share of one half, and a slow host's factor beats it by 13 to 22 n
 
 `waveline evaluate coverage --seeds 12 --first-seed 1310000` raised no alarm in its 36 runs. Of the 12 collector crashes during an incast, seven made windows incomplete and five did not.
 
+## Random faults on one machine
+
+The same workload, with a namespace for each machine. Kills replaced power loss, and there were no slow disks. All three runs drew their faults from one seed.
+
+| Commit | Cores | Round trips between sites | Result |
+| --- | --- | --- | --- |
+| 41da501f | 4 | 60 to 80 ms | The cores were saturated after the first fault, and 17 windows were published in 645 s. Stopped |
+| After faf58d4a | 10 | 60 to 80 ms | No violation for 760 s. Three full restarts left a backlog of 100 s, which saturated the delay emulator at 23 to 39 MB/s a site; it then dropped up to a third of the packets. Members kept being excluded, one window was published in three minutes, and a fault missed `P4`. Stopped |
+| 53418018 | 10 | none | [One violation](../docs/internals/checker.md#random-faults) |
+
+The second run is a lead: every new attempt makes the senders repeat their backlog, which may keep a narrow link saturated. It was not compared with d35e9d7.
+
+In the third, one host link slowed for 70 s in every 330 s. Its first two advisories ended as `relocalized`, 91 and 86 s after the repair. The third stayed open through the
+fourth fault. A single such link in `TestFabric`, busy or not, recovers each time, so the workload's overlapping faults are probably needed. It is not fixed.
+
 ## Simulation, at b9e25a8
 
 Three of 10,000 seeds failed. All nine planted bugs were caught.
