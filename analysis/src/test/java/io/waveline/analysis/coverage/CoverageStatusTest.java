@@ -343,9 +343,11 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(200);
   }
 
-  @Test
-  void doesNotCountTheIncastOfALostRackAfterItsEnd() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotCountTheIncastOfALostRackAfterItsEnd(boolean exportsReverseFlows) {
     ExportGenerator generator = createFabric(40, 0, 20);
+    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.forEach(stream -> stream.scaleRate(100, 150, 2));
     generator.streams.getFirst().scaleRate(100, 150, 20);
     generator.streams.getFirst().addLoss(130, 1e9, 1);
@@ -365,9 +367,11 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(300);
   }
 
-  @Test
-  void doesNotCountAFailoverWhileTheTrafficOfAnotherRegionDoubles() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotCountAFailoverWhileTheTrafficOfAnotherRegionDoubles(boolean exportsReverseFlows) {
     ExportGenerator generator = createFabric(24, 16, 60);
+    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.subList(0, 34).forEach(stream -> stream.scaleRate(200, 500, 2));
     for (int exporter = 24; exporter < 34; exporter++) {
       generator.addStream(exporter, 1, time -> time < 200 ? 60 : 0).refreshSeconds =
@@ -378,9 +382,23 @@ class CoverageStatusTest {
 
   /** Each five minutes have one change of the traffic, and then one loss. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void holdsForHoursOfRandomEvents(long seed) {
+  @CsvSource({
+    "1, false",
+    "2, false",
+    "3, false",
+    "4, false",
+    "5, false",
+    "6, false",
+    "1, true",
+    "2, true",
+    "3, true",
+    "4, true",
+    "5, true",
+    "6, true"
+  })
+  void holdsForHoursOfRandomEvents(long seed, boolean exportsReverseFlows) {
     ExportGenerator generator = new ExportGenerator(seed, 60, 20);
+    generator.exportsReverseFlows = exportsReverseFlows;
     for (int exporter = 0; exporter < 80; exporter++) {
       for (int domain = generator.random.nextInt(3); domain >= 0; domain--) {
         double rate = 60 * Math.exp(0.7 * generator.random.nextGaussian());
