@@ -25,7 +25,9 @@ class GoldenDigestTest {
           5,
           "5bd3f564fa0e0852f7b569f094753d80",
           6,
-          "b31d78bb03cfad65620f0091b495b584");
+          "b31d78bb03cfad65620f0091b495b584",
+          7,
+          "4b1962faeb54b2b830dba84b4aec1dcb");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
