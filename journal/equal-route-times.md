@@ -24,6 +24,7 @@ Rejected:
 
 Routing history format 4, with about 100 bytes for each such replacement, at most eight for a prefix. If the first request has the same
 watermark as the second, its repeat has the same bytes as a third change, and is taken for one.
+This is the known issue `ambiguous-route-repeat`, with the expected failure `RouteRetentionTest.repeatDoesNotReplaceALineWithEqualTimeAndWatermark`.
 
 ## Test
 

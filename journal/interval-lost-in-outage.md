@@ -10,4 +10,5 @@ Found by an independent model reading the expiry of intervals.
 
 **Cost.** At a template refresh of 30 minutes, which is 30 times the required one, a former interval expires after three hours.
 
-**Test.** `TemplateDecodingTest.keepsAnIntervalThroughAnOutageBetweenTwoTemplates`. Two tests of the expiry sent three templates in an hour, which is the input of an outage; they now send one every 20 s.
+**Test.** `TemplateDecodingTest.keepsAnIntervalThroughAnOutageBetweenTwoTemplates`. Two tests of the expiry sent three templates in an hour, which is the input of an outage; they now send one at least every 10 minutes.
+Their former inputs are the expected failures `rare-template-refresh`. No further fix was tried.

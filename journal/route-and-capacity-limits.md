@@ -11,7 +11,6 @@ Listed by an independent model reading the journal. Each was compared with the p
 | cluster 22: waits of 56 s with flapping disks, and 43 s for a dead sender behind a cut link | Both are several faults at once, and within the promised 60 s. `RoleRecoveryTest` has the second; the first was not run again |
 | cluster 25: a misspelled region stops the windows | It equals a region whose feed is down. Publishing would guess its routes, and `doctor` names it |
 | cluster 25: a time 5 s ahead, or most clocks behind, ends the feed | The two cannot be told apart, and a future watermark postpones every update |
-| A line that is older than a forgotten withdrawal of its device counts as a repeat | It must be over an hour late, in a feed with over 100,000 withdrawn entries. Deciding it exactly needs every withdrawal ever made, which was W40 |
 
 The fix of cluster 20 was tested again: seeds 1 to 150 of the simulation pass, as do 1,001 to 1,150 with `--faults SITE_LINK_CUT,PARTITION,KILL`.
 

@@ -19,7 +19,8 @@ Two caches of prefixes hold a quarter as many entries.
 
 ## Cost
 
-On such a device, a new prefix that is dated before a discarded withdrawal, and so is over an hour late, is ignored.
+On such a device, a new prefix that is dated before a discarded withdrawal, and so is over an hour late, is ignored. Deciding it exactly needs every withdrawal ever made.
+This is the known issue `ambiguous-route-repeat`, with the expected failure `RouteRetentionTest.lateRouteOfANewPrefixTakesEffectAfterWithdrawalsWereDiscarded`.
 
 ## Test
 

@@ -9,7 +9,7 @@ Found by an independent model that read the history of the tests.
 | `evaluate --check` forbade nothing in a case without `forbidden_errors`, and so in all suites | False alarms are forbidden by default |
 | `bin/check-scenarios` checked a known failure only for false alarms | It runs with `--expected-failure`, and must have exactly the stated error |
 
-fcd00da also stopped expecting an alarm for two of a host's three services that slow together. That stays: a link cannot spare the third port.
+fcd00da also stopped expecting an alarm for two of a host's three services that slow together. That input is now an [expected failure](faults-on-some-ports.md).
 
 ## A wrong first attempt
 
@@ -18,4 +18,4 @@ every later fault. The factor now applies to a flow's healthy duration.
 
 ## Test
 
-`EvaluateCommandTest`.
+`EvaluateCommandTest`. The later changes of tests have [a review of their own](changed-checks.md).

@@ -35,12 +35,7 @@ final class RouteRetentionTest {
         createUpdate(2, RACK_PREFIX));
     List<Integer> sizes = new ArrayList<>();
     for (int hour = 1; hour <= 12; hour++) {
-      RouteUpdate[] withdrawals = new RouteUpdate[40_000];
-      for (int index = 0; index < withdrawals.length; index++) {
-        withdrawals[index] =
-            createUpdate(hour * 3_600_000L, "fd00::%x:%x/128".formatted(hour, index));
-      }
-      commitBatch(hour * 3_600_000L, withdrawals);
+      commitWithdrawals(hour);
       sizes.add(history.encode().length);
     }
     assertThat(sizes.getLast()).isLessThan(4 * sizes.getFirst());
@@ -178,6 +173,30 @@ final class RouteRetentionTest {
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
   }
 
+  /** The third batch equals a third change of the previous test. */
+  @Test
+  @ExpectedFailure(bug = "ambiguous-route-repeat", message = "latest routes")
+  void repeatDoesNotReplaceALineWithEqualTimeAndWatermark() {
+    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
+    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 12));
+
+    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
+
+    commitBatch(3_000);
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
+  }
+
+  @Test
+  void lateRouteOfANewPrefixTakesEffect() {
+    assertLateRouteTakesEffect(/* hourCount= */ 2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "ambiguous-route-repeat", message = "latest routes")
+  void lateRouteOfANewPrefixTakesEffectAfterWithdrawalsWereDiscarded() {
+    assertLateRouteTakesEffect(/* hourCount= */ 4);
+  }
+
   @Test
   void newRouteWithEqualTimeTakesEffectWhateverItsWatermark() {
     commitBatch(2_000, createUpdate(0, DEFAULT_PREFIX, 11).withTimeMs(1));
@@ -197,6 +216,18 @@ final class RouteRetentionTest {
         2_000,
         createUpdate(1_500, DEFAULT_PREFIX, 11, 12),
         new RouteUpdate(1_500, "x", Prefix.parse(DEFAULT_PREFIX), new int[] {1}));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "changes-taken-for-tables", message = "latest routes")
+  void keepsRestoredRoutesAfterTwoRepeatedRoutesThatAre100SecondsApart() {
+    restoreDevices();
+
+    commitBatch(2_000, createUpdate(1_500, DEFAULT_PREFIX, 11, 12));
+    commitBatch(100_000);
+    commitBatch(101_000, createDefaultRoute("x"));
 
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11));
   }
@@ -257,6 +288,25 @@ final class RouteRetentionTest {
       commitBatch(3_000, createUpdate(900, DEFAULT_PREFIX, 11));
       assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
     }
+  }
+
+  private void assertLateRouteTakesEffect(int hourCount) {
+    for (int hour = 1; hour <= hourCount; hour++) {
+      commitWithdrawals(hour);
+    }
+
+    commitBatch(hourCount * 3_600_000L + 1_000, createUpdate(1, RACK_PREFIX, 12));
+
+    assertLatestRoutes(createUpdate(0, RACK_PREFIX, 12));
+  }
+
+  private void commitWithdrawals(int hour) {
+    RouteUpdate[] withdrawals = new RouteUpdate[40_000];
+    for (int index = 0; index < withdrawals.length; index++) {
+      withdrawals[index] =
+          createUpdate(hour * 3_600_000L, "fd00::%x:%x/128".formatted(hour, index));
+    }
+    commitBatch(hour * 3_600_000L, withdrawals);
   }
 
   private void assertRepeatHasNoEffect(RouteUpdate laterUpdate) {

@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.Refusal;
@@ -352,18 +353,35 @@ class TemplateDecodingTest {
   @ParameterizedTest
   @CsvSource({"0", "1"})
   void intervalExpiresWhileOnlyOthersAreAnnounced(int dataDomain) {
+    assertIntervalExpiresBesideOthers(dataDomain, /* hasPeriodicOptions= */ true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "1"})
+  @ExpectedFailure(bug = "rare-template-refresh", message = "sampling intervals")
+  void intervalExpiresWhileOnlyOthersAreRarelyAnnounced(int dataDomain) {
+    assertIntervalExpiresBesideOthers(dataDomain, /* hasPeriodicOptions= */ false);
+  }
+
+  private void assertIntervalExpiresBesideOthers(int dataDomain, boolean hasPeriodicOptions) {
     byte[] records = concat(buildIpfixTemplate(256, 10, 4), buildSet(256, encode(4, 7)));
     byte[] domainOptions =
         concat(buildIpfixOptionsTemplate(301, 149, 4, 34, 4), buildSet(301, encode(4, 0, 256)));
     sendAtSecond(
         0, 0, buildIpfixOptionsTemplate(300, 10, 4, 34, 4), buildSet(300, encode(4, 7, 4096)));
     for (int second = 5000; second <= 9000; second += 500) {
-      sendAtSecond(second, 0, domainOptions);
-      if (List.of(5000, 8000, 9000).contains(second)) {
+      boolean hasData = List.of(5000, 8000, 9000).contains(second);
+      if (hasData || hasPeriodicOptions) {
+        sendAtSecond(second, 0, domainOptions);
+      }
+      if (hasData) {
         sendAtSecond(second, dataDomain, records);
       }
     }
-    assertThat(sink.records).extracting("samplingInterval").containsExactly(4096, 4096, 256);
+    assertThat(sink.records)
+        .as("sampling intervals")
+        .extracting("samplingInterval")
+        .containsExactly(4096, 4096, 256);
   }
 
   @ParameterizedTest
@@ -385,6 +403,26 @@ class TemplateDecodingTest {
       }
     }
     assertThat(sink.records).extracting("samplingInterval").containsExactly(64, 64, 0);
+  }
+
+  /** The pause between two of the templates equals the outage of the next test. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 60, 3600, 3700", "1, 60, 3600, 3700",
+    "0, 80000, 80060, 84000", "1, 80000, 80060, 84000"
+  })
+  @ExpectedFailure(bug = "rare-template-refresh", message = "sampling intervals")
+  void intervalExpiresIfOnlyTemplatesAreRarelyRefreshed(
+      int dataDomain, int firstSecond, int validSecond, int expiredSecond) {
+    sendAtSecond(0, 0, EXPORTER_OPTIONS);
+    for (int second : new int[] {firstSecond, validSecond, expiredSecond}) {
+      sendAtSecond(second, dataDomain, OCTETS_TEMPLATE);
+      sendAtSecond(second + 1, dataDomain, DATA);
+    }
+    assertThat(sink.records)
+        .as("sampling intervals")
+        .extracting("samplingInterval")
+        .containsExactly(64, 64, 0);
   }
 
   @ParameterizedTest

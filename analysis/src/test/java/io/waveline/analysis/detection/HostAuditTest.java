@@ -32,6 +32,7 @@ class HostAuditTest {
                 flow.durationMs += flow.hasHost(HOST) && flow.key.sourcePort() % 20 == 0 ? 200 : 0),
         Named.of("a factor", slowHost(8)),
         Named.of("a wait", flow -> flow.durationMs += flow.hasHost(HOST) ? 30 : 0),
+        Named.of("coalesced interrupts", delayFlows(0.4, flow -> flow.hasHost(HOST))),
         Named.of("a slow network stack", delayFlows(5, flow -> flow.hasHost(HOST))),
         Named.of(
             "a shaper",

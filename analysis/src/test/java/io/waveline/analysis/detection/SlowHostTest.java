@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,11 +103,11 @@ class SlowHostTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {101, 110})
-  void endsTheAdvisoryOfAHostThatRecoversSoonAfterItWasLearned(int slowWindowCount) {
+  @CsvSource({"101, 40", "110, 40", "124, 6"})
+  void endsTheAdvisoryOfAHostThatRecoversSoonAfterItWasLearned(int slowWindowCount, int factor) {
     assertThat(
             listAdvisoryChanges(
-                fabric.runWindows(slowWindowCount, slowHost(40)).runWindows(48, HEALTHY)))
+                fabric.runWindows(slowWindowCount, slowHost(factor)).runWindows(48, HEALTHY)))
         .containsExactly(ADVISORY + " raised", ADVISORY + " RECOVERED");
   }
 

@@ -103,7 +103,7 @@ class UniformSlowdownTest {
   }
 
   @ParameterizedTest
-  @ValueSource(doubles = {600, 780, 1000})
+  @ValueSource(doubles = {600, 780, 850, 1000, 1150})
   void namesACeilingOnFlowsOfOneThroughput(double ceilingOctetsPerMs) {
     Consumer<Flow> uniform =
         flow -> {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
@@ -81,22 +83,24 @@ class RestoreTest {
     assertThat(cluster.getAnalyzer(0).getRefusal().resultNow()).contains("runs without it");
   }
 
-  @Test
-  void countsMessagesOfWindowsThatOnlyTheLostHistoryHadCommitted() throws IOException {
-    sender.advanceWatermark(100);
+  @ParameterizedTest
+  @ValueSource(ints = {40, 100})
+  void countsMessagesOfWindowsThatOnlyTheLostHistoryHadCommitted(int endWindow) throws IOException {
+    sender.advanceWatermark(endWindow);
     cluster.waitUntil(
-        () -> sender.sender.getCommittedMs() == PipelineCluster.getWindowStartMs(100));
+        () -> sender.sender.getCommittedMs() == PipelineCluster.getWindowStartMs(endWindow));
     for (int id : NODE_IDS) {
       TestBackups.restoreDisk(cluster, id, archive.toByteArray());
     }
-    sender.sendWindows(98, 100);
+    sender.sendWindows(endWindow - 2, endWindow);
 
     NODE_IDS.forEach(cluster::startNode);
     cluster.waitUntil(sender::isResolved);
 
     assertThat(sender.getOutcomeCounts())
         .isEqualTo(Map.of(Outcome.ACKED, 4 * TestFabric.RACK_COUNT));
-    assertThat(cluster.getWindowLine(99).recordCount()).isEqualTo(4 * TestFabric.RACK_COUNT);
+    assertThat(cluster.getWindowLine(endWindow - 1).recordCount())
+        .isEqualTo(4 * TestFabric.RACK_COUNT);
   }
 
   @Test

@@ -95,6 +95,20 @@ class BlockingCausesTest {
         .isGreaterThan(Math.log(Cause.MIN_ODDS));
   }
 
+  /** These are the records of the next test. */
+  @Test
+  @ExpectedFailure(bug = "flapping-server", message = "link fault without retransmissions")
+  void findsFlappingOfAHostThatRetransmitsNoFlows() {
+    silenceHostRepeatedly();
+
+    assertThat(link.attributeCause().isLinkFault())
+        .as("link fault without retransmissions")
+        .isTrue();
+    assertFault(Symptom.FLAPPING);
+    assertThat(link.attributeCause().fault().outage().recurrence().silenceEvidence())
+        .isGreaterThan(Math.log(Cause.MIN_ODDS));
+  }
+
   /** Its clients retry as behind a flapping link, but a paused host has nothing to retransmit. */
   @Test
   void raisesNoAlarmForRepeatedPausesOfTheHost() {
