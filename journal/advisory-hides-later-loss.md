@@ -7,4 +7,6 @@
 **Fix.** At first the episode kept one fitted factor after the same 500 s, and the link was tried again on flows that were corrected by it. That missed earlier faults, and those beside slow services:
 3 of 9 got an alarm. [Factors by service](loss-beside-slow-host.md) have replaced it.
 
+**Cost.** Not measured.
+
 **Test.** `UniformSlowdownTest.raisesAnAlarmForLossLongAfterTheHostBecameSlow`.

@@ -8,4 +8,6 @@ Without `--verdicts`, it left another dataset's `verdicts.jsonl`.
 **Fix.** All files are flushed before any is renamed, cleanup continues after a failed flush, and earlier verdicts are deleted.
 The renames remain separate system calls.
 
+**Cost.** Not measured.
+
 **Test.** `FullDiskTest` and `OfflineFailureTest`.

@@ -4,4 +4,6 @@ Found by an independent model testing backups through a slow proxy. A page is se
 
 Fix: the command starts again with a newer state, up to three times. A backup that takes over 20 minutes would still fail.
 
+Cost: such a backup is fetched again. Speed was not measured.
+
 Test: the proxy in `OnCallCommandsTest` refuses one blob.

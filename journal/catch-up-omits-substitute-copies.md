@@ -8,6 +8,6 @@ number of unreachable neighbours.
 
 Fix: it also fetches each segment of which it finds too few copies, provided that it asked all of that segment's preferred holders. It ignores one unreachable neighbour at most.
 
-Cost: a new disk may take more than its share. One that cannot reach two live neighbours stays unready until the cut ends.
+Cost: a new disk may take more than its share. One that reaches two live neighbours neither directly nor through the leader stays unready until the cut ends.
 
-Tests: `CopyRecoveryTest.recoversCopiesThatWereHeldInPlaceOfOtherMembers` and `staysUnreadyWhileBothOtherHoldersMayBeUnreachable`.
+Tests: `CopyRecoveryTest.recoversCopiesThatWereHeldInPlaceOfOtherMembers` and `fetchesThroughTheLeaderWhileBothOtherHoldersAreUnreachable`.

@@ -8,4 +8,6 @@ Found by an independent model testing the relay, from the code.
 
 **Fix.** Chunks from before a step are compared with the time of the step. A restart of the relay in between still forgets that time.
 
+**Cost.** Not measured.
+
 **Test.** `ForwarderTest.ignoresAWatermarkFromBeforeABackwardStepAlsoAfterItsTimeHasCome`.

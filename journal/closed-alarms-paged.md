@@ -6,4 +6,6 @@ Cause: every `raised` event was posted as firing, and Alertmanager could notify 
 
 Fix: only an event that is still open fires. The others are posted as resolved, so that each event is still delivered. Webhooks are unchanged.
 
+Cost: not measured.
+
 Test: `FeedDeliveryTest.firesNoClosedAlarmInAnAlertmanagerThatCatchesUp`.

@@ -13,4 +13,6 @@ most batches provisional. Its partner does know: for 10 minutes after a template
 
 **Limit.** A single relay has nothing to compare.
 
+**Cost.** One more flag in message version 4. Speed was not measured.
+
 **Tests.** `AdmissionTest.copyWithAFormerSamplingIntervalLosesUntilItIsAnnouncedAgain` and `copyOfARelayThatMissedARedefinitionLoses`.

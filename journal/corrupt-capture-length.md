@@ -7,4 +7,6 @@
 **Fix.** A pcap packet may not exceed its original length. A pcapng block must end with its length, and one that passes the end of the file
 is corrupt if such a trailer occurs earlier.
 
+**Cost.** Not measured.
+
 **Test.** `CaptureMergerTest.distinguishesACorruptLengthFromTruncation`.

@@ -9,4 +9,6 @@ Found by an independent model testing recorded client histories.
 **Fix.** A state file with another version byte is ignored and learned again. The spool's version is also kept in a state file, and an unknown one in a chunk is refused only
 if that file is absent or names another version. Otherwise the damaged file is skipped and counted as dropped.
 
+**Cost.** The spool's version is kept in one more state file. Speed was not measured.
+
 **Test.** `RelayTest.startsAlthoughTheBeginningOfEveryFileIsCorrupt`.

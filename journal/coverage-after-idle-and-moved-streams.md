@@ -14,4 +14,4 @@ A template proves idleness for two intervals, unless [other switches' records](w
 That test also showed that an idle exporter which restarts on a new port needs its former stream's standing.
 
 Tests, in `CoverageStatusTest`: `learnsAPacedFlushWithEmptyWindowsBetween`, `countsAnExportThatStaysOffAfterADrain`,
-`countsAnExportThatWasLostWhileIdleOnceItsTemplateIsOverdue`, `doesNotCountTrafficThatMovesToAnotherStream` and `takesNoProofOfIdlenessFromATransientStream`.
+`countsAnExportThatWasLostWhileIdleOnceTwoTemplatesAreOverdue`, `doesNotCountTrafficThatMovesToAnotherStream` and `takesNoProofOfIdlenessFromATransientStream`.

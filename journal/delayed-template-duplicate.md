@@ -7,4 +7,6 @@
 **Fix.** It is kept for 10 minutes. After the first 10 s, a message counts as older only if its sequence number is not later and it is dated
 shortly before the change was captured, which excludes a clock that was stepped or reset.
 
+**Cost.** Not measured.
+
 **Test.** `TemplateDecodingTest.delayedDuplicateDoesNotRevertATemplate`.

@@ -6,4 +6,6 @@
 
 **Fix.** It reports the event and continues. A link outside the inventory is in no derived route.
 
+**Cost.** A misspelled link id no longer stops the live feed, so its event is lost with only that report. No format changes.
+
 **Test.** `RouteDerivationTest.liveFeedReportsAnUnknownLinkAndContinues`.

@@ -6,4 +6,6 @@
 
 **Fix.** The baselines are cleared after both have finished. From reading, `Inference` changes nothing else that the diagnostics read.
 
+**Cost.** Not measured.
+
 **Test.** `DetectorTest.anAlarmAtStartUpLeavesTheDiagnosticsOfItsWindow`.

@@ -6,4 +6,6 @@ an acknowledgement. `status.json` had only totals since the start, and `doctor` 
 The relay now measures both durations on its monotonic clock and adds them to the file. `doctor` reports either after a minute, and a
 clock error of over 1 s. The file of an earlier relay, without the fields, is still read.
 
+Cost: two more fields in `status.json`.
+
 Tests: `OnCallCommandsTest.doctorNamesARelayThatFailedAfterItsStart`, `ProgressTimersTest`.

@@ -7,4 +7,6 @@ whose alarm had `safe_to_drain` true.
 
 **Fix.** `DeviceTable` keeps their groups, and each must keep two healthy links like any other group.
 
+**Cost.** Fewer links are safe to drain. Speed was not measured.
+
 **Test.** `DrainSafetyTest.countsTheGroupOfARouteToOutsideNetworks`.

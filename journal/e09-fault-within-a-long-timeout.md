@@ -10,4 +10,6 @@ Found by a model that tested slow exporters; hidden-load.md has four failed atte
 
 **Still open.** Shorter faults, for which a late alarm would be of little use, and faults on host links.
 
+**Cost.** An alarm can come after its fault's end. Speed was not measured.
+
 **Test.** `ExporterBehaviorTest.namesAFaultThatIsShorterThanTheActiveTimeout`.

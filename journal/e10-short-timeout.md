@@ -9,4 +9,6 @@ Listed by an independent model after reading the journal.
 **Fix.** Workers also report the durations of all slices of the sampled flow, as a bit set, which does not depend on their order. The distance between the last two counts once a later
 slice has shown that neither was the flow's short last one. A distance of 1 s needs three slices, because metering in both directions gives two.
 
+**Cost.** Not measured.
+
 **Test.** `ExporterBehaviorTest.measuresAShortTimeoutOfASwitchThatRepeatsTheFirstStartTime`.

@@ -7,4 +7,6 @@
 **Fix.** A start more than 1 ms after the end makes the record's times unknown, in every protocol, so `missing_fields` names the switch.
 Exchanging them back would be a guess: a clock step gives the same record.
 
+**Cost.** Such records have no throughput. Speed was not measured.
+
 **Test.** `TemplateDecodingTest.recordWithExchangedTimesHasUnknownTimes`.

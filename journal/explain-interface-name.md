@@ -6,4 +6,6 @@
 
 **Fix.** It also accepts a whole interface name. One that matches several links is reported as ambiguous.
 
+**Cost.** Not measured.
+
 **Test.** `OnCallCommandsTest.inspectsAndSupersedesAnAlarm`.

@@ -6,4 +6,6 @@
 
 **Fix.** The command tests each result with the search's own rule for ports, and compares parsed addresses.
 
+**Cost.** A partial name with a colon or a space is refused, like any other. No stored format changes.
+
 **Test.** `OnCallCommandsTest.inspectsAndSupersedesAnAlarm`.

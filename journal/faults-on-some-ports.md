@@ -21,3 +21,5 @@ get the advisory, which is [W69](w69-slow-service-advisory.md). The host and its
 (`UniformSlowdownTest.namesTheLinkOfABusyHostThatSlowsDuringASurge`).
 
 `attributesOnePortOnOneOrSeveralParallelLinksToItsService` now has no healthy parallel links. Its former input equalled that of `findsLatencyOnOnePortOfOneLink`, with the opposite expectation.
+
+**Cost.** Not measured.

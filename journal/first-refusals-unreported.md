@@ -8,4 +8,6 @@ Found by an independent model testing the clients.
 
 **Fix.** All series start at 0. The cluster's `late` is logged, and `doctor` applies the rule's 5% to the counts since the start.
 
+**Cost.** Not measured.
+
 **Tests.** `RelayHttpServerTest`, `OnCallCommandsTest.doctorNamesARelayWithManyLateMessages`.

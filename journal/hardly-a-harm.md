@@ -8,4 +8,6 @@
 
 The same run had four alarms on parallel links between regions. Its scenario was removed, and they were not reproduced. Fewer than five such links are still taken to fail independently.
 
+**Cost.** A core link whose harm is below those odds gets no alarm. Speed was not measured.
+
 **Test.** `CoreLinkCausesTest.attributesAHarmThatHardlyBeatsAHealthyLinkToAnUnknownCause`.

@@ -8,4 +8,6 @@ Found by an independent model testing the clients; a regression of W16.
 
 **Fix.** A drained sender runs them only while its watermark is past the open window's start. Ignoring all drained senders would make a finished `replay` wait longer for a dead one.
 
+**Cost.** Not measured.
+
 **Test.** `SenderTrackerTest.idleSenderUsesNoGracePeriodOfSendersThatAreCutOffTogether`.

@@ -10,4 +10,6 @@ Found by an independent model testing export variants.
 
 **Limit.** The link is still listed until the advisory is raised, and in a window in which a direction has no record at all.
 
+**Cost.** Not measured.
+
 **Test.** `UnmonitoredLinksTest.doesNotBlameTheExportForTheFewFlowsOfAnImpairedLink`.

@@ -7,4 +7,6 @@
 **Fix.** `main` sets the default locale to `Locale.ROOT`. Over 100 files format numbers, including generated configuration, so a
 locale in each call would have left the next call wrong. The product has no translated text.
 
+**Cost.** Not measured.
+
 **Test.** `NodeExitTest.verdictsDoNotDependOnTheLocale`.

@@ -8,4 +8,6 @@
 **Fix.** It takes the one nearer to the end of the latest window, which follows the exporters' clocks. Always taking the lower one would
 let a slow clock hide a lag. A lag of over half a slow clock's error still selects that clock; a third running node removes the tie.
 
+**Cost.** Not measured.
+
 **Test.** `StateRecoveryTest.referenceTimeSelectsTheMedianOfTwoClocks`.

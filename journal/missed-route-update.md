@@ -19,4 +19,6 @@ On 40 seeds of `fault-behind-wrong-seed.yaml`, false alarms went from 6 to 5, th
 
 **Open.** An update that rotates the next hops gives exactly the records of an upward fault on a sibling, like `permuted-uplinks` and `cluster 36`. The expected failure is seed 9750038151.
 
+**Cost.** An alarm can wait three windows, and one advisory was lost in the runs above. Speed was not measured.
+
 **Tests.** Three seeds of that scenario in `regressions/runs.txt`.

@@ -9,4 +9,6 @@ Found by an independent model testing the relay.
 **Fix.** The templates of a stream that has moved are also saved under a key without a port. Only the next process uses them, as
 unconfirmed (W6), since it has no sequence numbers to tell two exporting processes apart. The file's format is unchanged.
 
+**Cost.** Those templates are saved twice. Speed was not measured.
+
 **Test.** `AdmissionTest.netflow9StreamThatChangedItsPortIsDecodedAfterRestart`.

@@ -7,4 +7,6 @@
 **Fix.** The build extracts them beside the jar, the archive has them in `lib/native`, and the launcher sets `java.library.path`.
 The unpacked archive grows by 4 MB.
 
+**Cost.** Those 4 MB. The start time was not measured.
+
 **Test.** `LauncherTest`, with a temporary directory that does not exist, since mounting needs root.

@@ -7,4 +7,6 @@ for the first 10 s of each process.
 
 **Fix.** The only live node reads its recorded failures before it plans the attempt that replaces its predecessor.
 
+**Cost.** Not measured.
+
 **Test.** `StepFailureTest.reachesEveryRemedyWhenTheOnlyNodeEndsRightAfterEachStart`.

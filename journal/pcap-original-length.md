@@ -6,4 +6,6 @@
 
 **Fix.** An excess of up to 28 bytes, a cooked header and two VLAN tags, is accepted.
 
+**Cost.** Not measured.
+
 **Test.** `CaptureMergerTest.readsAPacketWhoseOriginalLengthOmitsAVlanTag`.

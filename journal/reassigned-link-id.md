@@ -6,4 +6,6 @@
 
 **Fix.** If the alarmed cable remains under another id, and its former id is still in use, the alarm ends in the window of the change.
 
+**Cost.** The faulty cable has no alarm until new evidence raises one under its new id. No stored format changes. Speed was not measured.
+
 **Test.** `DetectorTest.endsAnAlarmWhoseIdIsGivenToAnotherCable`.

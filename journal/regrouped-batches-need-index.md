@@ -9,4 +9,6 @@ Found by comparing the manual with its earlier promise that timely messages are 
 **Limits.** A sender that regroups all the same, and batches beyond a window's first 32,768, wait for a holder of the index. Only the sender's word
 could answer them, which is what W1 and W2 disproved. A sound answer needs a key for each message on a majority of the nodes, which is the whole index.
 
+**Cost.** Not measured.
+
 **Test.** `AcknowledgementTest.acknowledgesWithoutAnyIndexAfterTheShardsHaveChanged`; `acknowledgesRegroupedRepeatsWithoutAnyIndex` is an expected failure.

@@ -8,4 +8,6 @@
 A host that replaces another on the same port with the same address therefore inherits its baseline, like a host whose workload changes.
 An advisory names its device, so a renamed host's is superseded and raised again under the new name.
 
+**Cost.** No stored format changes. Speed was not measured.
+
 **Test.** `RemovedBaselinesTest.keepsTheBaselineOfRenamedDevices`. In `restoresABaselineWithinAnHour`, the wrong host now has its own address, since it would otherwise be a renamed one.

@@ -6,4 +6,6 @@ Found by an independent model testing the operator's tools.
 
 **Fix.** Nodes report the largest margin of the present and the scheduled settings.
 
+**Cost.** Not measured.
+
 **Test.** `PipelineTest.tellsSendersTheRouteMarginOfScheduledSettings`.

@@ -12,4 +12,6 @@ Found by an independent model testing the fix of link-event-burst.md.
 **Still open (split-large-burst).** If the input pauses within such a group, and the feed ends after writing the first part and before the rest, that part's prefixes stay.
 Withdrawing only those needs the point at which the earlier run ended, which the feed does not store.
 
+**Cost.** Not measured.
+
 **Tests.** `LinkEventBurstTest.restartAfterALargeBurstWritesABoundedNumberOfLines`; `restartWithdrawsThePrefixesOfARunThatEndedWithinALargeBurst` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Fix.** The two rules that count records each compete with sets over many steps.
 
+**Cost.** No format changes. Speed was not measured.
+
 **Test.** `SetNumberingTest`.

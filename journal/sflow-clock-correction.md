@@ -9,4 +9,6 @@ A step was also followed to up to 10 s before the end of the published windows.
 
 **Fix.** Watermarks from before a step are limited to what the stepped clock can guarantee, and answered messages are skipped. Only a step that an exporter votes for has the 10 s of tolerance.
 
+**Cost.** Not measured.
+
 **Tests.** `ForwarderTest.closesNoWindowThatTheSteppedClockHasNotPassed`, `CaptureClockTest`.

@@ -7,4 +7,6 @@
 **Fix.** The length of a standard sample includes the padding of its records, so one that is no multiple of 4 has none, and none is skipped.
 An unpadded sample with several unaligned records whose lengths add up to a multiple of 4 is still read as XDR requires.
 
+**Cost.** Not measured.
+
 **Test.** `SflowDecodingTest.readsSamplesWithoutXdrPadding`.

@@ -6,4 +6,6 @@
 
 **Fix.** Such a sample sets only its own source's baseline.
 
+**Cost.** Not measured.
+
 **Test.** `SflowDecodingTest.countsASharedDropCounterOnceBesideASourceWithoutDrops`.

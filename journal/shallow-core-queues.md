@@ -59,4 +59,6 @@ On replay, three of the nine remain: those two, and one of 0.08%. In return, the
 lost 18 of 182 alarms for loss, against 13 with their sum. Requiring a quarter of all learned queues to be shallow added nine false alarms in one run with few of them, so it applies from five links on.
 The simulator's unsampled copies leave no trace on their other hops or hosts, and none of the weekly runs has port counters.
 
+**Cost.** The lost alarms and the longer times in both tables. Speed was not measured.
+
 **Tests.** `ShallowQueueTest` and `CoreLinkCausesTest`. `raisesNoAlarmForABulkCopyThatLosesPackets` is the expected failure `lossy-core-copy`.

@@ -7,4 +7,6 @@
 **Fix.** It is removed once all announcements have had one value for an hour. A plain timeout would periodically share the value of
 one of two domains that still disagree.
 
+**Cost.** Not measured.
+
 **Test.** `TemplateDecodingTest.sharesAnIntervalOnceDomainsHaveAgreedAgainForAnHour`.

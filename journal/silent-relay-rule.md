@@ -6,4 +6,6 @@
 
 **Fix.** It covers every standalone relay, and an embedded one for a day after its counter was last above 0.
 
+**Cost.** Not measured.
+
 **Test.** The last case of `deploy/prometheus/waveline.rules.test.yaml`.

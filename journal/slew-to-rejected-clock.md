@@ -9,4 +9,6 @@ Found by an independent model testing recorded client histories.
 **Fix.** Beyond a difference of one second, it slews only while most export times are nearer to the system clock. Never slewing there would
 have kept an error of two seconds forever, since such messages are admitted and vote against the step.
 
+**Cost.** Not measured.
+
 **Test.** `IntakeTest.doesNotSlewTowardsAStepThatItRejected`.

@@ -6,4 +6,6 @@
 
 **Fix.** That size is not set with an `-Xmx` below 1,000 MiB. A machine with under about 400 MB needs such an `-Xmx`.
 
+**Cost.** Not measured.
+
 **Test.** `LauncherTest.smallHeapKeepsAnOldGeneration`.

@@ -9,4 +9,6 @@ Found in surge benchmarks, in which generators shared the relays' machines.
 **Fix.** The loss cannot be prevented. The relay reads its sockets' counters from `/proc`, and reports them in its log, status and metrics and to `doctor`.
 Coverage falls through the exporters' sequence numbers. The count is not sent to the cluster, since a partner may have received those datagrams.
 
+**Cost.** Not measured.
+
 **Test.** `RelayTest.countsDatagramsThatAFullSocketDrops`.

@@ -12,7 +12,7 @@ The first watermark declared the backup's routes valid up to the date of the tab
 
 ## Fix
 
-Where a table differs from the backup, the route is unknown from the backup to that date, and its flows are untraceable. A withdrawal would not do, since a
+Where a table differs from the backup, the route is unknown from the backup to that date, and its flows are ambiguous. A withdrawal would not do, since a
 shorter prefix would take over. Making all routes unknown was rejected: it would end every open alarm as drained, and hide faults in the spooled windows.
 
 That alone left the reproduction failing: `replay` wrote watermarks of its own before it reached the tables. Its first batch now includes them.

@@ -9,4 +9,6 @@ gains and loses in this way cancel; the first window, and any change of the volu
 
 **Fix.** The truth counts records when their datagram is sent. `record_count` in `truth.json` no longer includes records that were never sent.
 
+**Cost.** None in the analyzer, which is unchanged.
+
 **Test.** `TruthRecorderTest`.

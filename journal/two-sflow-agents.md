@@ -15,4 +15,6 @@ at any time hurt single agents: with a reboot and two relays up to 50 s apart th
 
 **Still open.** The remaining errors occur once, when one agent's numbers enter the other's. Distinct sub-agent ids avoid them.
 
+**Cost.** Three more of those 1,500 runs with a single agent had an error. Speed was not measured.
+
 **Tests.** `SflowUptimeTest.countsTwoAgentsBehindOneAddressOnce` and `countsTwoAgentsOnceWhenOneOvertakesTheOther`.

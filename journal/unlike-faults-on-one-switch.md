@@ -13,4 +13,6 @@ The two faults are named after 31 and 38 s.
 flapping beside 0.5% loss on long links kept it on two of three seeds.
 The expected failure is `namesEqualFaultsOnAllUplinksOfASwitch`.
 
+**Cost.** Not measured.
+
 **Tests.** `SimultaneousUplinkFaultsTest`, and `simultaneous:2907` in `regressions/runs.txt`.

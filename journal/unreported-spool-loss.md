@@ -8,4 +8,6 @@ Found by an independent model testing the clients.
 
 **Fix.** Those bytes are logged and counted at the stop if they are still unanswered. Counting them at once would report a loss after every outage that the memory bridges.
 
+**Cost.** Not measured.
+
 **Test.** `SpoolTest.countsForwardedChunksBeyondItsBoundAsDroppedIfUnresolvedAtClose`.

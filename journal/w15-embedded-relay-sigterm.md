@@ -8,4 +8,6 @@ Found by an independent model testing the relay.
 
 **Fix.** A node has the same hook for its relay. It delays the exit by a sync of the spool.
 
+**Cost.** That delay was not measured.
+
 **Test.** `NodeExitTest.closesTheEmbeddedRelayOnSigterm`.

@@ -18,6 +18,10 @@ after 18 to 33 s. The 17 loss faults have the same times.
 On the first 950 s of d35e9d7's own checker workload with `--regions 3 --rate 100000 --start-at 1800000000`, d35e9d7 names 1 of 5, and the new build all 5, after 18 to 33 s. The run on a
 cluster with random faults was not repeated.
 
+## Cost
+
+Not measured.
+
 ## Tests
 
 `UniformSlowdownTest.namesACeilingOnFlowsOfOneThroughput` and `CausesTest.takesSlowTransfersThatAHostCompletesForNoInterruption`.

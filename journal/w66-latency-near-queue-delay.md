@@ -7,7 +7,7 @@ directions, which makes 10 ms. With port counters, 2 of 12 still got only an adv
 
 A port showed spare capacity only if it counted no discard at all. Microbursts give most busy ports a few. Discards now count from 0.05% of the packets, the rate from which errors do.
 The same four seeds with `export.port_counters` give 24 alarms of 24, after 14 to 49 s. The test is
-`SwitchAttributionTest.delayOfAKnownQueueRaisesAnAlarmOnAnIdlePortWithRareDiscards`.
+`SwitchAttributionTest.delayOfAKnownQueueRaisesAnAlarmOnAnIdlePortWithRareDiscards`. Its cost was not measured.
 
 ## Without port counters: an attempt that failed
 

@@ -40,3 +40,7 @@ drifting hosts an advisory.
 | A blackhole of a quarter of a host's connections, amid pooled and tunneled traffic | Not reproduced: with four models of what such flows export, 23 of 24 got an alarm, in d35e9d7 too | Needs the workload |
 
 The expected failure is `evaluation/scenarios/regressions/same-onset.yaml`.
+
+## Cost
+
+Not measured.

@@ -42,3 +42,7 @@ Those remain, since their impairment is certain and the records do not show its 
 ## Open
 
 A policer on more than two ports, or on 80% of a host's flows, has the records of loss: `BlockingCausesTest.raisesNoAlarmForAPolicerOnAllFlowsOfTheHost`.
+
+## Cost
+
+The lost alarms in the table above, and up to 45 s for loss on two ports. Speed was not measured.

@@ -32,6 +32,10 @@ Nothing else separates the first pair. The port's flows on other links stay fast
 other ports in that direction. An advisory for both would undo this fix. Slow services are estimated at 50,000 a week and all link faults at 200, and loss, latency and ceilings of that
 direction have other shapes. The expected failure is `DominantPortTest.namesTheLinkIfTheSlowDirectionHasOnlyOnePort`.
 
+## Cost
+
+The first fault of that table is no longer named. Speed was not measured.
+
 ## Test
 
 `UniformSlowdownTest.raisesNothingForASlowServiceThatHasAllFlowsOfOneDirection`.

@@ -7,4 +7,6 @@
 
 **Fix.** These rules exclude nodes that are not ready. Without any ready node they are silent, and `WavelineNoMajority` fires.
 
+**Cost.** Operators must install the new rules.
+
 **Test.** The case with a cut-off node in `deploy/prometheus/waveline.rules.test.yaml`.

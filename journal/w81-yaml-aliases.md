@@ -7,4 +7,6 @@
 **Fix.** An alias is refused with its line and key. Jackson's `YAMLAnchorReplayingFactory` was tried first. It resolves aliases, but takes
 even the quoted value `'<<'` for a merge key, and request bodies with free text use this parser.
 
+**Cost.** A file with an alias must be edited.
+
 **Test.** `YamlTest.refusesAnAlias`.

@@ -8,4 +8,6 @@
 right, and omitting the gap's windows would break the output's continuity. Periods that far apart need separate runs. A paced `replay`, which would wait
 through the gap, refuses it too.
 
+**Cost.** A dataset with such a gap must be split.
+
 **Test.** `OfflineFailureTest.refusesRecordsThatAreYearsApart`, `FeedDriverTest`.

@@ -8,4 +8,6 @@ Found by an independent model testing a fresh clone.
 
 **Fix.** A relay does not connect to the nodes of a placement that has no saved history id (w07-foreign-cluster.md).
 
+**Cost.** That of [W7](w07-foreign-cluster.md).
+
 **Test.** The case without a saved history in `RelayTest.usesSavedNodesOnlyWithTheSameConfigurationAndHistory`.

@@ -6,4 +6,6 @@
 
 **Fix.** That failure counts as a confirmation. It has no type of its own and precedes the body handler, so its message identifies it.
 
+**Cost.** Not measured.
+
 **Test.** `FeedDeliveryTest.status204WithAContentLengthConfirms`.

@@ -6,4 +6,6 @@
 
 **Fix.** The parser reads from an `InputStreamReader`, which keeps pairs whole.
 
+**Cost.** Not measured.
+
 **Test.** `YamlTest.readsSurrogatePairsAtEveryOffset`.
