@@ -22,7 +22,7 @@ For tests that were added later, it compared each commit's removed numbers and a
 | `drained` comes after six windows instead of two | Route flaps repeat no alarms. The test pins the window, and the changelog has the delay |
 | One factor or wait on a host link gets an advisory instead of nothing | The tests still forbid an alarm, and now require the advisory. The changelog has it |
 | The checker accepts an advisory for a factor on a host link | That fault is an addition. Loss, and a factor on an uplink, need an alarm |
-| `anAlarmAtStartUpLeavesTheDiagnosticsOfItsWindow` bounds the rise of uncovered links instead of requiring none | It still fails if the baselines are cleared before the diagnostics |
+| `anAlarmAtStartUpLeavesTheDiagnosticsOfItsWindow` compares the uncovered links with the window before, instead of requiring none | Two are uncovered before the alarm too. It now allows no rise at all, and fails if the baselines are cleared before the diagnostics |
 | The two tests of alarms for rare outages are gone | They were removed with [their rule](rare-flaps.md), whose bug has an expected failure |
 
 The other changes follow a changed signature, move code, or add cases or assertions.

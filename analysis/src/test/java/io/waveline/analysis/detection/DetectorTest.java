@@ -162,8 +162,7 @@ class DetectorTest {
       fabric.runWindows(1, slowLink(UPLINK));
     }
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
-    assertThat(getDiagnostics().uncoveredLinkCount())
-        .isLessThan(previousCount + TestFabric.HOSTS_PER_RACK / 2);
+    assertThat(getDiagnostics().uncoveredLinkCount()).isLessThanOrEqualTo(previousCount);
   }
 
   @Test
