@@ -9,4 +9,4 @@ before the next one. A backlog in memory is written for at most 2 s at a time. C
 
 **Cost.** A copy of the chunks that share a write. While the decoder is behind, up to 16 MiB wait in memory, as the queued blocks do.
 
-**Test.** `SpoolTest.writesQueuedChunksTogetherAndPassesEachOnce` and `closesOnADiskThatIsSlowerThanTheWriteTimeout`.
+**Test.** `IntakeTest.defersTheSpoolWritesOfQueuedBlocks`, `SpoolTest.writesQueuedChunksTogetherAndPassesEachOnce` and `closesOnADiskThatIsSlowerThanTheWriteTimeout`.

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 
 class IntakeTest {
@@ -33,7 +34,8 @@ class IntakeTest {
           List.of(new Endpoint("node", 1)),
           List.of(new Placement.Shard(0, 1, List.of(SWITCH))));
 
-  private final Spool spool = new Spool(new SimulatedDisk(new Random(1)), 1 << 20);
+  private final SimulatedDisk disk = new SimulatedDisk(new Random(1));
+  private final Spool spool = new Spool(disk, 1 << 20);
   private final OutcomeCounts counts = new OutcomeCounts();
   private final DatagramBlock block = new DatagramBlock();
   private Frame.Exporters exporters = Frame.Exporters.NONE;
@@ -183,6 +185,25 @@ class IntakeTest {
     exportRecords(first, exporter, 2, 0);
     exportRecords(createIntake(0, first.getTemplates()), exporter, 3, 0);
     assertThat(recordCount).isEqualTo(5);
+  }
+
+  @Test
+  void defersTheSpoolWritesOfQueuedBlocks() throws IOException {
+    exportRecords(createIntake(0, null), createExporter(SWITCH), 20, 0);
+
+    assertThat(recordCount).isEqualTo(20);
+    assertThat(countRecordsOnDisk()).isZero();
+    spool.writeDeferredChunks();
+    assertThat(countRecordsOnDisk()).isEqualTo(20);
+  }
+
+  private long countRecordsOnDisk() throws IOException {
+    LongAdder count = new LongAdder();
+    Spool reopened = new Spool(disk, 1 << 20);
+    for (SpoolChunk chunk = reopened.poll(); chunk != null; chunk = reopened.poll()) {
+      chunk.forEachMessage(message -> count.add(message.getRecordCount()));
+    }
+    return count.sum();
   }
 
   private Intake createIntake(long clockErrorUs, byte[] templates) {
