@@ -2,6 +2,7 @@ package io.waveline.cluster.segment;
 
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One pass that asks the live neighbours for their segments, and fetches those that belong here.
@@ -27,13 +29,13 @@ final class SegmentCatchUp {
    * The result of a pass.
    *
    * @param awaitedIds the absent members without which a retained segment has too few fragments,
-   *     where there are several
+   *     where several of its possible holders are absent or have lost fragments
    * @param soleAbsentIds the same where there is one, which begins no wait but continues one
    */
   record Result(boolean complete, Set<Integer> awaitedIds, Set<Integer> soleAbsentIds) {
-    Set<Integer> selectAwaitedIds(Set<Integer> previousIds) {
+    Set<Integer> selectAwaitedIds(Predicate<Integer> wasAwaited) {
       Set<Integer> ids = new HashSet<>(soleAbsentIds);
-      ids.retainAll(previousIds);
+      ids.removeIf(wasAwaited.negate());
       ids.addAll(awaitedIds);
       return ids;
     }
@@ -55,8 +57,12 @@ final class SegmentCatchUp {
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
   private final Set<Integer> queriedIds = new HashSet<>();
   private final Set<Integer> absentIds = new HashSet<>();
-  private final Set<Integer> awaitedIds = new HashSet<>();
-  private final Set<Integer> soleAbsentIds = new HashSet<>();
+  private final List<Integer> listedIds = new ArrayList<>();
+
+  /** For each segment with too few fragments, the absent members that could complete it. */
+  private final Map<SegmentId, List<Integer>> absentHolderIds = new HashMap<>();
+
+  private final Set<Integer> damagedIds = new HashSet<>();
 
   /** Retention may have deleted a peer's fragments of the windows before this one. */
   private long retainedFromMs = Long.MIN_VALUE;
@@ -94,12 +100,12 @@ final class SegmentCatchUp {
     for (int peerId : peerIds) {
       transport.listAllCopies(
           peerId,
-          copies -> {
+          listing -> {
             needsListing = false;
+            listedIds.add(peerId);
             failureStartTimesMs.remove(peerId);
-            repair.markDuplicateFragments(copies);
-            recordOldestWindow(copies);
-            copies.stream()
+            repair.markDuplicateFragments(listing.copies());
+            listing.copies().stream()
                 .filter(copy -> repair.needsCopy(copy.id()))
                 .forEach(copy -> addSource(peerId, copy));
             finishListing();
@@ -124,19 +130,65 @@ final class SegmentCatchUp {
         .ifPresent(oldestMs -> retainedFromMs = Math.max(retainedFromMs, oldestMs));
   }
 
-  /** Beside this disk and one absent member, a segment that was fully stored is still readable. */
   private void recordAbsentHolders(SegmentId id) {
     BitSet indexes = fragmentIndexes.get(id);
-    if (indexes == null || id.windowStartMs() < retainedFromMs) {
+    if (indexes == null) {
       return;
     }
     List<Integer> holderIds =
         selector.listFragmentCandidates(id.originId()).stream()
             .filter(absentIds::contains)
             .toList();
-    if (indexes.cardinality() + holderIds.size() >= SegmentFragment.DATA_COUNT) {
-      (holderIds.size() > 1 ? awaitedIds : soleAbsentIds).addAll(holderIds);
+    if (!holderIds.isEmpty()
+        && indexes.cardinality() + holderIds.size() >= SegmentFragment.DATA_COUNT) {
+      absentHolderIds.put(id, holderIds);
     }
+  }
+
+  /** Finds out why fragments were missing. A listing from before the fetches may be outdated. */
+  private void listPeersAgain() {
+    openRequestCount = listedIds.size();
+    Runnable onAnswer =
+        () -> {
+          if (--openRequestCount == 0) {
+            finishPass();
+          }
+        };
+    for (int peerId : listedIds) {
+      transport.listAllCopies(
+          peerId,
+          listing -> {
+            if (listing.mayLackCopies()) {
+              damagedIds.add(peerId);
+            } else {
+              recordOldestWindow(listing.copies());
+            }
+            onAnswer.run();
+          },
+          () -> {
+            complete = false;
+            onAnswer.run();
+          });
+    }
+  }
+
+  /** Beside this disk and one other member, a segment that was fully stored is still readable. */
+  private void finishPass() {
+    Set<Integer> awaitedIds = new HashSet<>();
+    Set<Integer> soleAbsentIds = new HashSet<>();
+    absentHolderIds.keySet().removeIf(id -> id.windowStartMs() < retainedFromMs);
+    absentHolderIds.forEach(
+        (id, holderIds) -> {
+          boolean hasOtherLoss =
+              holderIds.size() > 1
+                  || selector.listFragmentCandidates(id.originId()).stream()
+                      .anyMatch(damagedIds::contains);
+          (hasOtherLoss ? awaitedIds : soleAbsentIds).addAll(holderIds);
+        });
+    if (complete) {
+      failureStartTimesMs.clear();
+    }
+    onFinished.accept(new Result(complete, awaitedIds, soleAbsentIds));
   }
 
   private void addSource(int peerId, ListedCopy copy) {
@@ -180,10 +232,11 @@ final class SegmentCatchUp {
     }
     if (openRequestCount == 0) {
       complete &= !needsListing;
-      if (complete) {
-        failureStartTimesMs.clear();
+      if (complete && !absentHolderIds.isEmpty()) {
+        listPeersAgain();
+      } else {
+        finishPass();
       }
-      onFinished.accept(new Result(complete, awaitedIds, soleAbsentIds));
     }
   }
 

@@ -187,6 +187,10 @@ final class SegmentLog {
     attemptCount++;
   }
 
+  boolean hasUnreadableSegments() {
+    return !unreadableIds.isEmpty();
+  }
+
   List<SegmentId> listSegments() {
     return listCopies().stream().map(ListedCopy::id).toList();
   }

@@ -31,6 +31,9 @@ final class SegmentTransport {
   private static final byte[] SUCCESS = {1};
   private static final byte[] FAILURE = {0};
 
+  /** {@code mayLackCopies} is true for a disk that is new, damaged or not known to be intact. */
+  record Listing(List<ListedCopy> copies, boolean mayLackCopies) {}
+
   private final EventLoop loop;
   private final PeerMessenger messenger;
   private final Membership membership;
@@ -101,20 +104,25 @@ final class SegmentTransport {
     requestList(
         peerId,
         createHeader(LIST).writeLong(windowStartMs),
-        copies -> onResult.accept(copies.stream().map(ListedCopy::id).toList()),
+        listing -> onResult.accept(listing.copies().stream().map(ListedCopy::id).toList()),
         () -> onResult.accept(List.of()));
   }
 
   /** Passes all data and index segments that a peer has to {@code onResult}. */
-  void listAllCopies(int peerId, Consumer<List<ListedCopy>> onResult, Runnable onFailure) {
+  void listAllCopies(int peerId, Consumer<Listing> onResult, Runnable onFailure) {
     requestList(peerId, createHeader(LIST_ALL), onResult, onFailure);
   }
 
   private void requestList(
-      int peerId, BinaryWriter request, Consumer<List<ListedCopy>> onResult, Runnable onFailure) {
+      int peerId, BinaryWriter request, Consumer<Listing> onResult, Runnable onFailure) {
     sendQuery(
         peerId,
-        response -> onResult.accept(response.createReader().readList(ListedCopy::readFrom)),
+        response -> {
+          BinaryReader reader = response.createReader();
+          List<ListedCopy> copies = reader.readList(ListedCopy::readFrom);
+          // Earlier builds send only the list.
+          onResult.accept(new Listing(copies, reader.getRemaining() > 0 && reader.readBoolean()));
+        },
         onFailure,
         request.toByteArray());
   }
@@ -229,8 +237,16 @@ final class SegmentTransport {
     respondWithList(message, copies);
   }
 
-  private static void respondWithList(PeerMessage message, List<ListedCopy> copies) {
-    message.respond(new BinaryWriter().writeList(copies, ListedCopy::writeTo).toByteArray());
+  private void respondWithList(PeerMessage message, List<ListedCopy> copies) {
+    boolean mayLackCopies =
+        !membership.isReady()
+            || membership.areCopiesMissing()
+            || logs.apply(SegmentKind.DATA).hasUnreadableSegments();
+    message.respond(
+        new BinaryWriter()
+            .writeList(copies, ListedCopy::writeTo)
+            .writeBoolean(mayLackCopies)
+            .toByteArray());
   }
 
   private void handleRead(PeerMessage message, SegmentId id) {

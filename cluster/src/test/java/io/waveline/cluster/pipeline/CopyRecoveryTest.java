@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.control.ControlCluster;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
@@ -242,8 +243,9 @@ class CopyRecoveryTest {
     }
   }
 
-  @Test
-  void newDiskWaitsForTheOtherAbsentHolderAfterOneIsRemoved() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newDiskWaitsForTheOtherAbsentHolderAfterOneIsRemoved(boolean restartsNode) {
     PipelineCluster cluster = new PipelineCluster(7);
     publishErasureCodedWindows(cluster);
     List.of(5, 6).forEach(id -> cluster.getMachine(id).kill());
@@ -252,10 +254,68 @@ class CopyRecoveryTest {
     cluster.simulation.runFor(40_000);
 
     removeAndStop(cluster, 0, 5);
+    if (restartsNode) {
+      cluster.getMachine(4).kill();
+      cluster.startNode(4);
+    }
 
     assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(4)::isReady, 40_000)).isFalse();
     cluster.startNode(6);
     cluster.waitUntil(cluster.getAnalyzer(4)::isReady);
+    assertWindowsVerify(cluster, 0);
+  }
+
+  /** A new window gives the new disks segments, which must not be taken for their retention. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoNewDisksAreUnreadyUntilTheAbsentHolderReturnsOrIsRemoved(boolean removesHolder) {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(6).kill();
+    cluster.simulation.runFor(10_000);
+    List<Integer> replacedIds = List.of(4, 5);
+
+    replacedIds.forEach(id -> replaceDisk(cluster, id));
+
+    assertNodesStayUnready(cluster, replacedIds);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
+    cluster.waitUntil(sender::isResolved);
+    cluster.getMachine(4).kill();
+    cluster.startNode(4);
+    assertNodesStayUnready(cluster, replacedIds);
+    if (removesHolder) {
+      removeAndStop(cluster, 0, 6);
+    } else {
+      cluster.startNode(6);
+    }
+    replacedIds.forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+    if (!removesHolder) {
+      List.of(2, 3).forEach(id -> cluster.getMachine(id).kill());
+      assertWindowsVerify(cluster, 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newDiskWaitsForTheAbsentHolderIfAnotherDiskFailsDuringItsCatchUp(boolean corruptsDisk) {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(6).kill();
+    cluster.simulation.runFor(10_000);
+    cluster.simulation.getNetwork().setLatencyMs(100, 100);
+    replaceDisk(cluster, 4);
+    cluster.waitUntil(() -> cluster.getStatistics(4).storedSegmentBytes() > 0);
+
+    if (corruptsDisk) {
+      corruptSegments(cluster, 5);
+    } else {
+      cluster.getMachine(5).getDisk().wipe();
+    }
+
+    assertNodesStayUnready(cluster, List.of(4));
+    cluster.startNode(6);
+    List.of(4, 5).forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
     assertWindowsVerify(cluster, 0);
   }
 
@@ -382,6 +442,14 @@ class CopyRecoveryTest {
     }
     cluster.simulation.runFor(20_000);
     publishWindows(cluster);
+  }
+
+  private static void assertNodesStayUnready(PipelineCluster cluster, List<Integer> ids) {
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> ids.stream().map(cluster::getAnalyzer).anyMatch(Analyzer::isReady), 40_000))
+        .as("one of the nodes %s became ready", ids)
+        .isFalse();
   }
 
   private static void replaceDisk(PipelineCluster cluster, int id) {
