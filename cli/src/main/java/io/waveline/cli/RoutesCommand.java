@@ -119,8 +119,7 @@ final class RoutesCommand {
       return StateDownload.readState(client, Backup::loadRoutes);
     } catch (IOException | InvalidInputException failure) {
       System.err.println(
-          "cannot read the cluster's routes, so all past events are derived again: "
-              + failure.getMessage());
+          "cannot read the cluster's routes; continuing without them: " + failure.getMessage());
       return new RoutingHistory();
     }
   }

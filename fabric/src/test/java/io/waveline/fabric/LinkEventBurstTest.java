@@ -18,8 +18,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ports of a spine go down 1 ms apart. */
 final class LinkEventBurstTest {
@@ -54,6 +57,26 @@ final class LinkEventBurstTest {
     assertRestartRestoresTables(createTopology(25_000, LARGE_RACK_COUNT), LARGE_EVENT_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {7, 151})
+  void restartWithTheClustersRoutesWithdrawsThePrefixesOfALargeBurst(int earlierEventCount)
+      throws Exception {
+    Topology topology = createTopology(25_000, LARGE_RACK_COUNT);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(deriveFeed(topology, earlierEventCount, 0));
+    Prefix otherPrefix = Prefix.parse("192.0.2.0/24");
+    history.apply(
+        RouteBatch.of(List.of(new RouteUpdate(0, "s0", otherPrefix, new int[] {1})), 6_000));
+
+    RouteBatch restarted = deriveFeed(topology, LARGE_EVENT_COUNT, 8_000, history);
+
+    assertThat(restarted.getUpdateCount()).isLessThan(50_000);
+    assertThat(restarted.getUpdates()).noneMatch(update -> update.prefix().equals(otherPrefix));
+    history.apply(restarted);
+    history.apply(RouteBatch.of(List.of(new RouteUpdate(1, "s0", otherPrefix, new int[0])), 0));
+    assertDerivedTables(history, topology, LARGE_EVENT_COUNT);
+  }
+
   private static void assertRestartRestoresTables(Topology topology, int eventCount)
       throws Exception {
     RoutingHistory history = new RoutingHistory();
@@ -61,6 +84,11 @@ final class LinkEventBurstTest {
 
     history.apply(deriveFeed(topology, eventCount, 8_000));
 
+    assertDerivedTables(history, topology, eventCount);
+  }
+
+  private static void assertDerivedTables(
+      RoutingHistory history, Topology topology, int eventCount) {
     history.advanceWatermark(9_000);
     ShortestPathRoutes routes = new ShortestPathRoutes(topology);
     for (int rack = 0; rack < eventCount; rack++) {
@@ -83,6 +111,12 @@ final class LinkEventBurstTest {
 
   private static RouteBatch deriveFeed(Topology topology, int eventCount, long previousRunEndMs)
       throws Exception {
+    return deriveFeed(topology, eventCount, previousRunEndMs, null);
+  }
+
+  private static RouteBatch deriveFeed(
+      Topology topology, int eventCount, long previousRunEndMs, RoutingHistory committed)
+      throws Exception {
     String events =
         IntStream.range(0, eventCount)
             .mapToObj(
@@ -93,6 +127,9 @@ final class LinkEventBurstTest {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     DerivedRouteFeed feed = new DerivedRouteFeed(topology, new RouteFeedWriter(output), _ -> {});
     feed.setPreviousRunEndMs(previousRunEndMs);
+    if (committed != null) {
+      feed.setCommittedRoutes(() -> RoutingHistory.decode(committed.encode()));
+    }
     feed.followEvents(
         new LinkEventReader("events", new ByteArrayInputStream(events.getBytes(UTF_8)), topology),
         InstantSource.fixed(Instant.ofEpochMilli(9_000)),

@@ -54,7 +54,7 @@ public final class DerivedRouteFeed {
     this.topology = topology;
     this.routes = new ShortestPathRoutes(topology);
     this.pendingEvents = new LinkEventQueue(topology.getSwitchCount());
-    this.intermediateRoutes = new IntermediateRoutes(topology);
+    this.intermediateRoutes = new IntermediateRoutes(topology, warnings);
     this.writer = writer;
     this.warnings = warnings;
   }
@@ -74,10 +74,12 @@ public final class DerivedRouteFeed {
 
   /**
    * Lets {@link #followEvents} date the full tables later, where {@code committedRoutes} agree with
-   * the events of the previous run.
+   * the events of the previous run, and withdraw what that run left of a large burst. Each call of
+   * the supplier returns a new history.
    */
   public void setCommittedRoutes(Supplier<RoutingHistory> committedRoutes) {
     backlog = new EventBacklog(topology, committedRoutes);
+    intermediateRoutes.setCommittedRoutes(committedRoutes);
   }
 
   /**

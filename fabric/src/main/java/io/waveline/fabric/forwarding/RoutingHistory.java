@@ -299,6 +299,12 @@ public final class RoutingHistory {
     return estimate.getByteCount();
   }
 
+  /** Returns the next hops of {@code prefix} after all updates that have taken effect. */
+  public NextHops findLatestNextHops(String deviceName, Prefix prefix) {
+    RouteSlot slot = slotByDeviceName.get(deviceName);
+    return slot == null ? NextHops.WITHDRAWN : slot.routes.findLatestNextHops(prefix);
+  }
+
   /** Returns the earliest {@code fromMs} of a view. */
   public long getRetainedFromMs() {
     return retainedFromMs;
