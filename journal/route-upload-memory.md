@@ -30,7 +30,7 @@ Another found the last of three restarting feeds refused for one changed route. 
 ## Cost
 
 32,000,000 lines in one batch need a heap of 8 GiB. A refusal ends the feed, and windows wait until the heap is raised. Each node checks its own heap and
-its own open requests, so analyzers need equal heaps, and large batches that several nodes admit at once can pass the limit (concurrent-route-batches).
+its own open requests, so analyzers need equal heaps. concurrent-route-batches.md covers batches at several nodes.
 
 ## Test
 

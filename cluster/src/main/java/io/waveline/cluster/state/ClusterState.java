@@ -68,6 +68,7 @@ public final class ClusterState {
   private byte @Nullable [] assignment;
   private boolean attemptFenced;
   private long changeCount;
+  private long largeRouteBytes;
 
   /** The time of the latest {@link Command.Restore}, or 0. */
   private long restoreMs;
@@ -249,6 +250,11 @@ public final class ClusterState {
     return restoreMs;
   }
 
+  /** Returns the sum of the growth of all applied {@link Command.AppendLargeRoutes}. */
+  long getLargeRouteBytes() {
+    return largeRouteBytes;
+  }
+
   RouteLog getRoutes() {
     return routes;
   }
@@ -314,6 +320,7 @@ public final class ClusterState {
         routes.append(append);
         yield true;
       }
+      case Command.AppendLargeRoutes large -> appendLargeRoutes(large);
       case Command.AppendRoutesV1 append -> {
         routes.append(append);
         yield true;
@@ -376,7 +383,7 @@ public final class ClusterState {
     alarms.writeMutedAlarms(writer);
     alarms.getOffsets().writeTo(writer);
     advisories.getOffsets().writeTo(writer);
-    writer.writeVarLong(restoreMs).writeVarLong(changeCount);
+    writer.writeVarLong(restoreMs).writeVarLong(changeCount).writeVarLong(largeRouteBytes);
     return new BinaryWriter()
         .writeByte(SNAPSHOT_FORMAT_VERSION)
         .writeBytes(Compression.compress(writer.toByteArray()))
@@ -416,6 +423,7 @@ public final class ClusterState {
       setRestoreMs(reader.readVarLong());
     }
     changeCount = version > 2 ? reader.readVarLong() : 0;
+    largeRouteBytes = reader.getRemaining() > 0 ? reader.readVarLong() : 0;
   }
 
   long getWindowStartMs(long windowIndex) {
@@ -459,6 +467,15 @@ public final class ClusterState {
       return false;
     }
     attemptFenced |= timeline.setValue(getEffectiveMs(fromMs), value);
+    return true;
+  }
+
+  private boolean appendLargeRoutes(Command.AppendLargeRoutes large) {
+    if (largeRouteBytes + large.growthBytes() > large.maxTotalBytes()) {
+      return false;
+    }
+    largeRouteBytes += large.growthBytes();
+    routes.append(large.append());
     return true;
   }
 

@@ -70,6 +70,14 @@ public sealed interface Command {
       long watermarkMs, RoutePayload payload, List<String> regions, List<String> fabricRegions)
       implements Command {}
 
+  /**
+   * Applies {@code append}, and adds {@code growthBytes} to {@link
+   * ClusterState#getLargeRouteBytes}. Refused if that sum would exceed {@code maxTotalBytes},
+   * because batches that the proposer has not counted took the memory.
+   */
+  record AppendLargeRoutes(AppendRoutes append, long growthBytes, long maxTotalBytes)
+      implements Command {}
+
   /** The entry in logs of the first release, whose updates up to the routing watermark are void. */
   record AppendRoutesV1(long watermarkMs, RoutePayload payload) implements Command {}
 

@@ -39,6 +39,7 @@ final class CommandCodec {
   private static final int APPEND_ROUTES = 40;
   private static final int REWIND_ROUTES = 41;
   private static final int REWIND_REGIONS = 42;
+  private static final int APPEND_LARGE_ROUTES = 43;
 
   private CommandCodec() {}
 
@@ -71,6 +72,12 @@ final class CommandCodec {
         writer.writeList(append.regions(), (region, output) -> output.writeString(region));
         writer.writeList(append.fabricRegions(), (region, output) -> output.writeString(region));
       }
+      case Command.AppendLargeRoutes large ->
+          writer
+              .writeByte(APPEND_LARGE_ROUTES)
+              .writeBytes(encode(large.append()))
+              .writeVarLong(large.growthBytes())
+              .writeVarLong(large.maxTotalBytes());
       case Command.RewindRoutes rewind ->
           writer.writeByte(REWIND_ROUTES).writeLong(rewind.timeMs());
       case Command.RewindRegions rewind ->
@@ -168,6 +175,11 @@ final class CommandCodec {
               RoutePayload.readFrom(reader),
               reader.readList(BinaryReader::readString),
               reader.readList(BinaryReader::readString));
+      case APPEND_LARGE_ROUTES ->
+          new Command.AppendLargeRoutes(
+              (Command.AppendRoutes) decode(reader.readBytes()),
+              reader.readVarLong(),
+              reader.readVarLong());
       case COMPACT_ROUTES -> new Command.CompactRoutes(RouteLog.Snapshot.readFrom(reader));
       case START_ATTEMPT -> new Command.StartAttempt(reader.readVarLong(), reader.readBytes());
       case REGISTER_SENDER -> new Command.RegisterSender(reader.readString());

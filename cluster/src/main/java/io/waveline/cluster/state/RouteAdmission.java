@@ -265,8 +265,9 @@ public final class RouteAdmission {
       routing.reserveCapacity(
           new RouteCapacity.Check(
               request.batch(),
+              command,
               staysPending(request, command),
-              () -> proposeCommand(command, request, onResult),
+              admitted -> proposeCommand(admitted, request, onResult),
               request.callback()));
     }
   }
@@ -287,7 +288,14 @@ public final class RouteAdmission {
     Consumer<CommandResult> onResult =
         result -> {
           routing.releaseCapacity(request.batch());
-          callback.accept(result);
+          if (result == CommandResult.REFUSED) {
+            // The repeat is measured against the other batches, which may have the same routes.
+            String reason =
+                "other large route batches were committed meanwhile; repeat the request";
+            request.callback().accept(new Outcome(CommandResult.UNKNOWN, reason, List.of()));
+          } else {
+            callback.accept(result);
+          }
         };
     if (request.payload() instanceof RoutePayload.Stored) {
       stateLog.proposeWithBlob(command, request.encoded(), onResult);

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 
 /**
  * Refuses a batch with which the routing history would not fit in this node's heap. Most batches
- * pass on a bound of both sizes; the others wait for a measurement of the history.
+ * pass on a bound of both sizes; the others wait for a measurement of the history. Other nodes
+ * admit batches at the same time, so the command of a large one states how much room was left.
  */
 final class RouteCapacity {
   private static final long MEASUREMENT_TIMEOUT_MS = 30_000;
@@ -25,11 +26,13 @@ final class RouteCapacity {
    * A batch, and the callbacks of which exactly one runs.
    *
    * @param staysPending whether its updates wait for the feed of another region
+   * @param onAdmitted gets the command to propose, which is {@code command} or contains it
    */
   record Check(
       RouteBatch batch,
+      Command.AppendRoutes command,
       boolean staysPending,
-      Runnable onAdmitted,
+      Consumer<Command> onAdmitted,
       Consumer<RouteAdmission.Outcome> onRejected) {}
 
   /**
@@ -46,6 +49,9 @@ final class RouteCapacity {
 
   private long unappliedBytes;
   private long maxHistoryBytes;
+
+  /** The {@link ClusterState#getLargeRouteBytes} of the latest {@link #recordCurrentHistory}. */
+  private long countedLargeBytes;
 
   /** The growth that was admitted beyond the limit since a measured batch last fitted. */
   private long excessBytes;
@@ -64,7 +70,7 @@ final class RouteCapacity {
     long boundBytes = maxHistoryBytes + (check.staysPending() ? limitBytes / 2 : 0);
     if (batchBytes == 0
         || ((isCurrent || isSmall(batchBytes)) && hasRoom(boundBytes, batchBytes))) {
-      admitBatch(check, batchBytes);
+      admitBatch(check, boundBytes, batchBytes);
       return;
     }
     checks.put(
@@ -89,7 +95,9 @@ final class RouteCapacity {
     return first.getKey();
   }
 
-  static Sizes measureSizes(RoutingHistory history, Check check) {
+  /** Applies the committed {@code watermarkMs} first, since an update in force needs more heap. */
+  static Sizes measureSizes(RoutingHistory history, long watermarkMs, Check check) {
+    history.advanceWatermark(watermarkMs);
     return new Sizes(
         history.estimateHeapBytes(),
         history.estimatePendingBytes(),
@@ -110,7 +118,7 @@ final class RouteCapacity {
     boolean fits = hasRoom(sizes.historyBytes(), sizes.growthBytes());
     if (fits || mayExceedLimit(check, sizes)) {
       excessBytes = fits ? 0 : excessBytes + sizes.growthBytes();
-      admitBatch(check, sizes.growthBytes());
+      admitBatch(check, sizes.historyBytes(), sizes.growthBytes());
       return;
     }
     String refusal =
@@ -128,8 +136,9 @@ final class RouteCapacity {
   }
 
   /** Records the bound of a history that has all entries of the log. */
-  void recordCurrentHistory(long maxBytes) {
+  void recordCurrentHistory(long maxBytes, long largeRouteBytes) {
     maxHistoryBytes = maxBytes;
+    countedLargeBytes = largeRouteBytes;
     unappliedBytes = 0;
   }
 
@@ -137,9 +146,15 @@ final class RouteCapacity {
     check.onRejected().accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, reason, List.of()));
   }
 
-  private void admitBatch(Check check, long growthBytes) {
+  private void admitBatch(Check check, long historyBytes, long growthBytes) {
     proposedBytes.put(check.batch(), growthBytes);
-    check.onAdmitted().run();
+    long maxTotalBytes = countedLargeBytes + getLimitBytes(growthBytes) - historyBytes;
+    check
+        .onAdmitted()
+        .accept(
+            isSmall(growthBytes)
+                ? check.command()
+                : new Command.AppendLargeRoutes(check.command(), growthBytes, maxTotalBytes));
   }
 
   /** Pending updates are freed only by the slowest region's batch, which may have a few changes. */

@@ -188,7 +188,7 @@ public final class RoutingReplica {
     RouteLog routes = state.getRoutes();
     if (appliedEntryCount == routes.getEntryCount()) {
       appliedWatermarkMs = routes.getWatermarkMs();
-      capacity.recordCurrentHistory(history.getMaxHeapBytes());
+      capacity.recordCurrentHistory(history.getMaxHeapBytes(), state.getLargeRouteBytes());
     }
     OptionalLong readyWindowMs =
         requests.stream()
@@ -203,8 +203,9 @@ public final class RoutingReplica {
       applyEntries(routes);
     } else if (capacity.isCheckDue()) {
       RouteCapacity.Check check = capacity.removeCheck();
+      long watermarkMs = appliedWatermarkMs;
       runJob(
-          () -> RouteCapacity.measureSizes(history, check),
+          () -> RouteCapacity.measureSizes(history, watermarkMs, check),
           sizes -> capacity.finishCheck(check, sizes));
     } else if (snapshotCallback != null) {
       createSnapshot(snapshotCallback);

@@ -3,7 +3,6 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -21,6 +20,7 @@ class RouteCapacityTest {
   private final RouteCapacity capacity =
       new RouteCapacity(simulation.getMachine("node").start().loop(), 4 << 20);
   private final RoutingHistory history = new RoutingHistory();
+  private final ClusterState state = new ClusterState();
   private final List<CommandResult> results = new ArrayList<>();
   private boolean isRegionAhead;
 
@@ -101,19 +101,40 @@ class RouteCapacityTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "concurrent-route-batches",
-      message = "batches that fit only one at a time")
   void admitsOneOfTwoLargeBatchesThatReachDifferentNodesAtOnce() {
-    RouteCapacity otherNode =
-        new RouteCapacity(simulation.getMachine("other").start().loop(), 4 << 20);
-
     submitBatch(createBatch("a", TABLE_SIZE, 0));
-    otherNode.addCheck(createCheck(createBatch("b", TABLE_SIZE, 0)), /* isCurrent= */ true);
+    state.restoreSnapshot(state.encodeSnapshot());
+    submitToOtherNode(createBatch("b", TABLE_SIZE, 0));
 
     assertThat(results)
         .as("batches that fit only one at a time")
-        .containsOnlyOnce(CommandResult.ACCEPTED);
+        .containsExactly(CommandResult.ACCEPTED, CommandResult.REFUSED);
+    assertThat(state.getRoutes().getEntryCount()).isEqualTo(1);
+  }
+
+  @Test
+  void admitsLargeBatchesAtDifferentNodesIfTheyFitTogether() {
+    submitBatch(createBatch("a", TABLE_SIZE / 2, 0));
+    submitToOtherNode(createBatch("b", TABLE_SIZE / 2, 0));
+
+    assertThat(results).containsExactly(CommandResult.ACCEPTED, CommandResult.ACCEPTED);
+  }
+
+  @Test
+  void measuresTheLastBatchAsInForceBeforeAWindowHasUsedIt() {
+    RouteBatch batch = createBatch("a", TABLE_SIZE, 0);
+    history.addUpdates(batch);
+    RoutingHistory used = new RoutingHistory();
+    used.apply(batch);
+
+    assertThat(RouteCapacity.measureSizes(history, 0, createCheck(batch)))
+        .isEqualTo(new RouteCapacity.Sizes(used.estimateHeapBytes(), 0, 0));
+  }
+
+  /** That node has applied no entry. */
+  private void submitToOtherNode(RouteBatch batch) {
+    new RouteCapacity(simulation.getMachine("other").start().loop(), 4 << 20)
+        .addCheck(createCheck(batch), /* isCurrent= */ true);
   }
 
   private void commitBatch(RouteBatch batch) {
@@ -131,8 +152,14 @@ class RouteCapacityTest {
   private RouteCapacity.Check createCheck(RouteBatch batch) {
     return new RouteCapacity.Check(
         batch,
+        new Command.AppendRoutes(
+            batch.getWatermarkMs(), new RoutePayload.Inline(batch.encode()), List.of(), List.of()),
         isRegionAhead,
-        () -> results.add(CommandResult.ACCEPTED),
+        command ->
+            results.add(
+                state.apply(CommandCodec.decode(command.encode()))
+                    ? CommandResult.ACCEPTED
+                    : CommandResult.REFUSED),
         outcome -> results.add(outcome.result()));
   }
 
@@ -140,14 +167,15 @@ class RouteCapacityTest {
     capacity.recordResult(batch);
     history.addUpdates(batch);
     history.advanceWatermark(isRegionAhead ? 0 : batch.getWatermarkMs());
-    capacity.recordCurrentHistory(history.getMaxHeapBytes());
+    capacity.recordCurrentHistory(history.getMaxHeapBytes(), state.getLargeRouteBytes());
     runDueChecks();
   }
 
   private void runDueChecks() {
     while (capacity.isCheckDue()) {
       RouteCapacity.Check check = capacity.removeCheck();
-      capacity.finishCheck(check, RouteCapacity.measureSizes(history, check));
+      capacity.finishCheck(
+          check, RouteCapacity.measureSizes(history, history.getWatermarkMs(), check));
     }
   }
 
