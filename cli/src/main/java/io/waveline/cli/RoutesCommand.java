@@ -100,6 +100,7 @@ final class RoutesCommand {
       if (isLive) {
         feed.setPreviousRunEndMs(startMs - maxDelayMs);
         events.skipUnknownLinks(System.err::println);
+        events.acceptLateLines(InstantSource.system(), System.err::println);
         if (cluster.isSpecified()) {
           feed.setCommittedRoutes(() -> loadCommittedRoutes(cluster));
         }

@@ -2,8 +2,10 @@ package io.waveline.fabric;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.Forwarding;
@@ -33,6 +35,9 @@ import org.junit.jupiter.api.Test;
 final class RouteDerivationTest {
   private static final String DOWN_EVENT =
       "{\"time_ms\":5000,\"link\":\"t1-s2\",\"state\":\"down\"}\n";
+  private static final String FUTURE_AND_PRESENT_EVENTS =
+      DOWN_EVENT.replace("5000", "3600000")
+          + DOWN_EVENT.replace("5000", "25000").replace("t1", "t2");
 
   private final Topology leafSpine = new LeafSpine(EcmpHash.OPAQUE).topology;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -192,6 +197,44 @@ final class RouteDerivationTest {
 
     assertThat(events.readEvent().link()).isEqualTo(leafSpine.findLink("t1-s2"));
     assertThat(warnings).singleElement().asString().contains("events:1: unknown link 't1-s3'");
+  }
+
+  @Test
+  void liveFeedCountsAnEventThatIsOverTenSecondsOutOfOrder() throws Exception {
+    followLiveEvents(
+        DOWN_EVENT.replace("5000", "25000")
+            + DOWN_EVENT.replace("t1", "t2")
+            + DOWN_EVENT.replace("down", "up"));
+
+    RoutingHistory history = new RoutingHistory();
+    history.apply(openFeed(output.toString(UTF_8)).readThrough(26_000));
+    BitSet downLinks = new BitSet();
+    downLinks.set(leafSpine.findLink("t1-s2"));
+    downLinks.set(leafSpine.findLink("t2-s2"));
+    assertSameTablesAsFreshStart(history.getView(leafSpine, 26_000, 26_000), downLinks);
+    assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("time_ms 5000 is before"));
+  }
+
+  @Test
+  void liveFeedConfirmsNoRoutesPastAnEventThatFollowsAFutureOne() {
+    assertThatThrownBy(() -> followLiveEvents(FUTURE_AND_PRESENT_EVENTS))
+        .hasMessageContaining("before an earlier line's 3600000");
+    assertThat(output.toString(UTF_8)).doesNotContain("watermark");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "future-link-event", message = "feed after a future event")
+  void liveFeedContinuesAfterAFutureEvent() {
+    assertThatCode(() -> followLiveEvents(FUTURE_AND_PRESENT_EVENTS))
+        .as("feed after a future event")
+        .doesNotThrowAnyException();
+  }
+
+  private void followLiveEvents(String text) throws Exception {
+    InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(30_000));
+    LinkEventReader events = openEvents(text);
+    events.acceptLateLines(clock, warnings::add);
+    feed.followEvents(events, clock, 1_000);
   }
 
   private LinkEventReader openEvents(String text) {

@@ -141,6 +141,11 @@ public final class DerivedRouteFeed {
   private void followEvent(LinkEvent event, InstantSource clock, long maxDelayMs)
       throws IOException {
     acceptEvent(event);
+    long nowMs = readClockMs(clock);
+    if (LinkEventReader.isInFuture(event.timeMs(), nowMs)) {
+      // The next line may end the feed, and a watermark at each restart would confirm stale routes.
+      return;
+    }
     // An event completes the time before it. A late one delays the watermark by one interval at
     // most, in which the rest of its group can arrive. It also advances it by a bounded time: after
     // a pause, timely events can wait behind it.
@@ -148,7 +153,7 @@ public final class DerivedRouteFeed {
     long completeTimeMs =
         Math.min(
             isLate ? watermarkMs + 3 * WATERMARK_INTERVAL_MS : event.timeMs() - 1,
-            readClockMs(clock) - maxDelayMs);
+            nowMs - maxDelayMs);
     if (isLate
         ? completeTimeMs > watermarkMs + 2 * WATERMARK_INTERVAL_MS
         : completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {

@@ -5,6 +5,7 @@ import io.waveline.fabric.Topology;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -34,6 +35,29 @@ public final class LinkEventReader implements Closeable {
   /** Reports and skips the events of links that the topology lacks, instead of refusing them. */
   public void skipUnknownLinks(Consumer<String> warnings) {
     unknownLinkWarnings = warnings;
+  }
+
+  /**
+   * Reports and accepts lines that are over 10 s out of order, instead of refusing them. They are
+   * still refused after a line in the future, which would postpone them to its own time.
+   */
+  public void acceptLateLines(InstantSource clock, Consumer<String> warnings) {
+    lines.setDisorderPolicy(
+        (timeMs, earlierLineMs) -> {
+          if (isInFuture(earlierLineMs, clock.millis())) {
+            return false;
+          }
+          String cause =
+              "time_ms %d is before an earlier line's %d; it counts only if its link has no newer event"
+                  .formatted(timeMs, earlierLineMs);
+          warnings.accept(String.valueOf(lines.createError(cause).getMessage()));
+          return true;
+        });
+  }
+
+  /** Returns whether a line of the present after one at {@code timeMs} would be refused. */
+  public static boolean isInFuture(long timeMs, long nowMs) {
+    return timeMs > nowMs + TimedJsonLines.MAX_DISORDER_MS;
   }
 
   /**

@@ -52,10 +52,20 @@ final class TimedJsonLines implements Closeable {
   private long latestTimeMs = Long.MIN_VALUE;
   private long watermarkMs = Long.MIN_VALUE;
   private boolean isWatermark;
+  private DisorderPolicy disorderPolicy = (_, _) -> false;
+
+  /** Decides on a line that is over {@link #MAX_DISORDER_MS} older than an earlier one. */
+  interface DisorderPolicy {
+    boolean acceptLine(long timeMs, long previousTimeMs);
+  }
 
   TimedJsonLines(String sourceName, InputStream input) {
     this.sourceName = sourceName;
     this.input = input;
+  }
+
+  void setDisorderPolicy(DisorderPolicy policy) {
+    disorderPolicy = policy;
   }
 
   /**
@@ -174,7 +184,8 @@ final class TimedJsonLines implements Closeable {
       throw createError("time_ms " + timeMs + " is in seconds; expected Unix milliseconds");
     }
     long previousTimeMs = isWatermark ? watermarkMs : latestTimeMs;
-    if (timeMs + MAX_DISORDER_MS < previousTimeMs) {
+    if (timeMs + MAX_DISORDER_MS < previousTimeMs
+        && !disorderPolicy.acceptLine(timeMs, previousTimeMs)) {
       throw createError(
           "time_ms %d is before an earlier line's %d; lines must be in time order, within %d ms"
               .formatted(timeMs, previousTimeMs, MAX_DISORDER_MS));
