@@ -223,6 +223,34 @@ class AdmissionTest {
   }
 
   @Test
+  void restoredTemplateIsNotValidatedByOneImpossibleRecord() {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    admission.restoreTemplates(previous.saveTemplates());
+    byte[] record = encode(4, 7, 1000);
+
+    admission.accept(createMessage(0, 0, buildSet(256, record)));
+    admission.accept(createMessage(6_000_000, 6, buildSet(256, record, record, record, record)));
+    admission.finish();
+
+    assertThat(sink.records).hasSize(1);
+  }
+
+  @Test
+  void dataThatDoesNotFitItsTemplateMakesNoDefectUsual() {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    byte[] record = encode(4, 7, 1000);
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    previous.accept(createMessage(0, 0, buildSet(256, record, encode(4, 1))));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, buildSet(256, record, record, record, record)));
+    admission.finish();
+
+    assertThat(sink.records).isEmpty();
+  }
+
+  @Test
   @ExpectedFailure(bug = "W6", message = "records with exchanged addresses")
   void restoredTemplateDecodesNothingAfterTheAddressesWereExchanged() {
     restartAndExchangeElements(8, 12);

@@ -54,6 +54,9 @@ final class TemplateDecoder {
   private int headerUptimeMs;
   private int optionsRecordCount;
 
+  /** The state of the template of the data set being decoded. */
+  private TemplateValidity.State templateState = TemplateValidity.State.CONFIRMED;
+
   TemplateDecoder(
       SessionTable sessions, FlowMessageWriter writer, BiConsumer<IpAddress, String> warnings) {
     this.sessions = sessions;
@@ -203,12 +206,12 @@ final class TemplateDecoder {
   /** Returns whether {@code template} may decode the set, and flags the message if in doubt. */
   private boolean checkTemplate(Template template, int offset, int limit)
       throws MalformedDatagramException {
-    TemplateValidity.State state =
-        sessions.validity.checkDataSet(datagram, domain, template, offset, limit);
-    if (state != TemplateValidity.State.CONFIRMED) {
+    templateState = sessions.validity.checkDataSet(datagram, domain, template, offset, limit);
+    if (templateState != TemplateValidity.State.CONFIRMED) {
       writer.markTemplateUnconfirmed();
     }
-    if (state == TemplateValidity.State.RESTORED && template.layout instanceof FlowLayout layout) {
+    if (templateState == TemplateValidity.State.RESTORED
+        && template.layout instanceof FlowLayout layout) {
       prepareDataSet(template, datagram.data, offset, limit);
       boolean isPlausible = !sessions.usualDefects.hasUnusualDefects(template, layout, dataSet);
       int recordCount = attempt == DecodeAttempt.FIRST ? dataSet.recordCount : 0;
@@ -217,7 +220,7 @@ final class TemplateDecoder {
               datagram, domain, template, isPlausible ? recordCount : -recordCount)
           && (isPlausible || attempt == DecodeAttempt.LAST);
     }
-    return state != TemplateValidity.State.STALE;
+    return templateState != TemplateValidity.State.STALE;
   }
 
   private void readTemplateSet(int setId, byte[] data, int offset, int limit)
@@ -242,7 +245,9 @@ final class TemplateDecoder {
       throws MalformedDatagramException {
     prepareDataSet(template, data, offset, limit);
     if (template.layout instanceof FlowLayout layout) {
-      sessions.learnDefects(template, layout, dataSet);
+      if (sessions.usualDefects.canLearnFrom(templateState)) {
+        sessions.learnDefects(template, layout, dataSet);
+      }
       template.readFlowRecords(layout, dataSet, writer);
     } else if (template.layout instanceof OptionsLayout layout) {
       readOptionsRecords(layout);

@@ -23,6 +23,16 @@ final class UsualDefects {
     isIncomplete = true;
   }
 
+  /**
+   * Returns false while a template may be out of date, since the defects would then be its own and
+   * validate it at every exporter. An incomplete list has no other source until the next refresh.
+   */
+  boolean canLearnFrom(TemplateValidity.State state) {
+    return state == TemplateValidity.State.CONFIRMED
+        || state == TemplateValidity.State.PLAUSIBLE
+        || (state == TemplateValidity.State.RESTORED && isIncomplete);
+  }
+
   /** Returns whether {@code set} has added a defect. */
   boolean learnDefects(Template template, FlowLayout layout, DataSet set) {
     setCount = (setCount + 1) % SAMPLING_INTERVAL;
