@@ -142,6 +142,11 @@ public final class Candidate {
     link = change.mapLink(link);
   }
 
+  /** Call this when the link has recovered: its next change gets its own time to be learned. */
+  public void resetFrozenWindowCount() {
+    frozenWindowCount = 0;
+  }
+
   void beginEpisode() {
     episode = new Episode();
     location.clearSums();
@@ -250,7 +255,7 @@ public final class Candidate {
                     reader.readDouble())));
     Arrays.stream(Codecs.readInts(reader)).forEach(candidate::addLongSlowFlow);
     if (version > 2) {
-      candidate.outages.readFrom(reader);
+      candidate.outages.readFrom(reader, version);
     }
     return candidate;
   }

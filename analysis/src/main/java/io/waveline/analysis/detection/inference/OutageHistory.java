@@ -37,16 +37,24 @@ public final class OutageHistory {
   /** Whether the link has had a window without slow flows since the latest interruption. */
   private boolean hasRecovered;
 
+  /** The latest start of a flow that was sampled before the link recovered. */
+  private long lastSampledMs;
+
   void addQuietWindow() {
     hasRecovered = true;
   }
 
   /** Takes in the sample of a window in which the link certainly has slow flows. */
   void addSample(List<LinkFlow> flows) {
-    long minStartMs = hasRecovered ? toMs + MIN_INTERVAL_MS : toMs - MIN_DURATION_MS;
+    // The sample can still have slow flows from before the recovery, which are no new interruption.
+    long minStartMs =
+        hasRecovered ? Math.max(lastSampledMs, toMs + MIN_INTERVAL_MS) : toMs - MIN_DURATION_MS;
     Interruption.findLongest(flows.stream().filter(flow -> flow.startMs() >= minStartMs).toList())
         .filter(outage -> outage.toMs() - outage.fromMs() >= MIN_DURATION_MS)
         .ifPresent(outage -> addOutage(outage, flows));
+    if (!hasRecovered) {
+      lastSampledMs = flows.stream().mapToLong(LinkFlow::startMs).reduce(lastSampledMs, Math::max);
+    }
   }
 
   private void addOutage(Interruption outage, List<LinkFlow> flows) {
@@ -106,13 +114,15 @@ public final class OutageHistory {
         .writeVarLong(fromMs)
         .writeVarLong(toMs)
         .writeVarLong(outageCount)
-        .writeBoolean(hasRecovered);
+        .writeBoolean(hasRecovered)
+        .writeVarLong(lastSampledMs);
   }
 
-  void readFrom(BinaryReader reader) {
+  void readFrom(BinaryReader reader, int version) {
     fromMs = reader.readVarLong();
     toMs = reader.readVarLong();
     outageCount = reader.readVarInt();
     hasRecovered = reader.readBoolean();
+    lastSampledMs = version > 3 ? reader.readVarLong() : 0;
   }
 }

@@ -177,6 +177,9 @@ public final class Lifecycle {
       if (reason != null) {
         watchlist.advisories.entries.remove(advisory);
         if (advisory.isOpen) {
+          if (reason == AdvisoryReason.RECOVERED && evidence != null) {
+            evidence.candidate.resetFrozenWindowCount();
+          }
           changes.add(
               advisory.createSupersession(
                   reason,

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.lifecycle;
 
 import io.waveline.analysis.detection.inference.Candidate;
 import io.waveline.analysis.detection.inference.Hypotheses;
+import io.waveline.analysis.detection.localization.EffectEvidence;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.Codecs;
@@ -104,7 +105,7 @@ final class Recovery {
                 recoveryScore - Hypotheses.sumChannels(evidence.logRatios, hypothesis),
                 0,
                 2 * RECOVERY_SCORE);
-    explainedWindowCount = evidence.isExplainedByOthers() ? explainedWindowCount + 1 : 0;
+    explainedWindowCount = isHiddenByOthers(evidence, observation) ? explainedWindowCount + 1 : 0;
     quietWindowCount += explainedWindowCount % EXPLAINED_WINDOWS_PER_QUIET == 0 ? 1 : 0;
     int minQuietCount =
         longestGap == 0 && hasLasted() ? MIN_STEADY_QUIET_WINDOWS : MIN_QUIET_WINDOWS;
@@ -117,6 +118,16 @@ final class Recovery {
       return null;
     }
     return isExplained ? AlarmReason.RELOCALIZED : AlarmReason.RECOVERED;
+  }
+
+  /**
+   * Returns whether other causes explain slow flows that could be those of the named fault. Any
+   * fault in the fabric slows a few flows of a busy link, whose other flows still refute it.
+   */
+  private boolean isHiddenByOthers(WindowEvidence evidence, Observation observation) {
+    return evidence.isExplainedByOthers()
+        && EffectEvidence.computeMarginalLogRatio(evidence, hypothesis, observation)
+            > -RECOVERY_SCORE;
   }
 
   /** Returns the highest of the sums. */

@@ -14,14 +14,30 @@ import io.waveline.analysis.detection.scoring.Severity;
 /**
  * Computes a candidate's {@link WindowEvidence#logRatios} for a mixture: the fault replaces the
  * level of a share of the flows, except where another cause has hurt them already.
+ *
+ * @param logRatios receives the result
+ * @param isMarginal whether the selected causes are ignored
  */
-record EffectEvidence(WindowEvidence evidence, Observation observation) {
+public record EffectEvidence(
+    WindowEvidence evidence, Observation observation, double[] logRatios, boolean isMarginal) {
   /**
    * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
    */
   private static final double MAX_REPEAT_EVIDENCE = 1;
 
   private static final double MAX_SAME_FLOW_EVIDENCE = 0.15;
+
+  EffectEvidence(WindowEvidence evidence, Observation observation) {
+    this(evidence, observation, evidence.logRatios, /* isMarginal= */ false);
+  }
+
+  /** Returns the log-likelihood ratio of {@code hypothesis} if the link is the only cause. */
+  public static double computeMarginalLogRatio(
+      WindowEvidence evidence, int hypothesis, Observation observation) {
+    double[] logRatios = new double[evidence.logRatios.length];
+    new EffectEvidence(evidence, observation, logRatios, /* isMarginal= */ true).testEffects();
+    return Hypotheses.sumChannels(logRatios, hypothesis);
+  }
 
   void testEffects() {
     // Distinct, certain members that nothing else explains have equal terms at each level.
@@ -55,8 +71,9 @@ record EffectEvidence(WindowEvidence evidence, Observation observation) {
     int level = member.flow.record.level();
     double levelRate = observation.model().getLevelRate(link, level);
     double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
-    double scale = member.weight / (levelRate + evidence.getAddedRate(member));
-    double unhurtShare = 1 - member.flow.getHurtProbability();
+    double otherRate = isMarginal ? member.flow.baselineRate : evidence.getAddedRate(member);
+    double scale = member.weight / (levelRate + otherRate);
+    double unhurtShare = isMarginal ? 1 : 1 - member.flow.getHurtProbability();
     double weight =
         count / (double) observation.model().getDispersion(link, Severity.getBand(level));
     double limit = getEvidenceLimit(member);
@@ -64,7 +81,7 @@ record EffectEvidence(WindowEvidence evidence, Observation observation) {
       double addedRate =
           unhurtShare * Hypotheses.getLevelRate(effect, level)
               - Hypotheses.getHurtShare(effect) * nullRate;
-      evidence.logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
+      logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
           weight * Math.min(FastLog.log(1 + addedRate * scale), limit);
     }
   }
@@ -91,7 +108,7 @@ record EffectEvidence(WindowEvidence evidence, Observation observation) {
           Math.max(0, evidence.getTestedCount(Episode.getCell(channel, band)) - outlierCount)
               * evidence.getEfficiency(band);
       for (int effect = 0; effect < Hypotheses.EFFECT_COUNT && normalCount > 0; effect++) {
-        evidence.logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=
+        logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=
             normalCount * Hypotheses.getNormalFlowCost(effect, band);
       }
     }

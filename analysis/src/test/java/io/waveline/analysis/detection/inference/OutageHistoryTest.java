@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,6 +27,19 @@ class OutageHistoryTest {
     history.addSample(flows);
 
     assertThat(history.isRecurring(START_MS + 80_000)).isEqualTo(!isPortClosed);
+  }
+
+  @Test
+  void countsNoSecondOutageAmongTheFlowsBeforeTheRecovery() {
+    List<LinkFlow> flows =
+        IntStream.range(0, 400).mapToObj(index -> createFlow(index, index % 300 < 10)).toList();
+    OutageHistory history = new OutageHistory();
+
+    history.addSample(flows.subList(0, 350));
+    history.addQuietWindow();
+    history.addSample(flows.subList(300, 400));
+
+    assertThat(history.isRecurring(START_MS + 80_000)).isFalse();
   }
 
   private static LinkFlow createFlow(int index, boolean isUnanswered) {
