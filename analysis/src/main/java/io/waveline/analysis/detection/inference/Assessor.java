@@ -225,6 +225,8 @@ final class Assessor {
                 slowHosts.findSlowdown(link))
             : new HostSlowdown.Result(
                 Attribution.attributeCause(sampled.suspect, selection), Optional.empty());
+    // The attributions of all suspects stay in memory until the end of the step.
+    result.attribution().fault().flows().model().clearCache();
     return Assessment.create(
             sampled.evidence, Optional.of(result.attribution()), flowCount < sampled.flows.size())
         .withSlowdown(result.slowdown());

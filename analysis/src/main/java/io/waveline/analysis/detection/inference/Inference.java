@@ -304,8 +304,8 @@ public final class Inference {
     }
     // Slow hosts are causes in the first windows, and must not keep their neighbors from learning.
     boolean isCoreCause = !observation.getTopology().isHostLink(evidence.candidate.link);
-    for (WindowEvidence.Member member : evidence.crossings) {
-      OutlierFlow record = member.flow.record;
+    for (WindowEvidence.SlowFlow flow : evidence.crossings) {
+      OutlierFlow record = flow.record;
       for (int index = 0;
           index < record.hops().length && record.getBand() != Severity.MILD;
           index++) {

@@ -8,7 +8,6 @@ import io.waveline.analysis.detection.localization.WindowEvidence.SlowFlow;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
-import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -166,7 +165,6 @@ public final class Explainer {
     for (int index = 0; index < record.hops().length; index++) {
       int link = record.hops()[index] >> 2;
       int channel = record.hops()[index] & 3;
-      double weight = (double) record.weights()[index] / LinkRows.FULL_WEIGHT;
       flow.baselineRate =
           Math.max(flow.baselineRate, observation.model().getExcessRate(link, channel, band));
       WindowEvidence evidence = evidenceByLink.get(link);
@@ -174,12 +172,9 @@ public final class Explainer {
         // A masked flow counts only on the masked links, but any cause on its paths can explain it.
         boolean isCounted =
             !record.isMasked() || (record.isCertain(index) && observation.maskedLinks().get(link));
-        Member member =
-            new Member(
-                flow, channel, weight, (double) narrowedWeights[index] / LinkRows.FULL_WEIGHT);
-        evidence.crossings.add(member);
+        evidence.addCrossing(flow, index);
         if (isCounted && record.hash() < evidence.fractions[band] * OutlierFlow.HASH_RANGE) {
-          evidence.members.add(member);
+          evidence.members.add(new Member(flow, index));
         }
       }
     }

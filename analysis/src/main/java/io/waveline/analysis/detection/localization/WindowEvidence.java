@@ -9,9 +9,11 @@ import io.waveline.analysis.detection.inference.Episode;
 import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.LinkCounts;
+import io.waveline.analysis.detection.rounds.LinkRows;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.analysis.detection.scoring.Severity;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,9 +49,14 @@ public final class WindowEvidence {
   public final List<Member> members = new ArrayList<>();
 
   /**
-   * The members, and the outliers beyond the link's hash limit that were fetched for other links.
+   * The members' flows, and the outliers beyond the link's hash limit that were fetched for other
+   * links. Behind opaque hashes each flow is in this list for dozens of links, so an element has no
+   * object of its own.
    */
-  public final List<Member> crossings = new ArrayList<>();
+  public final List<SlowFlow> crossings = new ArrayList<>();
+
+  /** For each of {@link #crossings}: 4 * its narrowed weight + its channel. */
+  private final IntArrayList crossingWeights = new IntArrayList();
 
   /** By band: the share of the flow hashes that was fetched. */
   public final double[] fractions = new double[BAND_COUNT];
@@ -128,15 +135,16 @@ public final class WindowEvidence {
   }
 
   /**
-   * An outlier in one channel of the candidate, which it crosses with probability {@code weight}.
+   * An outlier in one channel of the candidate, which it crosses with probability {@code weight}. A
+   * window can have a million, so the fields are as narrow as their values allow.
    */
   public static final class Member {
     public final SlowFlow flow;
-    public final int channel;
+    public final byte channel;
     public final double weight;
 
     /** The weight in the link's counts, before the reports of later switches narrowed it. */
-    public final double countedWeight;
+    private final float countedWeight;
 
     /** Whether the flow, or too many between the same hosts, has been counted before. */
     public boolean isRepeat;
@@ -149,17 +157,17 @@ public final class WindowEvidence {
     /** The probability that no other cause, and no other link's baseline, made it an outlier. */
     public double unexplainedShare;
 
-    private final int cell;
+    private final byte cell;
 
     /** The rate of the flow's band without the link, in the latest fit. */
     private double background;
 
-    Member(SlowFlow flow, int channel, double countedWeight, double weight) {
-      cell = Episode.getCell(channel, flow.record.getBand());
-      this.countedWeight = countedWeight;
+    Member(SlowFlow flow, int hopIndex) {
       this.flow = flow;
-      this.channel = channel;
-      this.weight = weight;
+      channel = (byte) (flow.record.hops()[hopIndex] & 3);
+      cell = (byte) Episode.getCell(channel, flow.record.getBand());
+      countedWeight = (float) flow.record.weights()[hopIndex] / LinkRows.FULL_WEIGHT;
+      weight = (double) flow.weights[hopIndex] / LinkRows.FULL_WEIGHT;
     }
 
     public double getBackground() {
@@ -191,6 +199,11 @@ public final class WindowEvidence {
         exposure,
         counts.getOutlierCount(link, channel, band)
             + (scoredCount + 1) * baselines.getMeanExposure(directedLink, band) / usualScoredCount);
+  }
+
+  void addCrossing(SlowFlow flow, int hopIndex) {
+    crossings.add(flow);
+    crossingWeights.add(flow.weights[hopIndex] << 2 | (flow.record.hops()[hopIndex] & 3));
   }
 
   public double getScale(Member member) {
@@ -433,8 +446,10 @@ public final class WindowEvidence {
     if (cellRates == null) {
       return;
     }
-    for (Member member : crossings) {
-      addRatesToFlow(member.flow, member.weight, cellRates, member.channel, sign);
+    for (int index = 0; index < crossings.size(); index++) {
+      int packed = crossingWeights.getInt(index);
+      double weight = (double) (packed >> 2) / LinkRows.FULL_WEIGHT;
+      addRatesToFlow(crossings.get(index), weight, cellRates, packed & 3, sign);
     }
     // Switches see the replies in a tunnel as data.
     tunnels.forEachFlow(

@@ -42,6 +42,10 @@ final class DelayColumns {
     this.columns = columns;
   }
 
+  void clearCache() {
+    transferColumns.clear();
+  }
+
   /**
    * Returns the durations under the delay of {@code harm}. Its factor applies only to the part of a
    * healthy duration beyond one timestamp tick, since the delay stands for the rest.

@@ -196,6 +196,16 @@ public final class FlowModel {
     return columns.durations[flow].computeDepth(flows.get(flow).durationMs());
   }
 
+  /**
+   * Releases the columns of the harms that were tried, which take several kilobytes for each flow.
+   * A later fit computes them again, with the same values.
+   */
+  public void clearCache() {
+    slowedColumns.keySet().removeIf(harm -> !harm.equals(Harm.NONE));
+    delays.clearCache();
+    timeouts.clearCache();
+  }
+
   public List<LinkFlow> getFlows() {
     return flows;
   }

@@ -24,6 +24,10 @@ final class TimeoutColumns {
     this.columns = columns;
   }
 
+  void clearCache() {
+    columnsByHarm.clear();
+  }
+
   /** Returns the durations of flows that the outage of {@code harm} blocks. */
   float[] createBlocked(Harm harm) {
     float outageMs = (float) harm.getValue(WAIT_MS);
