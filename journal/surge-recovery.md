@@ -58,7 +58,9 @@ added 7 s at the start of a surge, when a few owners recompiled code, and 9 s at
 - The localizer's computation is over half of the delay, and is spread thinly over code that follows pointers through 100,000 fetched flows.
   Fetching fewer for links whose cause is settled is the next step, and needs an evaluation at full size. Storing the checkpoint takes 0.3 s.
 - Seed 7100003 of `surge.yaml`, with `start_ms` 1799396850000, raised a false alarm on L216380 after 345 s. Its cause is unknown, and the
-  budget of attribution is not ruled out.
+  budget of attribution is not ruled out (detector B8). It did not repeat on 576 links (3 regions, 2 pods of 6 racks, 4 planes of 4 spines) with the
+  events of `surge.yaml` and a tenfold surge from 90 to 390 s: no false alarm in 26 runs, 20 of them with the benchmark's load factor and slowdown, and all 182 faults
+  were named. Those runs have 460 million records, and may be too small to reach the limits on candidates and fits.
 - With seed 7100001, 8% loss on host link L159005 was named in one of three runs. In the run that we examined, a shaper was not ruled out.
   That cause has changed since (b9e25a8), and the runs were not repeated.
 - Relays lost 29,000 datagrams at their sockets. They shared their machines with the generators; we did not find out why.

@@ -24,6 +24,21 @@ constant delay of 5 ms without any ceiling, exactly that of the faults. Bulk cop
 
 Every flow of a host link crosses the full direction with its data or its ACKs, so the second direction does not separate the two either.
 
+## The records are the same
+
+Two simulated runs differ in one event on the upward direction of one host link, for 90 s: a `latency` fault of 5.12 ms, or a `bulk_copy` of two flows without loss, which sampling misses.
+They have 64 hosts at 25 Gbit/s, buffers of 16 MB, and four earlier `elephants`. Two flows leave the others a window that few of them reach.
+
+| Seed | Flows of the host during the event | With the same start, end, packets and octets in both runs |
+| --- | --- | --- |
+| 1 | 2,872 | 2,867 |
+| 2 | 2,495 | 2,275 |
+| 3 | 6,949 | 6,588 |
+| 4 | 6,012 | 5,675 |
+
+With seed 1 and a loss rate of 1e-6 for the copy, both runs got a `host_or_link` advisory in the same window, from the same counts. A rule that raises an alarm for that fault
+would rest on 5 records, or raise one for the copy too. This holds for the simulator's constant queue.
+
 ## What is left to try
 
 - The queue of a few real TCP flows rises and falls, and a fault's delay does not. The simulator's queue is constant, so this needs the [lab](../docs/internals/lab.md).

@@ -14,7 +14,6 @@ import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -173,20 +172,7 @@ class NodeExitTest {
   }
 
   private static Process startJvm(Class<?> mainClass, String... arguments) throws IOException {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "@../bin/jvm.options",
-                "-Xmx256m",
-                "-cp",
-                System.getProperty("java.class.path"),
-                mainClass.getName()));
-    command.addAll(List.of(arguments));
-    return new ProcessBuilder(command)
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
+    return Commands.startJvm(List.of("-Xmx256m"), mainClass, arguments);
   }
 
   private static List<Integer> findFreePorts() throws IOException {

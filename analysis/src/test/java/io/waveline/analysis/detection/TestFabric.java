@@ -76,6 +76,9 @@ final class TestFabric {
   /** A rack that the inventory lists without export, or -1. */
   int unexportedRack = -1;
 
+  /** A rack whose hardware has its next hops in the reverse of the stated order, or -1. */
+  int reversedRack = -1;
+
   /** The number of idle hosts in the first rack, which shifts the indexes of all other links. */
   int idleHostCount;
 
@@ -380,9 +383,9 @@ final class TestFabric {
   }
 
   private int selectSpine(int rack, FlowKey key) {
-    return spinesByRack[rack][
-        Ecmp.selectMember(
-            Ecmp.computeHash(EcmpHash.MURMUR3, rack, key), spinesByRack[rack].length)];
+    int[] spines = spinesByRack[rack];
+    int index = Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, rack, key), spines.length);
+    return spines[rack == reversedRack ? spines.length - 1 - index : index];
   }
 
   private void routeRack(int rack, int drainedSpine, long timeMs) {

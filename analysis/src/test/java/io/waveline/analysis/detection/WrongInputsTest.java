@@ -12,6 +12,7 @@ import io.waveline.fabric.EcmpHash;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,33 @@ class WrongInputsTest {
     assertThat(fabric.listAlarmChanges())
         .as("alarms behind reversed next hops")
         .doesNotContain(UPLINK + " raised");
+  }
+
+  /** The two fabrics have the same inventory and routes, so no verdict is right for both. */
+  @Test
+  void receivesTheSameMessagesFromAFaultAndFromItsSiblingBehindReversedNextHops() {
+    TestFabric reversed = new TestFabric();
+    reversed.reversedRack = 2;
+    String sibling = TestFabric.getUplinkId(2, 2);
+
+    assertThat(exportUpwardFault(reversed, sibling))
+        .containsExactlyElementsOf(exportUpwardFault(fabric, UPLINK));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  /** Returns the racks' messages, without interfaces, of a window during a fault of rack 2. */
+  private static List<byte[]> exportUpwardFault(TestFabric faulty, String uplink) {
+    Consumer<TestFabric.Flow> fault =
+        flow ->
+            flow.isStalled =
+                flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(uplink);
+    faulty.reportsInterfaces = false;
+    List<TestFabric.Flow> flows =
+        faulty.runWindows(12, HEALTHY).runWindows(4, fault).createFlows(1500, fault);
+    return IntStream.range(0, TestFabric.RACK_COUNT)
+        .boxed()
+        .flatMap(rack -> faulty.exportFlows(rack, flows).stream())
+        .toList();
   }
 
   @Test
