@@ -6,6 +6,7 @@ import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -28,6 +29,9 @@ final class IntervalCheck {
   /** A switch with an understated interval has at most this multiple of the median's records. */
   private static final double MAX_RECORD_RATIO = 8;
 
+  /** Its records have at most this multiple of the octets of a packet-sampling median rack's. */
+  private static final double MAX_RECORD_SIZE_RATIO = 4;
+
   /** An existing correction is kept until the figures are this factor inside the limits. */
   private static final double HYSTERESIS_FACTOR = 2;
 
@@ -36,7 +40,20 @@ final class IntervalCheck {
   /** What a rack sends in a window at the stated interval, for each byte of its capacity. */
   private record Traffic(double flowRate, double utilization) {}
 
-  private record Rack(ExporterModel model, double interval, Traffic present, Traffic usual) {}
+  /** With {@code samplesPackets}, a flow rate is between the rates of flows and of packets. */
+  private record Rack(
+      ExporterModel model,
+      boolean samplesPackets,
+      double interval,
+      Traffic present,
+      Traffic usual) {
+    boolean isSampled() {
+      return interval >= 2;
+    }
+  }
+
+  /** A rack's interval, flow rate and utilization, each divided by the median of its peers. */
+  private record Ratios(double interval, double flows, double octets, boolean peersSamplePackets) {}
 
   private IntervalCheck() {}
 
@@ -47,7 +64,7 @@ final class IntervalCheck {
         (device, model) -> {
           if (model.counts[ExporterCounts.OUTBOUND_RECORDS] > 0
               && layout.getOutboundSpeedGbps(device) > 0) {
-            racks.add(measureRack(model, layout.getOutboundSpeedGbps(device)));
+            racks.add(measureRack(model, device, layout));
           }
         });
     if (racks.size() < MIN_PEER_COUNT) {
@@ -66,21 +83,31 @@ final class IntervalCheck {
     // An interval of 1 among sampling switches is often one that nobody entered.
     List<Rack> samplingRacks =
         racks.stream()
-            .filter(rack -> rack.interval >= 2 && rack.usual.utilization <= MAX_UTILIZATION)
+            .filter(rack -> rack.isSampled() && rack.usual.utilization <= MAX_UTILIZATION)
             .toList();
     List<Rack> peers = samplingRacks.size() >= MIN_PEER_COUNT ? samplingRacks : racks;
     double interval = computeMedian(peers, Rack::interval);
-    double presentRate = computeMedian(peers, rack -> rack.present.flowRate);
-    double usualRate = computeMedian(peers, rack -> rack.usual.flowRate);
+    boolean samplesPackets = computeMedian(peers, rack -> rack.samplesPackets ? 1 : 0) == 1;
+    Traffic present = computeMedianTraffic(peers, Rack::present);
+    Traffic usual = computeMedianTraffic(peers, Rack::usual);
     for (Rack rack : racks) {
+      double intervalRatio = rack.interval / interval;
       rack.model.intervalFactor =
           (float)
               selectFactor(
                   rack,
-                  rack.interval / interval,
-                  rack.present.flowRate / presentRate,
-                  rack.usual.flowRate / usualRate);
+                  computeRatios(intervalRatio, rack.present, present, samplesPackets),
+                  computeRatios(intervalRatio, rack.usual, usual, samplesPackets));
     }
+  }
+
+  private static Ratios computeRatios(
+      double intervalRatio, Traffic traffic, Traffic median, boolean peersSamplePackets) {
+    return new Ratios(
+        intervalRatio,
+        traffic.flowRate / median.flowRate,
+        traffic.utilization / median.utilization,
+        peersSamplePackets);
   }
 
   /** Divides the intervals by the power of ten that makes {@code medianUtilization} possible. */
@@ -96,15 +123,16 @@ final class IntervalCheck {
     }
   }
 
-  private static Rack measureRack(ExporterModel model, double speedGbps) {
+  private static Rack measureRack(ExporterModel model, int device, FabricLayout layout) {
     int factorBits = (int) model.counts[ExporterCounts.INTERVAL_FACTOR_BITS];
     double interval =
         (double) model.counts[ExporterCounts.OUTBOUND_INTERVALS]
             / model.counts[ExporterCounts.OUTBOUND_RECORDS]
             / (factorBits == 0 ? 1 : Float.intBitsToFloat(factorBits));
-    double scale = interval / (speedGbps * 1e6 / 8 * Windows.LENGTH_MS);
+    double scale = interval / (layout.getOutboundSpeedGbps(device) * 1e6 / 8 * Windows.LENGTH_MS);
     return new Rack(
         model,
+        layout.testPacketSampling(device) == 1,
         interval,
         new Traffic(
             scale * model.counts[ExporterCounts.OUTBOUND_RECORDS],
@@ -118,22 +146,23 @@ final class IntervalCheck {
    * The present and the usual traffic must both be implausible. A burst changes only the former. A
    * real change of the interval changes the number of records too, and so only the latter.
    */
-  private static double selectFactor(
-      Rack rack, double intervalRatio, double presentRatio, double usualRatio) {
+  private static double selectFactor(Rack rack, Ratios present, Ratios usual) {
     if (rack.model.scalesCounters() && rack.usual.utilization > MAX_UTILIZATION) {
       return 1 / rack.interval;
     }
     double factor = rack.model.intervalFactor;
     if (factor < 1
-        ? isOverstated(rack.usual, usualRatio, HYSTERESIS_FACTOR)
-        : factor > 1 && isUnderstated(intervalRatio, usualRatio / HYSTERESIS_FACTOR)) {
+        ? isOverstated(rack.usual, usual.flows, HYSTERESIS_FACTOR)
+        : factor > 1 && isUnderstated(rack, usual, HYSTERESIS_FACTOR)) {
       return factor;
     }
-    if (isOverstated(rack.usual, usualRatio, 1) && isOverstated(rack.present, presentRatio, 1)) {
+    if (isOverstated(rack.usual, usual.flows, 1) && isOverstated(rack.present, present.flows, 1)) {
       // Either the interval is mistyped, or the switch samples more often than all of them state.
-      return 1 / (intervalRatio * intervalRatio >= usualRatio ? intervalRatio : presentRatio);
+      return 1 / (usual.interval * usual.interval >= usual.flows ? usual.interval : present.flows);
     }
-    return isUnderstated(intervalRatio, Math.max(presentRatio, usualRatio)) ? 1 / intervalRatio : 1;
+    return isUnderstated(rack, usual, 1) && isUnderstated(rack, present, 1)
+        ? 1 / usual.interval
+        : 1;
   }
 
   private static boolean isOverstated(Traffic traffic, double flowRatio, double margin) {
@@ -141,12 +170,34 @@ final class IntervalCheck {
         && margin * flowRatio >= MIN_OVERSTATED_FLOW_RATIO;
   }
 
-  private static boolean isUnderstated(double intervalRatio, double flowRatio) {
-    return intervalRatio <= MAX_UNDERSTATED_INTERVAL_RATIO
-        && flowRatio
-            <= Math.min(
-                MAX_UNDERSTATED_FLOW_FACTOR * Math.sqrt(intervalRatio),
-                MAX_RECORD_RATIO * intervalRatio);
+  private static boolean isUnderstated(Rack rack, Ratios ratios, double margin) {
+    double maxFlowRatio =
+        Math.min(
+            MAX_UNDERSTATED_FLOW_FACTOR * Math.sqrt(ratios.interval),
+            MAX_RECORD_RATIO * ratios.interval);
+    return ratios.interval <= MAX_UNDERSTATED_INTERVAL_RATIO
+        && ratios.flows <= margin * maxFlowRatio
+        && ratios.octets <= margin * computeMaxOctetRatio(rack, ratios);
+  }
+
+  /**
+   * An understated interval lowers the octets too, so their ratio is nearer to the interval ratio
+   * than to 1. The flow rate of peers that sample packets is comparable only if the records have a
+   * similar size. Between switches that sample flows, the octets vary too much for a limit.
+   */
+  private static double computeMaxOctetRatio(Rack rack, Ratios ratios) {
+    double maxRatio = Math.sqrt(ratios.interval);
+    if (ratios.peersSamplePackets) {
+      return Math.min(maxRatio, MAX_RECORD_SIZE_RATIO * ratios.flows);
+    }
+    return rack.isSampled() ? Double.POSITIVE_INFINITY : maxRatio;
+  }
+
+  private static Traffic computeMedianTraffic(
+      List<Rack> racks, Function<Rack, Traffic> getTraffic) {
+    return new Traffic(
+        computeMedian(racks, rack -> getTraffic.apply(rack).flowRate),
+        computeMedian(racks, rack -> getTraffic.apply(rack).utilization));
   }
 
   private static double computeMedian(List<Rack> racks, ToDoubleFunction<Rack> getValue) {

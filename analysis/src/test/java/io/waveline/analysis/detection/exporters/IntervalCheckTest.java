@@ -1,0 +1,164 @@
+package io.waveline.analysis.detection.exporters;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.detection.rounds.ExporterCounts;
+import io.waveline.analysis.detection.scoring.FabricLayout;
+import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The interval factors of racks that differ in sampling mode, interval and traffic. */
+class IntervalCheckTest {
+  private static final int RACK_COUNT = 32;
+  private static final int FLOW_COUNT = 20_000;
+  private static final int FLOW_PACKETS = 600;
+
+  /** A rack whose flows in a window have {@code flowPackets} packets each. */
+  private record Rack(
+      SamplingMode mode, int trueInterval, int statedInterval, int flowCount, int flowPackets) {
+    Rack(SamplingMode mode, int trueInterval, int statedInterval) {
+      this(mode, trueInterval, statedInterval, FLOW_COUNT, FLOW_PACKETS);
+    }
+
+    /** A flow has a record if it is sampled, or with packet sampling if any of its packets is. */
+    long[] createCounts() {
+      int trialCount = mode == SamplingMode.PACKET ? flowPackets : 1;
+      long recordCount = Math.round(flowCount * (1 - Math.pow(1 - 1.0 / trueInterval, trialCount)));
+      long[] counts = new long[ExporterCounts.COLUMN_COUNT];
+      counts[ExporterCounts.OUTBOUND_RECORDS] = recordCount;
+      counts[ExporterCounts.OUTBOUND_OCTETS] = 1500L * flowCount * flowPackets / trueInterval;
+      counts[ExporterCounts.OUTBOUND_INTERVALS] = recordCount * statedInterval;
+      return counts;
+    }
+  }
+
+  private final Map<Integer, ExporterModel> models = new TreeMap<>();
+
+  @ParameterizedTest
+  @CsvSource({"1", "3", "16", "29", "31"})
+  void acceptsEveryPairOfCorrectSamplings(int firstCount) {
+    List<Rack> racks = new ArrayList<>();
+    for (int interval : new int[] {1, 2, 8, 16, 100, 1024, 4096}) {
+      racks.add(new Rack(SamplingMode.FLOW, interval, interval));
+      racks.add(new Rack(SamplingMode.PACKET, interval, interval));
+    }
+    for (Rack first : racks) {
+      for (Rack other : racks) {
+        models.clear();
+        assertThat(computeFactors(firstCount, first, other))
+            .as("%s beside %s", first, other)
+            .containsOnly(1f);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1024, 200", "1, 64, 20", "100, 1024, 5"})
+  void acceptsLessLoadedRacksBesidePacketSampling(
+      int flowInterval, int packetInterval, int loadDivisor) {
+    Rack sampled = new Rack(SamplingMode.PACKET, packetInterval, packetInterval);
+    Rack other =
+        new Rack(
+            SamplingMode.FLOW, flowInterval, flowInterval, FLOW_COUNT / loadDivisor, FLOW_PACKETS);
+    assertThat(computeFactors(3, sampled, other)).containsOnly(1f);
+  }
+
+  @Test
+  void acceptsUnsampledRacksWithFewerAndLargerFlows() {
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 50, FLOW_PACKETS * 50);
+    assertThat(computeFactors(3, new Rack(SamplingMode.FLOW, 100, 100), unsampled))
+        .containsOnly(1f);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "lightly-loaded-racks", message = "interval factors")
+  void acceptsLessLoadedRacksBesideFlowSampling() {
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS);
+    assertThat(computeFactors(3, new Rack(SamplingMode.FLOW, 16, 16), unsampled))
+        .as("interval factors")
+        .containsOnly(1f);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FLOW, 100, 1, 1", "FLOW, 100, 10, 1", "FLOW, 100, 1, 29",
+    "PACKET, 1024, 1, 1", "PACKET, 1024, 128, 1", "PACKET, 1024, 1, 29"
+  })
+  void correctsAnUnderstatedInterval(
+      SamplingMode mode, int trueInterval, int statedInterval, int misstatedCount) {
+    List<Float> factors =
+        computeFactors(
+            misstatedCount,
+            new Rack(mode, trueInterval, statedInterval),
+            new Rack(mode, trueInterval, trueInterval));
+    assertThat(factors.subList(0, misstatedCount))
+        .containsOnly((float) trueInterval / statedInterval);
+    assertThat(factors.subList(misstatedCount, RACK_COUNT)).containsOnly(1f);
+  }
+
+  @Test
+  void revertsAWrongFactorFromACheckpoint() {
+    Rack sampled = new Rack(SamplingMode.PACKET, 1024, 1024);
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1);
+    computeFactors(3, sampled, unsampled);
+    models.values().stream().skip(3).forEach(model -> model.intervalFactor = 1024);
+    assertThat(computeFactors(3, sampled, unsampled)).containsOnly(1f);
+  }
+
+  /**
+   * Learns a window of {@code firstCount} racks like {@code first}, and the rest like {@code
+   * other}.
+   */
+  private List<Float> computeFactors(int firstCount, Rack first, Rack other) {
+    List<Rack> racks = new ArrayList<>(Collections.nCopies(firstCount, first));
+    racks.addAll(Collections.nCopies(RACK_COUNT - firstCount, other));
+    Topology topology = createTopology(racks);
+    List<ExporterModel> rackModels = new ArrayList<>();
+    for (int index = 0; index < RACK_COUNT; index++) {
+      ExporterModel model =
+          models.computeIfAbsent(topology.findDevice("rack" + index), _ -> new ExporterModel());
+      model.learnWindow(racks.get(index).createCounts(), 0);
+      rackModels.add(model);
+    }
+    IntervalCheck.updateFactors(models, FabricLayout.of(topology));
+    return rackModels.stream().map(model -> model.intervalFactor).toList();
+  }
+
+  private static Topology createTopology(List<Rack> racks) {
+    TopologyBuilder builder = new TopologyBuilder();
+    builder.addDevice(
+        new Device("spine", "spine", "", null, EcmpHash.MURMUR3, 0, SamplingMode.NONE, 0));
+    for (int index = 0; index < racks.size(); index++) {
+      String name = "rack" + index;
+      String host = "host" + index;
+      builder.addDevice(
+          new Device(
+              name,
+              "tor",
+              "",
+              IpAddress.ofIpv4((11 << 24) + index),
+              EcmpHash.MURMUR3,
+              index,
+              racks.get(index).mode,
+              racks.get(index).statedInterval));
+      builder.addDevice(Device.ofHost(host, "", IpAddress.ofIpv4((10 << 24) + index)));
+      builder.addLink(new Link(host, host, 1, name, 1, 400));
+      builder.addLink(new Link(name, name, 2, "spine", index + 1, 400));
+    }
+    return builder.build();
+  }
+}
