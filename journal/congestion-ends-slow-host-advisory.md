@@ -8,4 +8,8 @@
 
 **Cost.** A host that recovers during congestion keeps its advisory until its flows show that, or for those 10 minutes. Without the limit, a link that stays full would keep it for good.
 
+**Still open.** Longer congestion ends the advisory of a host that is still slow. Removing the limit was tried: the advisory then lasted through 25 minutes of congestion,
+but so did that of a host that had recovered, and a link with an advisory never learns its new load. The expected failure is
+`OpenMemoryBugsTest.keepsTheAdvisoryOfASlowHostThroughElevenMinutesOfCongestion`.
+
 **Test.** `SlowHostTest.keepsTheAdvisoryThroughCongestionUntilTheHostIsFast`.

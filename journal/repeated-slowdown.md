@@ -10,6 +10,6 @@ repaired links stayed open for up to 253 s, and 12 alarms and advisories ended a
 | After the repair, stale slow flows of the sample passed for a second outage of the host, which suspends recovery for 150 s | Flows that were sampled before the recovery are no new outage | `OutageHistoryTest.countsNoSecondOutageAmongTheFlowsBeforeTheRecovery` |
 
 **Result.** On the same traffic all 52 faults get their own event, and no other link gets one. Of the 49 that end in time, 48 are `recovered`, 43 to 103 s after the repair.
-One ceiling ends as `relocalized` after 103 s, because its host's remaining mild outliers are attributed to the host. The run on a cluster was not repeated.
+One ceiling ends as `relocalized` after 103 s, because its host's remaining mild outliers are attributed to the host. With seed 2, all 52 get their event and all 48 ends are `recovered`. The run on a cluster was not repeated.
 
 **Cost.** Version 4 of the section `watchlist`. A host that slows periodically gets an advisory each time, instead of being learned. Time was not measured.

@@ -6,6 +6,9 @@
 
 **Fix.** The maximum of a 32-bit speed is ignored. A candidate whose port carries more than its stated speed keeps the inventory's from then on. All six faults now get an alarm at either speed.
 
-**Cost.** The contradiction takes two counter samples. A fault on a link whose load is close to the stated speed can still pass as congestion, while `doctor` reports the conflict.
+**Cost.** The contradiction takes [two or more](cached-port-counters.md) counter samples.
+
+**Still open.** A fault on a link whose load is close to the stated speed passes as congestion, while `doctor` reports the conflict. No fix is possible from these inputs:
+they are those of a full link whose inventory is wrong. The expected failure is `OverstatedSpeedsTest.namesAFaultAtALoadCloseToAnUnderstatedSpeed`.
 
 **Tests.** `OverstatedSpeedsTest.ignoresTheMaximumOfA32BitSpeed` and `ignoresASpeedThatThePortsOwnOctetsExceed`.

@@ -340,6 +340,7 @@ public final class Detector {
             .annotateDetection(
                 new Detection(
                     lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
+    state.watchlist().switches.discardFalseCongestion(state.watchlist(), observation.capacities());
 
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
     if (!isComplete

@@ -27,7 +27,7 @@ class GoldenDigestTest {
           6,
           "b31d78bb03cfad65620f0091b495b584",
           7,
-          "59837faaf81a33e75fc3f2b0b00cb5e5");
+          "89e9a9902223f853a470780c83801253");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;

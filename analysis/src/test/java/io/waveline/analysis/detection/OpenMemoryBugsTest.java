@@ -6,6 +6,7 @@ import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.testing.ExpectedFailure;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -96,6 +97,25 @@ class OpenMemoryBugsTest {
     raiseAlarm(delayFlows(80, flow -> flow.hasHost(HOST)));
     AlarmReviewTest.runIncast(fabric, HEALTHY);
     assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "long-congestion", message = "advisory changes of a slow host")
+  void keepsTheAdvisoryOfASlowHostThroughElevenMinutesOfCongestion() {
+    Consumer<TestFabric.Flow> slowHost = SlowHostTest.slowHost(6);
+    fabric.isGenerated = flow -> flow.key.sourcePort() % 3 == 0;
+    fabric.runWindows(30, HEALTHY).runWindows(12, slowHost);
+    List<String> changes = AdvisoryTest.listAdvisoryChanges(fabric);
+    assertThat(changes).containsExactly("HOST_OR_LINK [host20] raised");
+    for (int window = 0; window < 132; window++) {
+      for (int sender = 0; sender < 200; sender++) {
+        fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));
+      }
+      fabric.runWindows(1, slowHost.andThen(delayFlows(flow -> flow.destination == HOST)));
+    }
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .as("advisory changes of a slow host")
+        .isEqualTo(changes);
   }
 
   private void raiseAlarm(Consumer<TestFabric.Flow> fault) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
@@ -24,6 +25,11 @@ class OverstatedSpeedsTest {
   private long octetsPerWindow;
   private long outputOctets;
 
+  /** The switch refreshes its counters once in this many samples. */
+  private int refreshWindowCount = 1;
+
+  private long cachedOutputOctets;
+
   /** If the other uplinks have the inventory's speed, the slow one is degraded. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -41,6 +47,41 @@ class OverstatedSpeedsTest {
     statedSpeedBps = 0xffff_ffffL;
     runBusyUplink(true);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 5})
+  void keepsTheStatedSpeedIfTheSwitchCachesItsCounters(int windowCount) {
+    refreshWindowCount = windowCount;
+    runBusyUplink(true);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
+        .filteredOn(problem -> problem.kind() == InputProblem.Kind.OVERSTATED_SPEEDS)
+        .flatExtracting(InputProblem::subjects)
+        .hasSize(TestFabric.SPINE_COUNT);
+  }
+
+  /** The ports are wrong and the link is faulty, but the inputs are those of a full link. */
+  @Test
+  @ExpectedFailure(bug = "understated-port-speed", message = "alarms of a faulty link")
+  void namesAFaultAtALoadCloseToAnUnderstatedSpeed() {
+    statedSpeedBps = 32_000_000_000L;
+    runBusyUplink(true);
+    assertThat(fabric.listAlarmChanges())
+        .as("alarms of a faulty link")
+        .containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void ignoresASpeedThatCachedOctetsKeepExceeding() {
+    statedSpeedBps = 15_000_000_000L;
+    refreshWindowCount = 3;
+    runBusyUplink(true);
+    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
+        .filteredOn(problem -> problem.kind() == InputProblem.Kind.OVERSTATED_SPEEDS)
+        .flatExtracting(InputProblem::subjects)
+        .hasSize(TestFabric.SPINE_COUNT - 1)
+        .noneMatch(subject -> subject.name().equals(UPLINK));
   }
 
   @Test
@@ -80,6 +121,7 @@ class OverstatedSpeedsTest {
     for (int window = 0; window < windowCount; window++) {
       outputOctets += octetsPerWindow;
       int sequence = fabric.verdicts.size();
+      cachedOutputOctets = sequence % refreshWindowCount == 0 ? outputOctets : cachedOutputOctets;
       FlowMessageWriter writer =
           new FlowMessageWriter()
               .start(
@@ -102,7 +144,7 @@ class OverstatedSpeedsTest {
                 0,
                 0,
                 0,
-                spine == 1 ? outputOctets : 0,
+                spine == 1 ? cachedOutputOctets : 0,
                 0,
                 0,
                 0));

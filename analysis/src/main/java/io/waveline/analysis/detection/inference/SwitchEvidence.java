@@ -42,7 +42,7 @@ public final class SwitchEvidence {
   static final double BUSY_RISE = 0.25;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 3);
+  private static final Section PORTS = new Section("port_counters", 4);
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 
@@ -126,6 +126,17 @@ public final class SwitchEvidence {
                 losses.containsKey(link)
                     || blackholes.containsKey(link)
                     || hasPortFault(link, observation));
+  }
+
+  /**
+   * Discards the evidence of the links whose congestion rests on a port speed that this window has
+   * refuted. Call it after the window's conclusions.
+   */
+  public void discardFalseCongestion(Watchlist watchlist, Capacities capacities) {
+    watchlist.candidates.values().stream()
+        .filter(candidate -> candidate.isCongested() && ports.isSpeedRefuted(candidate.link))
+        .filter(candidate -> capacities.isSpeedOverstated(candidate.link))
+        .forEach(Candidate::resetEvidence);
   }
 
   private static boolean mayBeFull(int directedLink, Observation observation) {

@@ -98,7 +98,7 @@ public final class PortMonitor {
       if (tracked != null && (isAbnormal || isCandidateLink.test(port >> 1))) {
         TrackedPort updated = tracked.addReading(reading);
         trackedPorts.put(port, updated);
-        if (updated.isSpeedContradicted()) {
+        if (updated.isSpeedRefuted()) {
           statedSpeeds.refuteSpeed(port >> 1);
         }
       } else if (isCandidateLink.test(port >> 1)
@@ -107,7 +107,7 @@ public final class PortMonitor {
             isBelowInventorySpeed(reading, topology)
                 ? reading
                 : CompactReading.decode(getFullSpeedReading(port), previousErrorCount, reading);
-        trackedPorts.put(port, new TrackedPort(previous, previous, reading, reading.timeMs()));
+        trackedPorts.put(port, new TrackedPort(previous, previous, reading, reading.timeMs(), 0));
       } else {
         trackedPorts.remove(port);
       }
@@ -179,6 +179,11 @@ public final class PortMonitor {
   /** See {@link StatedSpeeds#findOverstatedLinks}. */
   public SortedMap<Integer, Float> findOverstatedLinks(Topology topology) {
     return statedSpeeds.findOverstatedLinks(topology, this::isPolled);
+  }
+
+  /** Returns whether a port of {@code link} has carried more than its stated speed. */
+  public boolean isSpeedRefuted(int link) {
+    return statedSpeeds.isRefuted(link);
   }
 
   /** A port that never had the inventory's speed shows a mistake in the inventory, not a fault. */
