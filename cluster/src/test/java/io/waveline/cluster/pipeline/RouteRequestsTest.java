@@ -22,6 +22,7 @@ import io.waveline.fabric.routes.RouteUpdate;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -110,6 +111,28 @@ class RouteRequestsTest {
         .isEqualTo(CommandResult.ACCEPTED);
     assertThat(cluster.getAnalyzer(2).getState().getRoutingWatermarkMs())
         .isBetween(presentMs, presentMs + 50);
+  }
+
+  @Test
+  void feedFinishesOnlyAfterItsReducedWatermarkIsCommitted() {
+    TestSender feed = cluster.startSender();
+    long watermarkMs = sendWatermarkAheadOfMedianClock(feed);
+    AtomicBoolean isFinished = new AtomicBoolean();
+
+    feed.sender.finish(() -> isFinished.set(true));
+    cluster.waitUntil(isFinished::get);
+    cluster.simulation.runFor(1_000);
+
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(watermarkMs);
+  }
+
+  @Test
+  void idleFeedRepeatsItsReducedWatermark() {
+    long watermarkMs = sendWatermarkAheadOfMedianClock(cluster.startSender());
+
+    cluster.simulation.runFor(30_000);
+
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(watermarkMs);
   }
 
   @Test
@@ -209,6 +232,28 @@ class RouteRequestsTest {
 
     appendRoutes(List.of(), getWindowStartMs(5), "west");
     assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(5));
+  }
+
+  /** Sends and returns the true time while the clocks of two of the three nodes are behind. */
+  private long sendWatermarkAheadOfMedianClock(TestSender feed) {
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    appendRoutes(List.of(), nowMs - 30_000);
+    cluster.getMachine(1).jumpWallClock(-20_000);
+    cluster.getMachine(2).jumpWallClock(-1_400_000);
+    for (int id : cluster.listRunningIds()) {
+      cluster.simulation.runFor(1_000);
+      cluster.getAnalyzer(id).getStateLog().getClocks().requestSamples();
+    }
+    cluster.simulation.runFor(1_000);
+    long watermarkMs = nowMs + 4_000;
+
+    feed.sender.addRoutes(RouteBatch.of(List.of(), watermarkMs));
+    cluster.simulation.runFor(10_000);
+
+    assertThat(node.getState().getRoutingWatermarkMs())
+        .as("reduced watermark")
+        .isBetween(watermarkMs - 20_100, watermarkMs - 19_900);
+    return watermarkMs;
   }
 
   private static RouteUpdate createWithdrawal(long timeMs) {
