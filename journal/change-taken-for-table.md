@@ -26,7 +26,11 @@ their restored routes within that time still pass for tables. Tables of a minori
 Its request has the same bytes as the tables of a fabric whose longer prefixes were withdrawn, which is W34; no rule gets both right.
 Restating the tables repairs it.
 
+A later attempt required lines of every switch if they are dated after the backup. The expected failure passed, but W34 returned for tables that are dated at the feed's start and lack one failed
+switch. `tablesDatedAfterTheBackupReplaceTheRestoredRoutesDespiteAMissingSwitch` has that case, with the same state and batch and the opposite result. It follows the restore procedure,
+which the other does not, so the attempt was undone. Earlier watermarks do not settle it: a program that was left running may then be restarted with tables. A fix needs a mark on tables in the feed format.
+
 ## Test
 
 `RouteRetentionTest.changeThatRepeatsARestoredRouteIsNoFullTable` and `tablesInSeveralBatchesReplaceOnlyTheRoutesOfTheirFeed`.
-`changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables` is the expected failure changes-taken-for-tables.
+`changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables` and `keepsRestoredRoutesAfterTwoRepeatedRoutesThatAre100SecondsApart` are the expected failures changes-taken-for-tables.

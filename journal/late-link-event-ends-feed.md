@@ -14,6 +14,7 @@ each restart first wrote a present watermark, so windows were traced on stale ro
 **Still open (future-link-event).** A present event after a future one still ends the feed, and windows now wait. Accepting it would postpone it to the future time.
 Dating the future event at the present would break files of scheduled events, and not survive a restart: once its time has passed, the file equals one with late events,
 and a `down` with the wrong time outranks the link's later `up`. For the same reason, a feed that is left until then resumes with all later events dated at that time.
+Skipping the future event has the same restart problem, and would confirm routes without a change that may have happened. The file does not say which time is wrong, so none of these was built.
 
 **Tests.** `RouteDerivationTest.liveFeedCountsAnEventThatIsOverTenSecondsOutOfOrder` and `liveFeedConfirmsNoRoutesPastAnEventThatFollowsAFutureOne`;
 `liveFeedContinuesAfterAFutureEvent` is expected to fail.

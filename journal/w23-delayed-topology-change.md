@@ -17,6 +17,7 @@ A request without `revision` could still wait unread in the socket of a paused n
 pause of 0.5 s or more that has just ended. During the node's own change the limit is 2 s, or its stall would refuse the second of two consecutive changes.
 Shorter pauses remain, with an expected failure in `RevisionTrackerTest`: a lower limit would take ordinary stalls of the event loop for pauses. A delay in the network or in a proxy cannot be detected: the node gets the same bytes at the same time
 as from a client that sent them after the other change, and must accept those.
+Refusing every request without `revision` for 0.5 s after another node's change would cover the shorter pauses, but also refuse consecutive changes through a load balancer, so it was not built.
 
 ## Cost
 

@@ -232,6 +232,22 @@ final class RouteRetentionTest {
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11));
   }
 
+  /**
+   * Device y has failed. The batch equals that of {@link
+   * #changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables}.
+   */
+  @Test
+  void tablesDatedAfterTheBackupReplaceTheRestoredRoutesDespiteAMissingSwitch() {
+    restoreDevices();
+
+    commitBatch(
+        2_000,
+        createUpdate(1_500, DEFAULT_PREFIX, 11, 12),
+        new RouteUpdate(1_500, "x", Prefix.parse(DEFAULT_PREFIX), new int[] {1}));
+
+    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
+  }
+
   @Test
   void tablesThatFollowTheirOwnWithdrawalReplaceTheRestoredRoutes() {
     restoreBackup();

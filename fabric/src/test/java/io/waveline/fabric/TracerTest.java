@@ -180,7 +180,7 @@ final class TracerTest {
             .toList());
   }
 
-  private static Result getResult(TracedPath path) {
+  static Result getResult(TracedPath path) {
     return new Result(
         path.status(),
         path.hops().subList(1, path.hops().size() - 1).stream()

@@ -5,8 +5,14 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteColumns;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 
 /**
@@ -26,11 +32,45 @@ final class DeviceRoutes {
   /** The distinct times of the rows that are not initial, ascending. */
   private final long[] changeTimesMs;
 
-  private DeviceRoutes(Prefix[] prefixes, long[] timesMs, NextHops[] nextHops) {
+  private DeviceRoutes(
+      Prefix[] prefixes, long[] timesMs, NextHops[] nextHops, long[] changeTimesMs) {
     this.prefixes = prefixes;
     this.timesMs = timesMs;
     this.nextHops = nextHops;
-    this.changeTimesMs = SortedArrays.sortDistinct(timesMs, INITIAL_TIME_MS);
+    this.changeTimesMs = changeTimesMs;
+  }
+
+  /** Joins consecutive slices of one history, each of which starts where the previous one ends. */
+  static DeviceRoutes joinSegments(List<DeviceRoutes> segments) {
+    if (segments.size() == 1) {
+      return segments.getFirst();
+    }
+    int[] nextRows = new int[segments.size()];
+    PriorityQueue<Integer> indexes =
+        new PriorityQueue<>(
+            Comparator.comparing((Integer index) -> segments.get(index).prefixes[nextRows[index]])
+                .thenComparing(Comparator.naturalOrder()));
+    int rowCount = segments.stream().mapToInt(DeviceRoutes::size).sum();
+    LongArrayList allTimesMs = new LongArrayList(rowCount);
+    for (int index = 0; index < segments.size(); index++) {
+      allTimesMs.addElements(allTimesMs.size(), segments.get(index).changeTimesMs);
+      if (segments.get(index).size() > 0) {
+        indexes.add(index);
+      }
+    }
+    Builder builder = new Builder(rowCount);
+    while (!indexes.isEmpty()) {
+      int index = indexes.remove();
+      DeviceRoutes segment = segments.get(index);
+      int row = nextRows[index];
+      nextRows[index] = segment.findEndRow(row);
+      boolean isRepeated = index > 0 && segment.timesMs[row] == INITIAL_TIME_MS;
+      builder.appendRows(segment, isRepeated ? row + 1 : row, nextRows[index]);
+      if (nextRows[index] < segment.size()) {
+        indexes.add(index);
+      }
+    }
+    return builder.build(allTimesMs.toLongArray());
   }
 
   int size() {
@@ -40,13 +80,7 @@ final class DeviceRoutes {
   /** Returns the next hops of {@code prefix} after all changes. */
   NextHops findLatestNextHops(Prefix prefix) {
     int row = Arrays.binarySearch(prefixes, prefix);
-    if (row < 0) {
-      return NextHops.WITHDRAWN;
-    }
-    while (!isLatestRow(row)) {
-      row++;
-    }
-    return nextHops[row];
+    return row < 0 ? NextHops.WITHDRAWN : nextHops[findEndRow(row) - 1];
   }
 
   /** Returns the prefixes that have next hops after all changes, ascending. */
@@ -58,7 +92,32 @@ final class DeviceRoutes {
   }
 
   private boolean isLatestRow(int row) {
-    return row + 1 == size() || !prefixes[row + 1].equals(prefixes[row]);
+    return !hasPrefix(row + 1, prefixes[row]);
+  }
+
+  /**
+   * Returns the row after the last one with the prefix of {@code startRow}. The search is
+   * exponential, because a flapping link gives one prefix of a snapshot thousands of rows.
+   */
+  int findEndRow(int startRow) {
+    int row = startRow;
+    int step = 1;
+    for (; hasPrefix(row + step, prefixes[startRow]); step *= 2) {
+      row += step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      row += hasPrefix(row + step, prefixes[startRow]) ? step : 0;
+    }
+    return row + 1;
+  }
+
+  private boolean hasPrefix(int row, Prefix prefix) {
+    return row < size() && prefixes[row].equals(prefix);
+  }
+
+  /** Returns the first of one prefix's rows that is after {@code timeMs}, or {@code endRow}. */
+  private int findRowAfter(long timeMs, int startRow, int endRow) {
+    return SortedArrays.findUpperBound(timesMs, startRow, endRow, timeMs);
   }
 
   /** Counts the times of change up to timeMs; the routes are equal wherever the count is. */
@@ -90,17 +149,36 @@ final class DeviceRoutes {
 
   /** Returns the state at {@code fromMs} as initial rows, and the changes up to {@code toMs}. */
   DeviceRoutes slice(long fromMs, long toMs) {
-    if (countChangesThrough(fromMs) == 0 && countChangesThrough(toMs) == changeTimesMs.length) {
+    int fromChangeCount = countChangesThrough(fromMs);
+    int toChangeCount = countChangesThrough(toMs);
+    if (fromChangeCount == 0 && toChangeCount == changeTimesMs.length) {
       return this;
     }
-    Builder builder = new Builder(size());
-    for (int row = 0; row < size(); row++) {
-      if (timesMs[row] <= toMs) {
-        long timeMs = timesMs[row] <= fromMs ? INITIAL_TIME_MS : timesMs[row];
-        builder.addChange(prefixes[row], timeMs, nextHops[row]);
+    // Pairs of start and end row, which include the row in force at fromMs.
+    IntArrayList ranges = new IntArrayList();
+    int rowCount = 0;
+    for (int row = 0, endRow; row < size(); row = endRow) {
+      endRow = findEndRow(row);
+      int fromRow = findRowAfter(fromMs, row, endRow);
+      int toRow = findRowAfter(toMs, fromRow, endRow);
+      if (fromRow > row && !nextHops[fromRow - 1].equals(NextHops.WITHDRAWN)) {
+        fromRow--;
       }
+      ranges.add(fromRow);
+      ranges.add(toRow);
+      rowCount += toRow - fromRow;
     }
-    return builder.build();
+    Builder builder = new Builder(rowCount);
+    for (int index = 0; index < ranges.size(); index += 2) {
+      int row = ranges.getInt(index);
+      int endRow = ranges.getInt(index + 1);
+      if (row < endRow && timesMs[row] <= fromMs) {
+        builder.append(prefixes[row], INITIAL_TIME_MS, nextHops[row]);
+        row++;
+      }
+      builder.appendRows(this, row, endRow);
+    }
+    return builder.build(Arrays.copyOfRange(changeTimesMs, fromChangeCount, toChangeCount));
   }
 
   /** Moves the changes after {@code maxTimeMs} to that time. */
@@ -150,13 +228,24 @@ final class DeviceRoutes {
       nextHops[size++] = members;
     }
 
+    void appendRows(DeviceRoutes source, int startRow, int endRow) {
+      int rowCount = endRow - startRow;
+      System.arraycopy(source.prefixes, startRow, prefixes, size, rowCount);
+      System.arraycopy(source.timesMs, startRow, timesMs, size, rowCount);
+      System.arraycopy(source.nextHops, startRow, nextHops, size, rowCount);
+      size += rowCount;
+    }
+
     DeviceRoutes build() {
-      return size == prefixes.length
-          ? new DeviceRoutes(prefixes, timesMs, nextHops)
-          : new DeviceRoutes(
-              Arrays.copyOf(prefixes, size),
-              Arrays.copyOf(timesMs, size),
-              Arrays.copyOf(nextHops, size));
+      return build(SortedArrays.sortDistinct(LongArrays.trim(timesMs, size), INITIAL_TIME_MS));
+    }
+
+    DeviceRoutes build(long[] changeTimesMs) {
+      return new DeviceRoutes(
+          ObjectArrays.trim(prefixes, size),
+          LongArrays.trim(timesMs, size),
+          ObjectArrays.trim(nextHops, size),
+          changeTimesMs);
     }
 
     private boolean endsWith(Prefix prefix) {

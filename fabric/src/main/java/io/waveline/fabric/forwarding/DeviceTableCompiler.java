@@ -57,10 +57,7 @@ final class DeviceTableCompiler {
     Set<NextHops> networkHops = new HashSet<>();
     for (int row = 0, endRow; row < routes.size(); row = endRow) {
       Prefix prefix = routes.prefixes[row];
-      endRow = row + 1;
-      while (endRow < routes.size() && routes.prefixes[endRow].equals(prefix)) {
-        endRow++;
-      }
+      endRow = routes.findEndRow(row);
       if ((prefix.address().isIpv4() ? 32 : 128) - prefix.length() >= MIN_NETWORK_HOST_BITS) {
         networkHops.add(routes.nextHops[endRow - 1]);
       }

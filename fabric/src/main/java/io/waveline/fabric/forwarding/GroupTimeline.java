@@ -116,16 +116,16 @@ public final class GroupTimeline {
     if (!hasGap || fallback.equals(NO_ROUTE)) {
       return this;
     }
-    LongArrayList timesMs = LongArrayList.of(DeviceRoutes.INITIAL_TIME_MS);
-    timesMs.addElements(1, changeTimesMs);
-    timesMs.addElements(1, fallback.changeTimesMs);
-    timesMs.sort(null);
     Builder builder = new Builder();
-    for (int index = 0; index < timesMs.size(); index++) {
-      long timeMs = timesMs.getLong(index);
-      int[] group = groups[findVersion(timeMs)];
-      builder.addVersion(
-          timeMs, group.length > 0 ? group : fallback.groups[fallback.findVersion(timeMs)]);
+    long timeMs = DeviceRoutes.INITIAL_TIME_MS;
+    int version = 0;
+    int fallbackVersion = 0;
+    while (version < groups.length && fallbackVersion < fallback.groups.length) {
+      int[] group = groups[version];
+      builder.addVersion(timeMs, group.length > 0 ? group : fallback.groups[fallbackVersion]);
+      timeMs = Math.min(getEndMs(version), fallback.getEndMs(fallbackVersion));
+      version += getEndMs(version) == timeMs ? 1 : 0;
+      fallbackVersion += fallback.getEndMs(fallbackVersion) == timeMs ? 1 : 0;
     }
     return builder.build();
   }
@@ -142,6 +142,11 @@ public final class GroupTimeline {
   @Override
   public int hashCode() {
     return hashCode;
+  }
+
+  /** Returns the time at which {@code version} is replaced, or {@link Long#MAX_VALUE}. */
+  private long getEndMs(int version) {
+    return version < changeTimesMs.length ? changeTimesMs[version] : Long.MAX_VALUE;
   }
 
   private int findVersion(long timeMs) {

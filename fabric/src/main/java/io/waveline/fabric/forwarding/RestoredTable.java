@@ -68,7 +68,7 @@ record RestoredTable(
     }
     boolean hasRepeatedRoute = false;
     for (Map.Entry<Prefix, NextHops> route : table.entrySet()) {
-      NextHops previous = slot.routes.findLatestNextHops(route.getKey());
+      NextHops previous = slot.routes.latestSegment.findLatestNextHops(route.getKey());
       if (previous.equals(route.getValue())) {
         hasRepeatedRoute |= Collections.binarySearch(restored, route.getKey()) >= 0;
       } else if (timeMs > watermarkMs + 1) {

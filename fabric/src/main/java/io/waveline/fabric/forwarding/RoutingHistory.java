@@ -60,7 +60,7 @@ public final class RoutingHistory {
   static final class RouteSlot {
     final String deviceName;
     final UpdateTimes updateTimes = new UpdateTimes();
-    DeviceRoutes routes = DeviceRoutes.EMPTY;
+    DeviceHistory routes = DeviceHistory.EMPTY;
 
     RouteSlot(String deviceName) {
       this.deviceName = deviceName;
@@ -83,7 +83,9 @@ public final class RoutingHistory {
     history.groupRows(
         changes,
         (slot, rows, start, end) ->
-            slot.routes = slot.routes.merge(changes, rows, start, end, Long.MIN_VALUE));
+            slot.routes =
+                new DeviceHistory(
+                    DeviceRoutes.EMPTY.merge(changes, rows, start, end, Long.MIN_VALUE)));
     if (version >= 2) {
       RouteColumns times = RouteColumns.readFrom(reader);
       history.maxHeapBytes += times.estimateHeapBytes();
@@ -129,7 +131,7 @@ public final class RoutingHistory {
     for (RouteSlot slot : slots) {
       slot.updateTimes.addRowsTo(times, slot.deviceName);
       slot.updateTimes.equalTimeChanges.addRowsTo(replaced, slot.deviceName);
-      DeviceRoutes routes = slot.routes;
+      DeviceRoutes routes = slot.routes.joinAllSegments();
       for (int row = 0; row < routes.size(); row++) {
         columns.add(
             routes.timesMs[row], slot.deviceName, routes.prefixes[row], routes.nextHops[row]);
@@ -174,7 +176,9 @@ public final class RoutingHistory {
     if (!hasAllUpdateTimes) {
       hasAllUpdateTimes = true;
       slots.forEach(
-          slot -> slot.updateTimes.estimateMissingTimes(slot.routes, retainedFromMs, watermarkMs));
+          slot ->
+              slot.updateTimes.estimateMissingTimes(
+                  slot.routes.joinAllSegments(), retainedFromMs, watermarkMs));
     }
     discardWithdrawals();
     if (tableDetector != null) {
@@ -198,7 +202,7 @@ public final class RoutingHistory {
    */
   public void markRestored() {
     rewindWatermark(watermarkMs);
-    slots.forEach(slot -> slot.updateTimes.markRestored(slot.routes));
+    slots.forEach(slot -> slot.updateTimes.markRestored(slot.routes.latestSegment));
     hasAllUpdateTimes = true;
     tableDetector = new FullTableDetector();
   }
@@ -208,7 +212,7 @@ public final class RoutingHistory {
    * that remain valid. Updates must not be added to this history.
    */
   public void copyRoutesFrom(RoutingHistory source) {
-    slots.forEach(slot -> slot.routes = DeviceRoutes.EMPTY);
+    slots.forEach(slot -> slot.routes = DeviceHistory.EMPTY);
     source.slots.forEach(slot -> getSlot(slot.deviceName).routes = slot.routes);
     watermarkMs = source.watermarkMs;
     retainedFromMs = source.retainedFromMs;
@@ -223,7 +227,7 @@ public final class RoutingHistory {
     nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
     watermarkMs = timeMs;
     for (RouteSlot slot : slots) {
-      slot.routes = slot.routes.limitTimes(timeMs + 1);
+      slot.routes = new DeviceHistory(slot.routes.joinAllSegments().limitTimes(timeMs + 1));
       slot.updateTimes.removeAfter(timeMs);
     }
     compiler = null;
@@ -245,7 +249,7 @@ public final class RoutingHistory {
     if (boundMs > retainedFromMs) {
       retainedFromMs = boundMs;
       for (RouteSlot slot : slots) {
-        slot.routes = slot.routes.slice(boundMs, Long.MAX_VALUE);
+        slot.routes = slot.routes.discardRoutesBefore(boundMs);
       }
     }
   }
@@ -263,8 +267,9 @@ public final class RoutingHistory {
     for (RouteSlot slot : slots) {
       estimate.addDevice(slot.deviceName);
       slot.updateTimes.addTo(estimate);
-      for (int row = 0; row < slot.routes.size(); row++) {
-        estimate.addRoute(slot.routes.prefixes[row], slot.routes.nextHops[row]);
+      DeviceRoutes routes = slot.routes.joinAllSegments();
+      for (int row = 0; row < routes.size(); row++) {
+        estimate.addRoute(routes.prefixes[row], routes.nextHops[row]);
       }
     }
     maxHeapBytes = estimate.getByteCount() + pendingUpdates.estimateHeapBytes();
@@ -291,7 +296,7 @@ public final class RoutingHistory {
       NextHops nextHops = columns.nextHops.get(row);
       if (slot == null
           || !slot.updateTimes.isRepeat(
-              prefix, columns.getStatedTimeMs(row), nextHops, slot.routes)) {
+              prefix, columns.getStatedTimeMs(row), nextHops, slot.routes.latestSegment)) {
         estimate.addRoute(prefix, nextHops);
         estimate.addUpdateTime(prefix);
       }
@@ -302,7 +307,7 @@ public final class RoutingHistory {
   /** Returns the next hops of {@code prefix} after all updates that have taken effect. */
   public NextHops findLatestNextHops(String deviceName, Prefix prefix) {
     RouteSlot slot = slotByDeviceName.get(deviceName);
-    return slot == null ? NextHops.WITHDRAWN : slot.routes.findLatestNextHops(prefix);
+    return slot == null ? NextHops.WITHDRAWN : slot.routes.latestSegment.findLatestNextHops(prefix);
   }
 
   /** Returns the earliest {@code fromMs} of a view. */
@@ -356,7 +361,7 @@ public final class RoutingHistory {
                       rows,
                       end);
           int newEnd = slot.updateTimes.recordRows(columns, rows, start, end, tieBreaker);
-          slot.routes = slot.routes.merge(columns, rows, start, newEnd, watermarkMs + 1);
+          slot.routes = slot.routes.mergeRows(columns, rows, start, newEnd, watermarkMs);
         });
   }
 
@@ -368,12 +373,15 @@ public final class RoutingHistory {
     nextWithdrawalCheckMs = watermarkMs + WITHDRAWAL_CHECK_PERIOD_MS;
     long withdrawalCount =
         slots.stream()
-            .mapToLong(slot -> slot.updateTimes.size() - slot.routes.listLatestPrefixes().size())
+            .mapToLong(
+                slot ->
+                    slot.updateTimes.size() - slot.routes.latestSegment.listLatestPrefixes().size())
             .map(count -> Math.max(0, count))
             .sum();
     if (withdrawalCount > MAX_WITHDRAWAL_COUNT) {
       for (RouteSlot slot : slots) {
-        slot.updateTimes.discardWithdrawals(slot.routes, watermarkMs - WITHDRAWAL_RETENTION_MS);
+        slot.updateTimes.discardWithdrawals(
+            slot.routes.latestSegment, watermarkMs - WITHDRAWAL_RETENTION_MS);
       }
     }
   }

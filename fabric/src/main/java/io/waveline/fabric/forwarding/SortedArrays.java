@@ -10,7 +10,12 @@ public final class SortedArrays {
   private SortedArrays() {}
 
   public static int countAtMost(long[] sorted, long value) {
-    int index = Arrays.binarySearch(sorted, value);
+    return findUpperBound(sorted, 0, sorted.length, value);
+  }
+
+  /** Returns the first index from {@code start} with an element above value, or {@code end}. */
+  static int findUpperBound(long[] sorted, int start, int end, long value) {
+    int index = Arrays.binarySearch(sorted, start, end, value);
     return index >= 0 ? index + 1 : ~index;
   }
 

@@ -34,9 +34,9 @@ final class ViewCompiler {
     final RouteSlot slot;
 
     // The routes and the positions of the span's bounds in them, for which the digest is current.
-    DeviceRoutes routes = DeviceRoutes.EMPTY;
-    int fromChangeCount;
-    int toChangeCount;
+    DeviceHistory routes = DeviceHistory.EMPTY;
+    long fromVersion;
+    long toVersion;
 
     long digest = DeviceRoutes.EMPTY.computeDigest();
     DeviceTable table = DeviceTable.EMPTY;
@@ -98,16 +98,16 @@ final class ViewCompiler {
   private boolean updateTables(long fromMs, long toMs) {
     for (int device = 0; device < switches.length; device++) {
       CompiledSwitch compiled = switches[device];
-      DeviceRoutes routes = compiled.slot.routes;
-      int fromChangeCount = routes.countChangesThrough(fromMs);
-      int toChangeCount = routes.countChangesThrough(toMs);
+      DeviceHistory routes = compiled.slot.routes;
+      long fromVersion = routes.findVersion(fromMs);
+      long toVersion = routes.findVersion(toMs);
       if (!routes.equals(compiled.routes)
-          || fromChangeCount != compiled.fromChangeCount
-          || toChangeCount != compiled.toChangeCount) {
+          || fromVersion != compiled.fromVersion
+          || toVersion != compiled.toVersion) {
         compiled.routes = routes;
-        compiled.fromChangeCount = fromChangeCount;
-        compiled.toChangeCount = toChangeCount;
-        if (!updateTable(device, routes.slice(fromMs, toMs))) {
+        compiled.fromVersion = fromVersion;
+        compiled.toVersion = toVersion;
+        if (!updateTable(device, routes.sliceRoutes(fromMs, toMs))) {
           return false;
         }
       }

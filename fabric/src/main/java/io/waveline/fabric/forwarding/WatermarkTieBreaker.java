@@ -52,7 +52,7 @@ final class WatermarkTieBreaker implements UpdateTimes.TieBreaker {
     Prefix prefix = columns.prefixes.get(row);
     NextHops current =
         latestRow == NO_ROW
-            ? slot.routes.findLatestNextHops(prefix)
+            ? slot.routes.latestSegment.findLatestNextHops(prefix)
             : columns.nextHops.get(latestRow);
     if (!isChange(row, current)
         || (getWatermarkMs(row) == getWatermarkMs(rows[lastIndex])
