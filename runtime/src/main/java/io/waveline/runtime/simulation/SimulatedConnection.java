@@ -30,6 +30,11 @@ final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
   private final SimulatedMachine remoteMachine;
   private final Deque<Packet> packets = new ArrayDeque<>();
+
+  /** Follow {@link #packets}, and wait for a {@link SiteLink}. They have no arrival time yet. */
+  private final Deque<Packet> unsentPackets = new ArrayDeque<>();
+
+  private int sentBytesOfFirstPacket;
   private @Nullable SimulatedConnection peer;
   private @Nullable Handler handler;
   private long bytesInFlight;
@@ -78,7 +83,7 @@ final class SimulatedConnection implements Connection {
   public void close() {
     if (open) {
       while (getQueuedBytes() > 0) {
-        bytesInFlight -= packets.removeLast().getSize();
+        bytesInFlight -= (hasUnsentBytes() ? unsentPackets : packets).removeLast().getSize();
       }
       addPacket(null);
       markClosed();
@@ -105,8 +110,7 @@ final class SimulatedConnection implements Connection {
 
   /** Forgets the connection without telling the peer, as a power loss does. */
   void abandon() {
-    packets.clear();
-    bytesInFlight = 0;
+    discardPackets();
     markClosed();
   }
 
@@ -115,6 +119,26 @@ final class SimulatedConnection implements Connection {
     if (peer != null) {
       peer.fail("connection reset");
     }
+  }
+
+  boolean hasUnsentBytes() {
+    return !unsentPackets.isEmpty();
+  }
+
+  /** Puts up to {@code maxBytes} of the unsent frames on their link, and returns that count. */
+  int sendBytes(int maxBytes) {
+    int byteCount = 0;
+    while (hasUnsentBytes() && byteCount < maxBytes) {
+      int remainingBytes = Math.max(0, unsentPackets.getFirst().getSize() - sentBytesOfFirstPacket);
+      if (remainingBytes > maxBytes - byteCount) {
+        sentBytesOfFirstPacket += maxBytes - byteCount;
+        return maxBytes;
+      }
+      byteCount += remainingBytes;
+      sentBytesOfFirstPacket = 0;
+      scheduleArrival(unsentPackets.removeFirst().frame());
+    }
+    return byteCount;
   }
 
   /** Hands the frames that have arrived to the peer, or waits for a change that allows it. */
@@ -144,7 +168,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void receiveReset(SimulatedConnection receiver) {
-    if (!receiver.packets.isEmpty()) {
+    if (!receiver.packets.isEmpty() || receiver.hasUnsentBytes()) {
       return; // The end of the peer's stream is on its way.
     }
     if (network.isOpen(remoteMachine, process.getMachine())) {
@@ -193,14 +217,31 @@ final class SimulatedConnection implements Connection {
   }
 
   private void addPacket(byte @Nullable [] frame) {
+    Packet packet = new Packet(0, frame);
+    bytesInFlight += packet.getSize();
+    SiteLink link = network.findSiteLink(process.getMachine(), remoteMachine);
+    if (link == null) {
+      scheduleArrival(frame);
+    } else {
+      unsentPackets.add(packet);
+      link.addConnection(this);
+    }
+  }
+
+  private void discardPackets() {
+    packets.clear();
+    unsentPackets.clear();
+    sentBytesOfFirstPacket = 0;
+    bytesInFlight = 0;
+  }
+
+  private void scheduleArrival(byte @Nullable [] frame) {
     long arrivalUs =
         simulation.getNowUs() + network.drawLatencyUs(process.getMachine(), remoteMachine);
     if (!packets.isEmpty()) {
       arrivalUs = Math.max(arrivalUs, packets.getLast().arrivalUs());
     }
-    Packet packet = new Packet(arrivalUs, frame);
-    packets.add(packet);
-    bytesInFlight += packet.getSize();
+    packets.add(new Packet(arrivalUs, frame));
     simulation.scheduleUs(arrivalUs - simulation.getNowUs(), this::transmitFrames);
   }
 
@@ -223,8 +264,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void fail(String reason) {
-    packets.clear();
-    bytesInFlight = 0;
+    discardPackets();
     notifyHandler(
         target -> {
           abandon();

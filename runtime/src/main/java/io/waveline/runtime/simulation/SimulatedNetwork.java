@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Delays and partitions between hosts. As with TCP, a partition stalls frames and loses none. */
 public final class SimulatedNetwork {
@@ -22,6 +23,8 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> stalledConnections = new LinkedHashSet<>();
   private final Map<String, Integer> siteByHost = new HashMap<>();
   private final Map<String, Integer> maxFrameBytesByHost = new HashMap<>();
+  private final Map<List<Integer>, SiteLink> linksBySitePair = new HashMap<>();
+  private SiteLink.@Nullable Limits siteLinkLimits;
   private long siteDelayUs;
   private Latency latency = new Latency(0.1, 2);
   private Latency connectionDelay = new Latency(0, 0);
@@ -56,6 +59,11 @@ public final class SimulatedNetwork {
         siteByHost.put(host, site);
       }
     }
+  }
+
+  /** Limits the rate from each site to each other one, which drops packets with {@code dropProbability} while it is saturated. Call it once, after {@link #setSites}. */
+  public void limitSiteLinks(long bytesPerSecond, double dropProbability) {
+    siteLinkLimits = new SiteLink.Limits(bytesPerSecond, dropProbability);
   }
 
   /** Blocks traffic in one direction, in addition to earlier blocks. */
@@ -140,6 +148,20 @@ public final class SimulatedNetwork {
     boolean isLocal =
         Objects.equals(siteByHost.get(first.getHost()), siteByHost.get(second.getHost()));
     return latency.drawUs(simulation.getRandom()) + (isLocal ? 0 : siteDelayUs);
+  }
+
+  /** Returns null if the rate from {@code source} to {@code target} is unlimited. */
+  @Nullable SiteLink findSiteLink(SimulatedMachine source, SimulatedMachine target) {
+    SiteLink.Limits limits = siteLinkLimits;
+    if (limits == null) {
+      return null;
+    }
+    int sourceSite = siteByHost.getOrDefault(source.getHost(), -1);
+    int targetSite = siteByHost.getOrDefault(target.getHost(), -1);
+    return sourceSite == targetSite
+        ? null
+        : linksBySitePair.computeIfAbsent(
+            List.of(sourceSite, targetSite), _ -> new SiteLink(simulation, limits, 2 * siteDelayUs));
   }
 
   long drawConnectionDelayUs() {

@@ -64,6 +64,17 @@ class SimulationTest {
   }
 
   @Test
+  void deliversFramesBetweenSitesInOrderAtTheLimitedRate() throws IOException {
+    Scenario scenario = new Scenario(1);
+    scenario.simulation.getNetwork().setSites(List.of(List.of("client"), List.of("server")), 35);
+    scenario.simulation.getNetwork().limitSiteLinks(100_000, 0);
+    scenario.sendAndRun(1, 900_000, 200_000, 3);
+    assertThat(scenario.serverEvents).containsExactly("1", "900000");
+    scenario.sendAndRun();
+    assertThat(scenario.serverEvents).containsExactly("1", "900000", "200000", "3");
+  }
+
+  @Test
   void pausedProcessReceivesAfterResuming() throws IOException {
     Scenario scenario = new Scenario(1);
     scenario.getServer().pause();

@@ -1,0 +1,94 @@
+package io.waveline.cluster.pipeline;
+
+import static io.waveline.client.protocol.Frame.Outcome.ACKED;
+import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.flow.FlowMessage;
+import io.waveline.runtime.simulation.SimulatedNetwork;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three sites of three analyzers and one sender, after an outage of all analyzers. */
+class SaturatedSiteLinksTest {
+  private static final int NODE_COUNT = 9;
+  private static final int OUTAGE_START_WINDOW = 4;
+  private static final int OUTAGE_END_WINDOW = OUTAGE_START_WINDOW + 20;
+  private static final int END_WINDOW = OUTAGE_END_WINDOW + 24;
+  private static final int RECORDS_PER_MESSAGE = 40;
+
+  /** Copies of a message add bytes without adding analysis time. */
+  private static final int COPIES_PER_MESSAGE = 15;
+
+  /** About 2.5 times what batches and segments need without a backlog. */
+  private static final long LINK_BYTES_PER_SECOND = 400_000;
+
+  @Test
+  void publishesABacklogOverLinksThatDropATenthOfThePackets() {
+    assertBacklogIsPublished(0.1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "saturated-site-links", message = "unpublished windows after the outage")
+  void publishesABacklogOverLinksThatDropThreeTenthsOfThePackets() {
+    assertBacklogIsPublished(0.3);
+  }
+
+  private static void assertBacklogIsPublished(double dropProbability) {
+    PipelineCluster cluster = new PipelineCluster(NODE_COUNT, 256 << 20, PipelineCluster.RETENTION);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    network.setSites(IntStream.range(0, 3).mapToObj(SiteCutTest::listHosts).toList(), 35);
+    network.limitSiteLinks(LINK_BYTES_PER_SECOND, dropProbability);
+    List<TestSender> senders =
+        IntStream.range(0, 3)
+            .mapToObj(site -> cluster.startSender("relay" + site, 0, RACK_COUNT))
+            .toList();
+    sendLiveWindows(cluster, senders, 0, OUTAGE_START_WINDOW);
+    assertThat(countUnpublishedWindows(cluster, OUTAGE_START_WINDOW))
+        .as("unpublished windows before the outage")
+        .isLessThanOrEqualTo(2);
+
+    IntStream.range(0, NODE_COUNT).forEach(id -> cluster.getMachine(id).kill());
+    sendLiveWindows(cluster, senders, OUTAGE_START_WINDOW, OUTAGE_END_WINDOW);
+    IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
+    sendLiveWindows(cluster, senders, OUTAGE_END_WINDOW, END_WINDOW);
+
+    senders.forEach(sender -> assertThat(sender.getOutcomeCounts()).containsOnlyKeys(ACKED));
+    assertThat(countUnpublishedWindows(cluster, END_WINDOW))
+        .as("unpublished windows after the outage")
+        .isLessThanOrEqualTo(2);
+  }
+
+  private static void sendLiveWindows(
+      PipelineCluster cluster, List<TestSender> senders, int firstWindow, int endWindow) {
+    for (int window = firstWindow; window < endWindow; window++) {
+      for (int rack = 0; rack < RACK_COUNT; rack++) {
+        FlowMessage message =
+            TestFabric.createMessage(
+                rack,
+                (long) window * RECORDS_PER_MESSAGE,
+                getWindowStartMs(window + 1) - 1_000,
+                RECORDS_PER_MESSAGE);
+        for (int copy = 0; copy < COPIES_PER_MESSAGE; copy++) {
+          senders.forEach(sender -> sender.addMessage(message));
+        }
+      }
+      for (TestSender sender : senders) {
+        sender.advanceWatermark(window + 1);
+      }
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+    }
+  }
+
+  private static long countUnpublishedWindows(PipelineCluster cluster, int endWindow) {
+    long nextWindowMs =
+        IntStream.range(0, NODE_COUNT)
+            .mapToLong(id -> cluster.getAnalyzer(id).getState().getNextWindowStartMs())
+            .reduce(getWindowStartMs(0), Math::max);
+    return (getWindowStartMs(endWindow) - nextWindowMs) / Windows.LENGTH_MS;
+  }
+}

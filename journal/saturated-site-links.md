@@ -1,0 +1,27 @@
+# A backlog on lossy links between sites keeps publication behind
+
+Found by the black-box checker ([random faults on one machine](three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Open.**
+
+**Reproduction.** The simulated network can limit the rate from each site to each other one. Connections share it equally. While it is saturated, a packet of 16 KiB is dropped
+with a given probability, and its connection pauses for a retransmission timeout that doubles. There is no congestion window or fast retransmit, so the percentages are only indicative.
+
+**Cause.** A few consecutive retransmission timeouts outlast the 3 to 4 s after which the leader, a parent or a sender suspects a member. Each suspicion starts an attempt and moves shards,
+whose backlog is sent and copied again. That keeps the links saturated. Without drops, twelve such outages on saturated links caused no such series of attempts.
+
+**Failed attempts.** Nine analyzers, three senders of 0.1 MB/s, links of 0.4 MB/s and an outage of 100 s. The ranges are over four seeds, for the 180 s after the restart.
+
+| Drops | Change | Attempts in the run | Longest pause | Unpublished windows at the end |
+| --- | --- | --- | --- | --- |
+| 10% | none | 2 to 3 | 17 to 19 s | 0 |
+| 20% | none | 7 to 16 | 23 to 28 s | 0 to 3 |
+| 30% | none | 21 to 30 | 33 to 46 s | 7 to 41 |
+| 30% | Copies in flight to intact holders survive a new attempt | 16 to 35 | 33 to 49 s | 14 to 43 |
+| 30% | A peer connection's ping timeout is 10 s, not 3 s | 17 to 32 | 29 to 40 s | 27 to 45 |
+| 30% | A peer connection may be as slow as 20 KB/s, not 2 MB/s | 26 to 42 | 39 to 123 s | 41 to 50 |
+| 30% | Owners accept 4 small windows ahead, not 32 | 20 to 29 | 18 to 25 s | 18 to 31 |
+| 30% | All four | 15 to 25 | 13 to 21 s | 16 to 18 |
+
+None ends the backlog, so none was kept. Accepting fewer windows shortens the pauses, but gives up the overlap of latencies in every backlog of small windows.
+A fix probably needs failure detection that adapts to loss, or senders that pace a backlog below the links' rate.
+
+**Test.** `SaturatedSiteLinksTest`: it passes at 10% and is expected to fail at 30%.
