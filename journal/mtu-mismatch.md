@@ -8,9 +8,9 @@ and again whenever that node's exclusion ended.
 **Fix.** Control connections pad the first frame in each direction, pings and pongs with 2 KiB. The node then counts as down until its path works.
 With three real processes, a faulty follower paused publication for under 9 s instead of 21 s and 17 s, and a faulty leader for 13 s instead of 22 s.
 
-**Cost.** About 2 KiB/s for each follower, and one more frame type in the peer protocol.
+**Jumbo frames.** A path that dropped only packets above 2 KiB still behaved as before. The first frames and every fourth ping and pong now have 9 KiB.
+Not every ping has, because that takes seven packets at an MTU of 1,500, each of which may be lost. This part was tested only in the simulation.
 
-**Open: jumbo-mtu-mismatch.** A path that drops only packets above 2 KiB behaves as before. Padding of 9 KiB also passed the tests at 1,400 bytes, but needs seven packets for
-each ping, and its effect under packet loss and on large clusters was not measured.
+**Cost.** About 4 KiB/s for each follower, 18 KiB for each control connection, and one more frame type in the peer protocol. The effect on large clusters was not measured.
 
 **Test.** `MtuMismatchTest`.

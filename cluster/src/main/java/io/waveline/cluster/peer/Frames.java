@@ -27,14 +27,26 @@ final class Frames {
   /** Exceeds the Ethernet MTU, but takes only two packets, each of which may be lost. */
   private static final int PADDING_BYTES = 2_048;
 
+  /** Fills the largest jumbo frame. It takes seven Ethernet packets, so few frames have it. */
+  private static final int JUMBO_PADDING_BYTES = 9_216;
+
+  private static final int PINGS_PER_JUMBO_PADDING = 4;
+
   private Frames() {}
 
   /**
-   * Returns the padding of handshakes, pings and pongs. The control channel decides which members
+   * Returns the padding of the first frame in each direction. The control channel decides which members
    * are live, so it must fail on a path that drops large packets, as the other channels do.
    */
   static byte[] createPadding(Channel channel) {
-    return new byte[channel == Channel.CONTROL ? PADDING_BYTES : 0];
+    return new byte[channel == Channel.CONTROL ? JUMBO_PADDING_BYTES : 0];
+  }
+
+  /** Returns the padding of a connection's ping number {@code pingCount}. Its pong has as much. */
+  static byte[] createPingPadding(Channel channel, long pingCount) {
+    return channel == Channel.CONTROL && pingCount % PINGS_PER_JUMBO_PADDING != 0
+        ? new byte[PADDING_BYTES]
+        : createPadding(channel);
   }
 
   static byte[][] encode(int type, long requestId, long historyId, byte[]... content) {

@@ -64,6 +64,7 @@ final class OutboundLink implements Connection.Handler {
   private long nextPingMs;
   private long answerDeadlineMs;
   private long bytesSincePing;
+  private long pingCount;
 
   /** With {@code requestReversal}, the link uses a {@link ReversibleConnection}. */
   OutboundLink(
@@ -197,7 +198,7 @@ final class OutboundLink implements Connection.Handler {
               Frames.PING,
               0,
               historyFilter.getLocalId(),
-              Frames.createPadding(handshake.channel())));
+              Frames.createPingPadding(handshake.channel(), ++pingCount)));
       nextPingMs = nowMs + timeoutFactor * PING_PERIOD_MS;
       long backlogBytes = Math.min(bytesSincePing, connection.getQueuedBytes() + (4 << 20));
       answerDeadlineMs = nowMs + timeoutFactor * PING_TIMEOUT_MS + backlogBytes / MIN_BYTES_PER_MS;

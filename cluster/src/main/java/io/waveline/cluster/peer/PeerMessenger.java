@@ -425,7 +425,7 @@ public final class PeerMessenger {
           handshake.senderId(), handshake.senderAddress(), reader.readLong());
       latestInboundLinks.put(handshake.senderId(), this);
       if (type == Frames.PING) {
-        sendPaddedFrame(Frames.PONG, channel);
+        sendPaddedFrame(Frames.PONG, new byte[reader.getRemaining()]);
         return;
       }
       receivedBytes.merge(channel, (long) reader.getRemaining(), Long::sum);
@@ -479,13 +479,13 @@ public final class PeerMessenger {
       addresses.put(received.senderId(), received.senderAddress());
       lastFailureMs.remove(received.senderId());
       if (received.channel() == Channel.CONTROL) {
-        sendPaddedFrame(Frames.PADDING, Channel.CONTROL);
+        sendPaddedFrame(Frames.PADDING, Frames.createPadding(Channel.CONTROL));
       }
     }
 
-    private void sendPaddedFrame(int type, Channel channel) {
+    private void sendPaddedFrame(int type, byte[] padding) {
       connection.send(
-          Frames.encode(type, 0, historyFilter.getLocalId(), Frames.createPadding(channel)));
+          Frames.encode(type, 0, historyFilter.getLocalId(), padding));
     }
 
     private void acceptReversal(Handshake received) {

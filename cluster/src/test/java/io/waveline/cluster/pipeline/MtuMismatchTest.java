@@ -3,10 +3,8 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,10 +15,10 @@ class MtuMismatchTest {
     assertOneShortPause(faultyId, 1_400);
   }
 
-  @Test
-  @ExpectedFailure(bug = "jumbo-mtu-mismatch", message = "pauses of publication")
-  void treatsANodeWhoseLargestJumboFramesAreDroppedAsDown() {
-    assertOneShortPause(1, 4_000);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void treatsANodeWhoseLargestJumboFramesAreDroppedAsDown(int faultyId) {
+    assertOneShortPause(faultyId, 4_000);
   }
 
   private static void assertOneShortPause(int faultyId, int maxFrameBytes) {
