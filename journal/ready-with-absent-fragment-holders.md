@@ -11,7 +11,6 @@ and repeats the pass when one of them returns or is removed, and every five minu
 Another independent model found that removing one of two awaited members ended the wait for both. A wait now continues for the remaining one
 (`newDiskWaitsForTheOtherAbsentHolderAfterOneIsRemoved`).
 
-**Cost.** That node answers 503 meanwhile. One absent member alone causes no wait, since its crash can leave a partly stored segment.
-It does together with [a second lost disk](two-new-disks-and-an-absent-holder.md).
+**Cost.** That node answers 503 meanwhile. A single absent member at first caused no wait, which was [wrong too](two-new-disks-and-an-absent-holder.md).
 
 **Tests.** `CopyRecoveryTest.newDiskIsUnreadyUntilAbsentFragmentHoldersReturnOrAreRemoved` and `newDiskBecomesReadyWhileOneFragmentHolderIsAbsent`.

@@ -1,19 +1,18 @@
-# Two new disks were ready without their fragments while one holder was down
+# New disks were ready without their fragments while one holder was down
 
-Left open by [the fix for two absent holders](ready-with-absent-fragment-holders.md), and reproduced by a model in the simulation. With erasure coding,
-one of seven members down and two disks replaced at once, a new disk was ready although it could not decode the segments. So was one whose peer's disk
-was emptied or corrupted during its catch-up, and one that restarted after one of two awaited members had been removed.
+Left open by [the fix for two absent holders](ready-with-absent-fragment-holders.md). With erasure coding and one of seven members down, a new disk was ready although it could not
+decode the segments, if a second disk was replaced, emptied or corrupted at the same time. An independent model testing the operator's tools showed the same on real processes when
+the second holder had been removed, before the new disk's start or before its restart. Replacing one more disk then lost the records of 7 and 12 of 12 windows.
 
-**Cause.** Three fragments and one absent member were taken for a segment that a crash had left partly stored. Only absent members counted as losses, not peers
-that answer from a lost disk. The oldest window on such a peer was also taken for the limit of retention. A wait was not remembered across a restart.
+**Cause.** Three fragments and one absent member were taken for a segment that a crash had left partly stored. The oldest window on another new disk was also taken for the limit of retention.
 
-**Fix.** A list of segments says whether its disk may lack copies. After a segment has failed to decode, a pass asks for the lists again, since the first ones may be outdated.
-Such a peer counts as a second loss and says nothing about retention. A process that starts on a partly refilled disk also waits for a single absent member.
+**Failed attempt.** Counting peers that report a lost disk, and continuing a wait after a restart, missed the holder that was removed earlier.
 
-Always waiting for a single absent member was rejected: segments that are being written, or that a crash left behind, would keep a disk unready after two ordinary failures.
+**Fix.** A disk waits for any absent member that could complete a segment. After the fetches it asks for the lists again, and ignores the segments that have whole copies or that a peer's
+retention has reached. Each list states that limit, except on a disk that is being refilled.
 
-**Cost.** One trailing byte in a list, which earlier builds ignore and do not send. One more round of lists in a pass that has an undecodable segment and an absent member.
-In these cases a partly stored segment can keep the node at 503 until the absent member returns or is removed, or the segment expires; how often was not measured.
+**Cost.** Eight trailing bytes in a list, and one more round of lists in a pass that has such a segment. If an origin's crash left a segment with three fragments, a new disk answers 503
+until the absent member returns or is removed, or the segment expires. It votes and analyzes meanwhile. How often that happens was not measured.
 
-**Tests.** `CopyRecoveryTest.twoNewDisksAreUnreadyUntilTheAbsentHolderReturnsOrIsRemoved`, `newDiskWaitsForTheAbsentHolderIfAnotherDiskFailsDuringItsCatchUp`
-and `newDiskWaitsForTheOtherAbsentHolderAfterOneIsRemoved`.
+**Tests.** In `CopyRecoveryTest`: `twoNewDisksAreUnreadyUntilTheAbsentHolderReturnsOrIsRemoved`, the three `newDiskWaitsFor` tests and the two `newDiskDoesNotWaitFor` tests.
+`SegmentLogTest.reportsARetentionLimitAfterAllDeletedWindows`.

@@ -35,8 +35,8 @@ final class Frames {
   private Frames() {}
 
   /**
-   * Returns the padding of the first frame in each direction. The control channel decides which members
-   * are live, so it must fail on a path that drops large packets, as the other channels do.
+   * Returns the padding of the first frame in each direction. The control channel decides which
+   * members are live, so it must fail on a path that drops large packets, as the other channels do.
    */
   static byte[] createPadding(Channel channel) {
     return new byte[channel == Channel.CONTROL ? JUMBO_PADDING_BYTES : 0];

@@ -484,8 +484,7 @@ public final class PeerMessenger {
     }
 
     private void sendPaddedFrame(int type, byte[] padding) {
-      connection.send(
-          Frames.encode(type, 0, historyFilter.getLocalId(), padding));
+      connection.send(Frames.encode(type, 0, historyFilter.getLocalId(), padding));
     }
 
     private void acceptReversal(Handshake received) {

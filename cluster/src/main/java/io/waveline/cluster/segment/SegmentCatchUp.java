@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * One pass that asks the live neighbours for their segments, and fetches those that belong here.
@@ -28,18 +27,9 @@ final class SegmentCatchUp {
   /**
    * The result of a pass.
    *
-   * @param awaitedIds the absent members without which a retained segment has too few fragments,
-   *     where several of its possible holders are absent or have lost fragments
-   * @param soleAbsentIds the same where there is one, which begins no wait but continues one
+   * @param awaitedIds the absent members without which a retained segment has too few fragments
    */
-  record Result(boolean complete, Set<Integer> awaitedIds, Set<Integer> soleAbsentIds) {
-    Set<Integer> selectAwaitedIds(Predicate<Integer> wasAwaited) {
-      Set<Integer> ids = new HashSet<>(soleAbsentIds);
-      ids.removeIf(wasAwaited.negate());
-      ids.addAll(awaitedIds);
-      return ids;
-    }
-  }
+  record Result(boolean complete, Set<Integer> awaitedIds) {}
 
   private final EventLoop loop;
   private final int localId;
@@ -61,11 +51,6 @@ final class SegmentCatchUp {
 
   /** For each segment with too few fragments, the absent members that could complete it. */
   private final Map<SegmentId, List<Integer>> absentHolderIds = new HashMap<>();
-
-  private final Set<Integer> damagedIds = new HashSet<>();
-
-  /** Retention may have deleted a peer's fragments of the windows before this one. */
-  private long retainedFromMs = Long.MIN_VALUE;
 
   private int unreachableCount;
   private int openRequestCount;
@@ -121,15 +106,7 @@ final class SegmentCatchUp {
     finishListing();
   }
 
-  private void recordOldestWindow(List<ListedCopy> copies) {
-    copies.stream()
-        .map(ListedCopy::id)
-        .filter(id -> id.kind() != SegmentKind.INDEX)
-        .mapToLong(SegmentId::windowStartMs)
-        .min()
-        .ifPresent(oldestMs -> retainedFromMs = Math.max(retainedFromMs, oldestMs));
-  }
-
+  /** A segment that a crash left partly stored looks the same, and is waited for too. */
   private void recordAbsentHolders(SegmentId id) {
     BitSet indexes = fragmentIndexes.get(id);
     if (indexes == null) {
@@ -145,7 +122,10 @@ final class SegmentCatchUp {
     }
   }
 
-  /** Finds out why fragments were missing. A listing from before the fetches may be outdated. */
+  /**
+   * Ignores the segments that have expired or have whole copies. A listing from before the fetches
+   * may be outdated.
+   */
   private void listPeersAgain() {
     openRequestCount = listedIds.size();
     Runnable onAnswer =
@@ -158,11 +138,11 @@ final class SegmentCatchUp {
       transport.listAllCopies(
           peerId,
           listing -> {
-            if (listing.mayLackCopies()) {
-              damagedIds.add(peerId);
-            } else {
-              recordOldestWindow(listing.copies());
-            }
+            absentHolderIds.keySet().removeIf(id -> id.windowStartMs() < listing.retainedFromMs());
+            listing.copies().stream()
+                .map(ListedCopy::id)
+                .filter(id -> id.kind() == SegmentKind.DATA)
+                .forEach(id -> absentHolderIds.remove(id.withKind(SegmentKind.CODED_DATA)));
             onAnswer.run();
           },
           () -> {
@@ -172,23 +152,13 @@ final class SegmentCatchUp {
     }
   }
 
-  /** Beside this disk and one other member, a segment that was fully stored is still readable. */
   private void finishPass() {
     Set<Integer> awaitedIds = new HashSet<>();
-    Set<Integer> soleAbsentIds = new HashSet<>();
-    absentHolderIds.keySet().removeIf(id -> id.windowStartMs() < retainedFromMs);
-    absentHolderIds.forEach(
-        (id, holderIds) -> {
-          boolean hasOtherLoss =
-              holderIds.size() > 1
-                  || selector.listFragmentCandidates(id.originId()).stream()
-                      .anyMatch(damagedIds::contains);
-          (hasOtherLoss ? awaitedIds : soleAbsentIds).addAll(holderIds);
-        });
+    absentHolderIds.values().forEach(awaitedIds::addAll);
     if (complete) {
       failureStartTimesMs.clear();
     }
-    onFinished.accept(new Result(complete, awaitedIds, soleAbsentIds));
+    onFinished.accept(new Result(complete, awaitedIds));
   }
 
   private void addSource(int peerId, ListedCopy copy) {

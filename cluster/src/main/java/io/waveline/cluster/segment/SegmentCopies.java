@@ -25,10 +25,6 @@ final class SegmentCopies implements CopyStore {
   private final Consumer<Consumer<SegmentCatchUp.Result>> catchUp;
   private final SegmentScrubber scrubber;
   private Set<Integer> awaitedIds = Set.of();
-
-  /** Whether an earlier process left this disk partly refilled, and no pass has completed since. */
-  private boolean resumesRefill;
-
   private long nextRetryMs;
   private boolean hasCorruptCopies;
   private boolean replacingCorruptCopies;
@@ -48,7 +44,6 @@ final class SegmentCopies implements CopyStore {
     this.indexLog = indexLog;
     this.selector = selector;
     this.catchUp = catchUp;
-    resumesRefill = membership.areCopiesMissing() && !dataLog.listSegments().isEmpty();
     scrubber =
         new SegmentScrubber(
             loop, List.of(indexLog, dataLog), scrubDelayMs, () -> hasCorruptCopies = true);
@@ -104,8 +99,7 @@ final class SegmentCopies implements CopyStore {
     catchUp.accept(
         result -> {
           if (result.complete()) {
-            awaitedIds = result.selectAwaitedIds(id -> resumesRefill || awaitedIds.contains(id));
-            resumesRefill = false;
+            awaitedIds = result.awaitedIds();
             nextRetryMs = loop.getMonotonicMs() + ABSENT_HOLDER_RETRY_MS;
             if (membership.areCopiesMissing() && awaitsAbsentMembers()) {
               LOGGER.warn(

@@ -187,8 +187,12 @@ final class SegmentLog {
     attemptCount++;
   }
 
-  boolean hasUnreadableSegments() {
-    return !unreadableIds.isEmpty();
+  /** Returns the time from which no window is known to have lost a segment to retention. */
+  long findRetainedFromMs() {
+    // A restart forgets lastDeletedWindowMs.
+    long oldestMs =
+        entries.keySet().stream().mapToLong(SegmentId::windowStartMs).min().orElse(Long.MIN_VALUE);
+    return Math.max(oldestMs, lastDeletedWindowMs + 1);
   }
 
   List<SegmentId> listSegments() {

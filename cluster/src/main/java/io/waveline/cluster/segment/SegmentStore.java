@@ -74,7 +74,7 @@ public final class SegmentStore {
             repair::getCatchUpDelayMs,
             onFinished -> {
               if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
-                onFinished.accept(new SegmentCatchUp.Result(true, Set.of(), Set.of()));
+                onFinished.accept(new SegmentCatchUp.Result(true, Set.of()));
               } else {
                 new SegmentCatchUp(
                         loop, localId, transport, selector, repair, failureStartTimesMs, onFinished)

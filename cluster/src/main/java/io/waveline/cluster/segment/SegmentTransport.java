@@ -31,8 +31,8 @@ final class SegmentTransport {
   private static final byte[] SUCCESS = {1};
   private static final byte[] FAILURE = {0};
 
-  /** {@code mayLackCopies} is true for a disk that is new, damaged or not known to be intact. */
-  record Listing(List<ListedCopy> copies, boolean mayLackCopies) {}
+  /** Retention may have deleted the peer's fragments of windows before {@code retainedFromMs}. */
+  record Listing(List<ListedCopy> copies, long retainedFromMs) {}
 
   private final EventLoop loop;
   private final PeerMessenger messenger;
@@ -121,7 +121,8 @@ final class SegmentTransport {
           BinaryReader reader = response.createReader();
           List<ListedCopy> copies = reader.readList(ListedCopy::readFrom);
           // Earlier builds send only the list.
-          onResult.accept(new Listing(copies, reader.getRemaining() > 0 && reader.readBoolean()));
+          onResult.accept(
+              new Listing(copies, reader.getRemaining() > 0 ? reader.readLong() : Long.MIN_VALUE));
         },
         onFailure,
         request.toByteArray());
@@ -238,14 +239,15 @@ final class SegmentTransport {
   }
 
   private void respondWithList(PeerMessage message, List<ListedCopy> copies) {
-    boolean mayLackCopies =
-        !membership.isReady()
-            || membership.areCopiesMissing()
-            || logs.apply(SegmentKind.DATA).hasUnreadableSegments();
+    // The oldest window on a new disk says nothing about retention.
+    long retainedFromMs =
+        membership.isReady() && !membership.areCopiesMissing()
+            ? logs.apply(SegmentKind.DATA).findRetainedFromMs()
+            : Long.MIN_VALUE;
     message.respond(
         new BinaryWriter()
             .writeList(copies, ListedCopy::writeTo)
-            .writeBoolean(mayLackCopies)
+            .writeLong(retainedFromMs)
             .toByteArray());
   }
 

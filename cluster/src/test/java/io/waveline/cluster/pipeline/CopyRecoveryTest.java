@@ -6,6 +6,7 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.control.ControlCluster;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.cluster.segment.Retention;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -262,6 +263,63 @@ class CopyRecoveryTest {
     assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(4)::isReady, 40_000)).isFalse();
     cluster.startNode(6);
     cluster.waitUntil(cluster.getAnalyzer(4)::isReady);
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void newDiskWaitsForTheAbsentHolderIfAnotherWasRemovedBeforeItsStart() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    List.of(4, 5, 6).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(10_000);
+    removeAndStop(cluster, 0, 5);
+
+    replaceDisk(cluster, 4);
+
+    assertNodesStayUnready(cluster, List.of(4));
+    cluster.startNode(6);
+    cluster.waitUntil(cluster.getAnalyzer(4)::isReady);
+    replaceDisk(cluster, 3);
+    cluster.waitUntil(cluster.getAnalyzer(3)::isReady);
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void newDiskDoesNotWaitForSegmentsThatRetentionHasPartlyDeleted() {
+    PipelineCluster cluster =
+        new PipelineCluster(7, 64 << 20, new Retention(3_600_000, 56 << 10, 0));
+    publishErasureCodedWindows(cluster);
+    TestSender sender = cluster.startSender();
+    for (int window = WINDOW_COUNT; window < 2 * WINDOW_COUNT; window++) {
+      sender.sendWindows(window, window + 1);
+      cluster.waitUntil(sender::isResolved);
+    }
+    assertThat(cluster.verifyWindow(0, WINDOW_COUNT).status())
+        .isEqualTo(Verification.Status.NOT_RETAINED);
+    cluster.getMachine(6).kill();
+    cluster.simulation.runFor(10_000);
+
+    for (int id : List.of(3, 4, 5)) {
+      replaceDisk(cluster, id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+
+    assertThat(cluster.verifyWindow(0, 2 * WINDOW_COUNT - 1).status())
+        .isEqualTo(Verification.Status.MATCH);
+  }
+
+  /** With two failing disks, an origin leaves four fragments behind and stores whole copies. */
+  @Test
+  void newDiskDoesNotWaitForFragmentsThatWholeCopiesHaveReplaced() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    List.of(4, 5).forEach(id -> cluster.getMachine(id).getDisk().setFailingPrefix("segments"));
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(5).kill();
+    cluster.simulation.runFor(10_000);
+
+    replaceDisk(cluster, 3);
+
+    cluster.waitUntil(cluster.getAnalyzer(3)::isReady);
     assertWindowsVerify(cluster, 0);
   }
 

@@ -75,6 +75,22 @@ class SegmentLogTest {
   }
 
   @Test
+  void reportsARetentionLimitAfterAllDeletedWindows() throws IOException {
+    SegmentLog log = openLog(RETENTION);
+    nextWindowMs = 200 * Windows.LENGTH_MS;
+    for (int index = 0; index < 120; index++) {
+      // Each file has windows that are later than some of the next file's.
+      appendSegment(log, index + (index % 2) * 20);
+
+      long retainedFromMs = log.findRetainedFromMs();
+      assertThat(log.listSegments())
+          .containsAll(
+              syncedIds.stream().filter(id -> id.windowStartMs() >= retainedFromMs).toList());
+    }
+    assertThat(log.findRetainedFromMs()).isBetween(50 * Windows.LENGTH_MS, 100 * Windows.LENGTH_MS);
+  }
+
+  @Test
   void leavesMinimumFreeSpace() throws IOException {
     machine.getDisk().setCapacityBytes(50_000);
     SegmentLog log = openLog(new Retention(86_400_000, 64_000, 20_000));

@@ -61,7 +61,10 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Limits the rate from each site to each other one, which drops packets with {@code dropProbability} while it is saturated. Call it once, after {@link #setSites}. */
+  /**
+   * Limits the rate from each site to each other one, which drops packets with {@code
+   * dropProbability} while it is saturated. Call it once, after {@link #setSites}.
+   */
   public void limitSiteLinks(long bytesPerSecond, double dropProbability) {
     siteLinkLimits = new SiteLink.Limits(bytesPerSecond, dropProbability);
   }
@@ -161,7 +164,8 @@ public final class SimulatedNetwork {
     return sourceSite == targetSite
         ? null
         : linksBySitePair.computeIfAbsent(
-            List.of(sourceSite, targetSite), _ -> new SiteLink(simulation, limits, 2 * siteDelayUs));
+            List.of(sourceSite, targetSite),
+            _ -> new SiteLink(simulation, limits, 2 * siteDelayUs));
   }
 
   long drawConnectionDelayUs() {

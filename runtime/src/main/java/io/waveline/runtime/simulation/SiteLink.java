@@ -62,7 +62,8 @@ final class SiteLink {
   }
 
   private void pauseConnection(SimulatedConnection connection) {
-    int exponent = Math.min(MAX_BACKOFF_EXPONENT, dropCounts.merge(connection, 1, Integer::sum) - 1);
+    int exponent =
+        Math.min(MAX_BACKOFF_EXPONENT, dropCounts.merge(connection, 1, Integer::sum) - 1);
     pausedConnections.add(connection);
     simulation.scheduleUs(
         (MIN_RETRANSMISSION_TIMEOUT_US + roundTripUs) << exponent,
