@@ -13,6 +13,7 @@ retention has reached. Each list states that limit, except on a disk that is bei
 
 **Cost.** Eight trailing bytes in a list, and one more round of lists in a pass that has such a segment. If an origin's crash left a segment with three fragments, a new disk answers 503
 until the absent member returns or is removed, or the segment expires. It votes and analyzes meanwhile. How often that happens was not measured.
+Peers of an earlier build state no retention limit, so among them a new disk also waits for segments that are partly deleted.
 
 **Tests.** In `CopyRecoveryTest`: `twoNewDisksAreUnreadyUntilTheAbsentHolderReturnsOrIsRemoved`, the three `newDiskWaitsFor` tests and the two `newDiskDoesNotWaitFor` tests.
 `SegmentLogTest.reportsARetentionLimitAfterAllDeletedWindows`.
