@@ -21,7 +21,7 @@ record Handshake(
     Channel channel,
     BitSet followerIds,
     boolean reversed) {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   byte[] encode() {
     return new BinaryWriter()
