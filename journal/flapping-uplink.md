@@ -2,13 +2,21 @@
 
 Found by an independent model testing the clients.
 
-**Symptom.** Each event of the link gives about 23,000 route lines through `routes derive --live | routes send`. After some minutes, windows fell behind without bound.
+**Symptom.** Each event of the link gives about 23,000 route lines through `routes derive --live | routes send`. After some minutes, windows were minutes behind.
 
 **Cause.** A device's history was one array. Each batch copied it and sorted its times, and each window read it for its view. One thread at a time does both.
 
 **Fix.** `DeviceHistory` splits it into segments of time. A batch copies the latest segment, and a view reads those of `routing_lookback_ms`.
 `GroupTimeline.overlay` merges two timelines instead of sorting and searching them. Snapshots and digests are unchanged.
 A first attempt, with bulk copies and no sorting, still had a cost linear in the history.
+
+**Measured.** One run each: two events a second, 0.05 records a second for each host, and one node with a 5 GiB heap, sharing four cores with the simulator, relay and feed, and with builds in the first minutes.
+The table has the greatest age of the latest window over 30 s. The remaining growth was not profiled; the snapshots below are the likely cause.
+
+| Minutes of flapping | 2 | 5 | 8 | 11 | 20 |
+| --- | --- | --- | --- | --- | --- |
+| 245aea60 | 10 s | 42 s | 97 s | 206 s | Not run |
+| With the fix | 10 s | 11 s | 11 s | 12 s | 19 s |
 
 **Cost.** Each segment repeats the routes in force, which the route limit does not count.
 
