@@ -250,6 +250,35 @@ class AdmissionTest {
     assertThat(sink.records).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "100, 1", "100, 9"})
+  void occasionalImpossibleRecordsMakeNoDefectUsual(int impossibleCount, int possibleCount) {
+    restartAfterImpossibleRecords(impossibleCount, possibleCount);
+    assertThat(sink.records).isEmpty();
+  }
+
+  @Test
+  void restoredTemplateDecodesAnExporterWhoseRecordsAreMostlyImpossible() {
+    restartAfterImpossibleRecords(40, 0);
+    assertThat(sink.records).hasSize(4);
+  }
+
+  /** Before the restart, {@code possibleCount} records follow each impossible one. */
+  private void restartAfterImpossibleRecords(int impossibleCount, int possibleCount) {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    byte[] record = encode(4, 7, 1000);
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    previous.accept(createMessage(0, 0, buildSet(256, encode(4, 1000, 7))));
+    for (int index = 0; index < impossibleCount * (1 + possibleCount); index++) {
+      boolean isPossible = index % (1 + possibleCount) > 0;
+      previous.accept(createMessage(0, 0, buildSet(256, isPossible ? encode(4, 1000, 7) : record)));
+    }
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, buildSet(256, record, record, record, record)));
+    admission.finish();
+  }
+
   @Test
   @ExpectedFailure(bug = "W6", message = "records with exchanged addresses")
   void restoredTemplateDecodesNothingAfterTheAddressesWereExchanged() {

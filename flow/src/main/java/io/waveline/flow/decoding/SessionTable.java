@@ -79,8 +79,10 @@ public final class SessionTable {
     }
   }
 
-  void learnDefects(Template template, FlowLayout layout, DataSet set) {
-    if (usualDefects.learnDefects(template, layout, set)) {
+  void learnDefects(
+      Datagram datagram, long domain, Template template, FlowLayout layout, DataSet set) {
+    long sourceKey = TemplateValidity.computeKey(datagram, domain, template);
+    if (usualDefects.learnDefects(sourceKey, template, layout, set)) {
       revision++;
     }
   }

@@ -246,7 +246,7 @@ final class TemplateDecoder {
     prepareDataSet(template, data, offset, limit);
     if (template.layout instanceof FlowLayout layout) {
       if (sessions.usualDefects.canLearnFrom(templateState)) {
-        sessions.learnDefects(template, layout, dataSet);
+        sessions.learnDefects(datagram, domain, template, layout, dataSet);
       }
       template.readFlowRecords(layout, dataSet, writer);
     } else if (template.layout instanceof OptionsLayout layout) {

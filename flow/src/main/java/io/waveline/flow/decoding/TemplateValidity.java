@@ -29,8 +29,8 @@ final class TemplateValidity {
   /** Shorter padding is not zero at every exporter. */
   private static final int MIN_CHECKED_PADDING_BYTES = 4;
 
-  /** This excess of possible over impossible records ends their inspection. */
-  private static final int DECISIVE_RECORD_COUNT = 32;
+  /** This excess of possible over impossible records, or the reverse, ends their inspection. */
+  static final int DECISIVE_RECORD_COUNT = 32;
 
   /** Up to this excess of impossible records, they are taken for the exporter's own. */
   private static final int MAX_ODD_RECORD_COUNT = 3;
@@ -132,7 +132,7 @@ final class TemplateValidity {
         && IntStream.range(limit - paddingBytes, limit).anyMatch(index -> data[index] != 0);
   }
 
-  private static long computeKey(Datagram datagram, long domain, Template template) {
+  static long computeKey(Datagram datagram, long domain, Template template) {
     return Hashing.komihash5_0()
         .hashLongLongLongToLong(
             datagram.sourceHigh,

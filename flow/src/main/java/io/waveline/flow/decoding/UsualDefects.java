@@ -3,9 +3,10 @@ package io.waveline.flow.decoding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
- * The {@link RecordDefects} that each definition's data has had, at any exporter. They are the
+ * The {@link RecordDefects} that most of a definition's data has had at some exporter. They are the
  * exporter's own, so they do not show that a restored template is out of date.
  */
 final class UsualDefects {
@@ -15,6 +16,8 @@ final class UsualDefects {
   private static final int SAMPLING_INTERVAL = 61;
 
   private final Int2IntOpenHashMap defectsByTemplateHash = new Int2IntOpenHashMap();
+  private final Int2IntOpenHashMap provisionalDefects = new Int2IntOpenHashMap();
+  private final Long2IntOpenHashMap impossibleExcesses = new Long2IntOpenHashMap();
   private int setCount;
   private boolean isIncomplete;
 
@@ -33,18 +36,47 @@ final class UsualDefects {
         || (state == TemplateValidity.State.RESTORED && isIncomplete);
   }
 
-  /** Returns whether {@code set} has added a defect. */
-  boolean learnDefects(Template template, FlowLayout layout, DataSet set) {
+  /**
+   * Returns whether {@code set} has changed the usual defects: those that every inspected set of
+   * the definition has had, or a decisive excess of one exporter's records. A restored template
+   * outlasts occasional impossible records anyway.
+   *
+   * @param sourceKey identifies the exporter, the domain and {@code template}
+   */
+  boolean learnDefects(long sourceKey, Template template, FlowLayout layout, DataSet set) {
     setCount = (setCount + 1) % SAMPLING_INTERVAL;
-    if ((setCount > 0 && template.isSpecialized())
-        || defectsByTemplateHash.size() == MAX_ENTRY_COUNT) {
+    if ((setCount > 0 && template.isSpecialized() && !impossibleExcesses.containsKey(sourceKey))
+        || Math.max(defectsByTemplateHash.size(), provisionalDefects.size()) == MAX_ENTRY_COUNT) {
       return false;
     }
-    int defects = findNewDefects(template, layout, set);
-    if (defects != 0) {
-      defectsByTemplateHash.addTo(template.hashCode(), defects);
+    int hash = template.hashCode();
+    int previous = defectsByTemplateHash.get(hash);
+    int defects = RecordDefects.findCommonDefects(layout, set);
+    int provisional = provisionalDefects.getOrDefault(hash, defects & ~previous);
+    provisionalDefects.put(hash, provisional & defects);
+    int usual = (previous & ~provisional) | (provisional & defects);
+    if (addExcess(sourceKey, (defects & ~usual) == 0 ? -set.recordCount : set.recordCount)) {
+      usual |= defects;
     }
-    return defects != 0;
+    if (usual != previous) {
+      defectsByTemplateHash.put(hash, usual);
+    }
+    return usual != previous;
+  }
+
+  /** Returns whether the excess of impossible over possible records has become decisive. */
+  private boolean addExcess(long sourceKey, int recordCount) {
+    int excess = impossibleExcesses.remove(sourceKey) + recordCount;
+    if (excess >= TemplateValidity.DECISIVE_RECORD_COUNT) {
+      return true;
+    }
+    if (excess > 0) {
+      if (impossibleExcesses.size() == MAX_ENTRY_COUNT) {
+        impossibleExcesses.clear();
+      }
+      impossibleExcesses.put(sourceKey, excess);
+    }
+    return false;
   }
 
   boolean hasUnusualDefects(Template template, FlowLayout layout, DataSet set) {
