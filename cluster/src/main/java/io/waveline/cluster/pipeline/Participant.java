@@ -5,6 +5,7 @@ import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog;
 import io.waveline.cluster.pipeline.localizer.WindowScheduler;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
+import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.Attempt;
 import io.waveline.cluster.pipeline.protocol.AttemptReport;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
@@ -81,6 +82,19 @@ final class Participant {
             scheduler == null ? List.of() : scheduler.listShardLoads(),
             scheduler == null ? List.of() : scheduler.listSenderDelays());
     services.membership().getLeaderId().ifPresent(leaderId -> channel.sendReport(leaderId, report));
+  }
+
+  /**
+   * Returns {@code next} with this localizer's sender delays if it directly follows this attempt
+   * with the same localizer. Those of the leader are older, and a leader that has restarted resets
+   * them.
+   */
+  Assignment applySenderDelays(Assignment next) {
+    return scheduler != null
+            && next.attempt() == attempt + 1
+            && next.getLocalizer().id() == services.localId()
+        ? next.withHistory(scheduler.listSenderDelays(), next.stepFailures())
+        : next;
   }
 
   void close() {

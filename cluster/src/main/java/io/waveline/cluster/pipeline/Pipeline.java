@@ -177,7 +177,8 @@ public final class Pipeline {
     }
     byte[] encodedAssignment = state.getAssignment();
     if (state.getAttempt() != loggedAttempt && encodedAssignment != null) {
-      loadAttempt(Assignment.decode(encodedAssignment));
+      Assignment assignment = Assignment.decode(encodedAssignment);
+      loadAttempt(participant == null ? assignment : participant.applySenderDelays(assignment));
     } else if (participant != null) {
       participant.onStateChanged();
     }

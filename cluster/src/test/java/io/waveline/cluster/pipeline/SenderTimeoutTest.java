@@ -3,9 +3,12 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SenderTimeoutTest {
   @Test
@@ -38,5 +41,66 @@ class SenderTimeoutTest {
     cluster.waitUntil(delayed::isResolved);
 
     assertThat(delayed.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, true", "2000, true", "1500, false", "2000, false"})
+  void expiresSenderDuringARollingRestart(long restartPeriodMs, boolean isDead) {
+    PipelineCluster cluster = new PipelineCluster(7);
+    TestSender live = startLiveAndStalledSenders(cluster);
+    if (isDead) {
+      cluster.simulation.getMachine("stalled").kill();
+    }
+    List<Integer> ownerIds =
+        cluster.listRunningIds().stream()
+            .filter(id -> id != cluster.getLeaderId() && id != cluster.getLocalizerId())
+            .toList();
+
+    for (int index = 0; index < 60_000 / restartPeriodMs && !live.isResolved(); index++) {
+      restartNode(cluster, ownerIds.get(index % ownerIds.size()));
+      cluster.simulation.runFor(restartPeriodMs);
+    }
+
+    assertThat(live.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  @Test
+  void expiresDeadSenderWhileEveryLeaderIsANewProcess() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    TestSender live = startLiveAndStalledSenders(cluster);
+    cluster.simulation.getMachine("stalled").kill();
+
+    long deadlineMs = cluster.simulation.getNowMs() + 60_000;
+    while (cluster.simulation.getNowMs() < deadlineMs && !live.isResolved()) {
+      int localizerId = cluster.getLocalizerId();
+      // The pause keeps the localizer from winning the election.
+      cluster.getMachine(localizerId).pause();
+      cluster.listRunningIds().stream()
+          .filter(id -> id != localizerId)
+          .forEach(id -> restartNode(cluster, id));
+      cluster.waitUntil(
+          () ->
+              cluster.listRunningIds().stream()
+                  .anyMatch(id -> cluster.getAnalyzer(id).getControlLog().isLeader()));
+      cluster.getMachine(localizerId).resume();
+      cluster.simulation.runFor(7_000);
+    }
+
+    assertThat(live.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  /** Returns a sender whose windows 1 and 2 wait for the sender on the machine "stalled". */
+  private static TestSender startLiveAndStalledSenders(PipelineCluster cluster) {
+    TestSender live = cluster.startSender("live", 0, 32);
+    cluster.startSender("stalled", 32, 64).sendWindows(0, 1);
+    live.sendWindows(0, 1);
+    cluster.waitUntil(live::isResolved);
+    live.sendWindows(1, 3);
+    return live;
+  }
+
+  private static void restartNode(PipelineCluster cluster, int id) {
+    cluster.getMachine(id).kill();
+    cluster.startNode(id);
   }
 }

@@ -59,6 +59,14 @@ public final class SenderTracker {
     long usedGraceMs;
     long stallMs;
 
+    /**
+     * Subtracted from {@link #stallMs} for this attempt only, so short attempts do not renew it.
+     */
+    long extensionMs;
+
+    /** Whether its last heartbeat in this attempt had passed the open window. */
+    boolean hasDelivered;
+
     /** The least value of {@link #ageMs} minus the watermark. */
     long lowestLagMs = Long.MAX_VALUE;
 
@@ -73,6 +81,12 @@ public final class SenderTracker {
     void resetTimeouts() {
       usedGraceMs = 0;
       stallMs = 0;
+      extensionMs = 0;
+    }
+
+    /** Returns whether the next attempt continues the timeouts; false for punctual senders. */
+    boolean isDelayed() {
+      return Math.max(usedGraceMs, stallMs) >= LIVE_TIMEOUT_MS || (stallMs > 0 && !hasDelivered);
     }
 
     boolean isLive() {
@@ -103,9 +117,11 @@ public final class SenderTracker {
       Sender sender = senders.computeIfAbsent(delay.senderId(), _ -> new Sender());
       sender.expired = !registeredIds.contains(delay.senderId());
       sender.highestWatermarkMs = delay.highestWatermarkMs();
-      // The report may be out of date, so a live sender always gets time for a heartbeat.
+      // The report may be out of date, so a live sender gets time for a heartbeat.
       sender.usedGraceMs = Math.min(delay.usedGraceMs(), GRACE_PERIOD_MS - LIVE_TIMEOUT_MS);
-      sender.stallMs = Math.min(delay.stallMs(), STALL_TIMEOUT_MS - LIVE_TIMEOUT_MS);
+      sender.extensionMs =
+          Math.clamp(delay.stallMs() - (STALL_TIMEOUT_MS - LIVE_TIMEOUT_MS), 0, LIVE_TIMEOUT_MS);
+      sender.stallMs = delay.stallMs() - sender.extensionMs;
       if (sender.expired) {
         sender.usedGraceMs = delay.usedGraceMs();
         sender.silenceMs = delay.usedGraceMs();
@@ -155,6 +171,10 @@ public final class SenderTracker {
     }
     sender.watermarkMs = Math.max(sender.watermarkMs, heartbeat.watermarkMs());
     sender.isIdle = sender.drained && sender.watermarkMs <= openWindowMs;
+    sender.hasDelivered = sender.drained || sender.watermarkMs >= openWindowMs + Windows.LENGTH_MS;
+    if (sender.hasDelivered || sender.watermarkMs > sender.highestWatermarkMs) {
+      sender.extensionMs = 0;
+    }
     if (sender.watermarkMs > sender.highestWatermarkMs) {
       // Just after its expiry, a sender that is far behind is still near the open window.
       long marginMs = sender.expired && isFarBehind(sender) ? STALL_TIMEOUT_MS : 0;
@@ -250,11 +270,14 @@ public final class SenderTracker {
       }
       lastRoutingWatermarkMs = routingWatermarkMs;
     }
-    if (ageMs - routingChangeAgeMs >= ROUTE_SILENCE_MS
-        && routingWatermarkMs < Math.min(findHighestLiveWatermarkMs(), endMs + GRACE_PERIOD_MS)) {
-      // Publication would stop at the routes anyway, and a sender may be cut off with their feed.
-      senders.values().stream().filter(Sender::isRegistered).forEach(Sender::resetTimeouts);
-      return;
+    if (routingWatermarkMs < Math.min(findHighestLiveWatermarkMs(), endMs + GRACE_PERIOD_MS)) {
+      if (ageMs - routingChangeAgeMs >= ROUTE_SILENCE_MS) {
+        // Publication would stop at the routes anyway, and a sender may be cut off with their feed.
+        senders.values().stream().filter(Sender::isRegistered).forEach(Sender::resetTimeouts);
+        return;
+      }
+      // The next attempt needs a whole extension to detect whether the routes have stopped.
+      senders.values().forEach(sender -> sender.extensionMs = 0);
     }
     if (frontierMs < endMs) {
       return;
@@ -317,10 +340,9 @@ public final class SenderTracker {
     List<SenderDelay> delays = new ArrayList<>();
     senders.forEach(
         (id, sender) -> {
-          boolean delayed = Math.max(sender.usedGraceMs, sender.stallMs) >= LIVE_TIMEOUT_MS;
-          if (sender.isRegistered() ? delayed : !sender.left) {
-            delays.add(
-                new SenderDelay(id, sender.usedGraceMs, sender.stallMs, sender.highestWatermarkMs));
+          if (sender.isRegistered() ? sender.isDelayed() : !sender.left) {
+            long stallMs = sender.stallMs + sender.extensionMs;
+            delays.add(new SenderDelay(id, sender.usedGraceMs, stallMs, sender.highestWatermarkMs));
           }
         });
     return delays;

@@ -158,8 +158,15 @@ public final class WindowScheduler {
     return loads.listShardLoads(senders);
   }
 
+  /**
+   * Omits senders whose registration is not logged: the next attempt would take them as expired.
+   */
   public List<SenderDelay> listSenderDelays() {
-    return senders.listSenderDelays();
+    Set<String> unloggedIds = senders.listRegisteredIds();
+    unloggedIds.removeAll(state.getSenders());
+    return senders.listSenderDelays().stream()
+        .filter(delay -> !unloggedIds.contains(delay.senderId()))
+        .toList();
   }
 
   public long getCountRoundMs() {

@@ -112,6 +112,43 @@ class SenderTrackerTest {
   }
 
   @Test
+  void expiresSenderAfterFourteenAttemptsOfOneSecond() {
+    for (int second = 0; second < 14; second++) {
+      assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
+      startNextAttempt();
+      sendHeartbeat(1, 5_000, SenderState.ACTIVE);
+      passSecond();
+    }
+
+    assertThat(tracker.listRegisteredIds()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "11000"})
+  void waitsForSenderThatResendsTheOpenWindowInEveryShortAttempt(long stallMs) {
+    tracker =
+        new SenderTracker(
+            ATTEMPT, List.of("1", "2"), List.of(new SenderDelay("2", 0, stallMs, 5_000)));
+    for (int second = 0; second < 60; second++) {
+      sendHeartbeat(1, 5_000, SenderState.ACTIVE);
+      passSecond();
+      assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
+      sendHeartbeat(2, 5_000, SenderState.ACTIVE);
+      startNextAttempt();
+    }
+  }
+
+  @Test
+  void waitsThroughShortAttemptsForSenderThatIsCutOffWithItsRouteFeed() {
+    for (long nowMs = 14_000; nowMs < 74_000; nowMs += 1_000) {
+      passSecondWithRoutes(nowMs, 8_000);
+      startNextAttempt();
+    }
+
+    assertThat(tracker.listRegisteredIds()).containsExactly("1", "2");
+  }
+
+  @Test
   void doesNotWaitForBacklogOfSenderThatExpiredInEarlierAttempt() {
     for (int second = 0; second < 30; second++) {
       sendHeartbeat(1, 5_000, SenderState.ACTIVE);
@@ -240,6 +277,10 @@ class SenderTrackerTest {
       wasSenderExpired |= tracker.listRegisteredIds().size() < 2;
     }
     return lagsMs;
+  }
+
+  private void startNextAttempt() {
+    tracker = new SenderTracker(ATTEMPT, tracker.listRegisteredIds(), tracker.listSenderDelays());
   }
 
   private void sendHeartbeat(long senderId, long watermarkMs, SenderState state) {
