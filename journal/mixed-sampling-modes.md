@@ -9,7 +9,8 @@ and lossy host links got an advisory or nothing instead of an alarm.
 a rate of packets under packet sampling, where it also grows with the interval.
 
 **Fix.** Beside peers that sample packets, an interval is understated only if the rack also lacks octets and its records have at most 4 times the size of
-theirs, which does not depend on its load. An unsampled rack beside peers that sample flows must lack octets too. A wrong factor in a checkpoint ends with the next window.
+theirs, which does not depend on its load. An unsampled rack beside peers that sample flows must lack octets too. A wrong factor in a checkpoint ends with the next window
+([since restricted](congestion-ends-interval-correction.md)).
 
 **Rejected.** An octet limit between racks that both sample flows: with intervals understated 10 times on 6 racks, it delayed corrections in 5 of 9 simulated runs, and
 missed two racks in one. Requiring the sampling racks to be a majority would leave a fabric uncorrected in which most intervals were never entered.

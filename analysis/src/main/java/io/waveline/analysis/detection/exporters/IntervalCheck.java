@@ -177,7 +177,19 @@ final class IntervalCheck {
             MAX_RECORD_RATIO * ratios.interval);
     return ratios.interval <= MAX_UNDERSTATED_INTERVAL_RATIO
         && ratios.flows <= margin * maxFlowRatio
-        && ratios.octets <= margin * computeMaxOctetRatio(rack, ratios);
+        && (isExemptFromOctetLimit(rack, ratios)
+            || ratios.octets <= margin * computeMaxOctetRatio(rack, ratios));
+  }
+
+  /**
+   * Congestion raises a rack's octets and not its flows, so octets do not end a correction. Beside
+   * peers that sample packets, the rack must sample packets too, at a possible corrected load.
+   */
+  private static boolean isExemptFromOctetLimit(Rack rack, Ratios ratios) {
+    double factor = rack.model.intervalFactor;
+    return factor > 1
+        && (!ratios.peersSamplePackets
+            || (rack.samplesPackets && factor * rack.usual.utilization <= MAX_UTILIZATION));
   }
 
   /**

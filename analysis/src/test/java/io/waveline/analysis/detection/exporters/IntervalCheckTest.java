@@ -119,6 +119,36 @@ class IntervalCheckTest {
     assertThat(computeFactors(3, sampled, unsampled)).containsOnly(1f);
   }
 
+  @Test
+  void revertsAFactorThatGivesAPacketSamplingRackAnImpossibleLoad() {
+    Rack sampled = new Rack(SamplingMode.PACKET, 1024, 1024);
+    Rack other = new Rack(SamplingMode.PACKET, 1, 1);
+    computeFactors(3, sampled, other);
+    models.values().stream().skip(3).forEach(model -> model.intervalFactor = 1024);
+    assertThat(computeFactors(3, sampled, other)).containsOnly(1f);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FLOW, 16, 1", "FLOW, 100, 10", "PACKET, 1000, 100", "PACKET, 1000, 1"})
+  void keepsACorrectionDuringCongestion(SamplingMode mode, int trueInterval, int statedInterval) {
+    Rack peer = new Rack(mode, trueInterval, trueInterval, FLOW_COUNT / 10, 6_000);
+    computeFactors(1, new Rack(mode, trueInterval, statedInterval, FLOW_COUNT / 10, 6_000), peer);
+    Rack congested = new Rack(mode, trueInterval, statedInterval, FLOW_COUNT / 10, 80_000);
+    for (int window = 0; window < 30; window++) {
+      assertThat(computeFactors(1, congested, peer).getFirst())
+          .isEqualTo((float) trueInterval / statedInterval);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
+  void correctsARackThatIsCongestedFromTheFirstWindow() {
+    Rack congested = new Rack(SamplingMode.FLOW, 16, 1, FLOW_COUNT, FLOW_PACKETS * 13);
+    assertThat(computeFactors(1, congested, new Rack(SamplingMode.FLOW, 16, 16)).getFirst())
+        .as("interval factor")
+        .isEqualTo(16f);
+  }
+
   /**
    * Learns a window of {@code firstCount} racks like {@code first}, and the rest like {@code
    * other}.
