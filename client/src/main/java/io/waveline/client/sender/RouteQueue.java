@@ -30,9 +30,6 @@ final class RouteQueue {
   /** Recorded routes that are further ahead of the clock are sent at once, and so are refused. */
   private static final long MAX_SCHEDULED_LEAD_MS = 900_000;
 
-  /** Exceeds the watermark period of a live feed, whose next batch makes a repeat unnecessary. */
-  private static final int WATERMARK_REPEAT_TICKS = 8;
-
   private static final long SCHEDULE_STEP_MS = 1_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteQueue.class);
 
@@ -54,10 +51,6 @@ final class RouteQueue {
   private @Nullable NodeSession target;
   private int ticksUntilTimeout;
   private long requestStartMs;
-  private long lastWatermarkMs;
-
-  /** Positive while the cluster has reduced {@link #lastWatermarkMs} and no batch has followed. */
-  private int ticksUntilRepeat;
 
   RouteQueue(EventLoop loop, Backlog backlog, SessionPool sessions, Consumer<String> onRefused) {
     this.loop = loop;
@@ -77,7 +70,7 @@ final class RouteQueue {
   }
 
   boolean isIdle() {
-    return !busy && ticksUntilRepeat == 0;
+    return !busy;
   }
 
   long getWaitMs() {
@@ -89,9 +82,6 @@ final class RouteQueue {
   }
 
   void tick() {
-    if (ticksUntilRepeat > 0 && --ticksUntilRepeat == 0) {
-      add(RouteBatch.of(List.of(), lastWatermarkMs));
-    }
     if (target == null) {
       // The nodes that have not refused are unreachable, and the others may accept by now.
       refusingNodes.clear();
@@ -138,8 +128,7 @@ final class RouteQueue {
     return true;
   }
 
-  void recordAcknowledgement(Frame.Acknowledgement answer) {
-    ticksUntilRepeat = answer.getOutcome(0) == Frame.Outcome.RETRY ? WATERMARK_REPEAT_TICKS : 0;
+  void recordAcknowledgement() {
     hasAcknowledgedUpdates = hasSentUpdates;
     refusingNodes.clear();
     request = null;
@@ -177,7 +166,6 @@ final class RouteQueue {
       return;
     }
     busy = true;
-    ticksUntilRepeat = 0;
     if (isScheduled(batches.getFirst())) {
       sendDuePart();
       return;
@@ -192,7 +180,6 @@ final class RouteQueue {
         && updateCount + batches.getFirst().getUpdateCount() <= MAX_JOINED_UPDATE_COUNT);
     hasSentUpdates |= updateCount > 0;
     queuedWeight -= joined.size() + updateCount;
-    lastWatermarkMs = joined.getLast().getWatermarkMs();
     loop.offload(() -> RouteBatch.concatenate(joined).encode(), this::startRequest);
   }
 

@@ -505,7 +505,7 @@ public final class Sender {
         case Frame.UnknownDevices devices -> routes.reportUnknownDevices(devices.names());
         case Frame.Refusal refusal -> dispatcher.recordRefusal(session, refusal);
         case Frame.Acknowledgement answer when routes.isAwaiting(answer.requestId()) ->
-            routes.recordAcknowledgement(answer);
+            routes.recordAcknowledgement();
         case Frame.Acknowledgement answer -> {
           progressTick = tickCount;
           dispatcher.recordAcknowledgement(session, answer);

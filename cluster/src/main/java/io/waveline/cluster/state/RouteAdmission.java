@@ -51,21 +51,8 @@ public final class RouteAdmission {
    *
    * @param refusal why nothing was changed, if that is known
    * @param unknownDevices some devices that are not in the topology; their updates are kept
-   * @param isWatermarkReduced whether the batch was proposed with a lower watermark than it states
    */
-  public record Outcome(
-      CommandResult result,
-      String refusal,
-      List<String> unknownDevices,
-      boolean isWatermarkReduced) {
-    Outcome(CommandResult result, String refusal, List<String> unknownDevices) {
-      this(result, refusal, unknownDevices, /* isWatermarkReduced= */ false);
-    }
-
-    Outcome withReducedWatermark() {
-      return new Outcome(result, refusal, unknownDevices, /* isWatermarkReduced= */ true);
-    }
-
+  public record Outcome(CommandResult result, String refusal, List<String> unknownDevices) {
     static Outcome ofRefusal(String refusal) {
       return new Outcome(CommandResult.REFUSED, refusal, List.of());
     }
@@ -176,7 +163,7 @@ public final class RouteAdmission {
               request.payload(),
               request.regions(),
               request.isFutureDataset(),
-              outcome -> request.callback().accept(outcome.withReducedWatermark())));
+              request.callback()));
     } else {
       repairWatermark(request);
     }

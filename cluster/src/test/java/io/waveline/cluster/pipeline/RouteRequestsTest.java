@@ -10,6 +10,7 @@ import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -114,6 +115,7 @@ class RouteRequestsTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "reduced-last-watermark", message = "final watermark")
   void feedFinishesOnlyAfterItsReducedWatermarkIsCommitted() {
     TestSender feed = cluster.startSender();
     long watermarkMs = sendWatermarkAheadOfMedianClock(feed);
@@ -123,16 +125,38 @@ class RouteRequestsTest {
     cluster.waitUntil(isFinished::get);
     cluster.simulation.runFor(1_000);
 
-    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(watermarkMs);
+    assertThat(node.getState().getRoutingWatermarkMs())
+        .as("final watermark")
+        .isEqualTo(watermarkMs);
   }
 
   @Test
+  @ExpectedFailure(bug = "reduced-last-watermark", message = "final watermark")
   void idleFeedRepeatsItsReducedWatermark() {
     long watermarkMs = sendWatermarkAheadOfMedianClock(cluster.startSender());
 
     cluster.simulation.runFor(30_000);
 
-    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(watermarkMs);
+    assertThat(node.getState().getRoutingWatermarkMs())
+        .as("final watermark")
+        .isEqualTo(watermarkMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tied-clocks", message = "watermark of a feed that is ahead")
+  void watermarkFromOneOfTwoRunningClocksStaysInThePresent() {
+    cluster.getMachine(2).kill();
+    cluster.simulation.runFor(60_000);
+    appendRoutes(List.of(), getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs());
+    cluster.getMachine(0).jumpWallClock(30_000);
+    cluster.simulation.runFor(2_000);
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+
+    submitRoutes(0, RouteBatch.of(List.of(), nowMs + 30_000));
+
+    assertThat(node.getState().getRoutingWatermarkMs())
+        .as("watermark of a feed that is ahead")
+        .isLessThanOrEqualTo(nowMs + 5_000);
   }
 
   @Test

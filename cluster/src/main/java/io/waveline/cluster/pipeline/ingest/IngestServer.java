@@ -295,12 +295,7 @@ public final class IngestServer implements Connection.Handler {
       FrameCodec.send(connection, new Frame.UnknownDevices(outcome.unknownDevices()));
     }
     switch (outcome.result()) {
-      case ACCEPTED ->
-          FrameCodec.send(
-              connection,
-              outcome.isWatermarkReduced()
-                  ? Frame.Acknowledgement.of(routes.requestId(), Frame.Outcome.RETRY, 1)
-                  : Frame.Acknowledgement.ofAll(routes.requestId()));
+      case ACCEPTED -> FrameCodec.send(connection, Frame.Acknowledgement.ofAll(routes.requestId()));
       case UNKNOWN -> FrameCodec.send(connection, new Frame.Retry(routes.requestId()));
       case REFUSED -> refuseRequest(connection, routes.requestId(), outcome.refusal());
     }
