@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.Test;
 final class DerivedFeedResumeTest {
   private static final int EVENT_COUNT = 301;
   private static final long END_MS = EVENT_COUNT * 10_000L;
+  private static final String LATE_EVENT =
+      "{\"time_ms\":5000,\"link\":\"1-0\",\"state\":\"down\"}\n";
   private static final Topology TOPOLOGY = LinkEventBurstTest.createTopology(2_000);
 
   @Test
@@ -95,6 +99,53 @@ final class DerivedFeedResumeTest {
             null);
 
     assertThat(batch.getUpdates()).extracting(RouteUpdate::timeMs).endsWith(20_000L);
+  }
+
+  @Test
+  void streamOfLateEventsDoesNotStopTheWatermark() throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    String watermark = "{\"time_ms\":19000,\"watermark\":true}";
+    InputStream lateEvents =
+        new FilterInputStream(InputStream.nullInputStream()) {
+          private int eventCount;
+
+          @Override
+          public int read(byte[] buffer, int offset, int length) {
+            if (eventCount++ == 50 || output.toString(UTF_8).contains(watermark)) {
+              return -1;
+            }
+            new CompletableFuture<>().completeOnTimeout(null, 200, TimeUnit.MILLISECONDS).join();
+            return new ByteArrayInputStream(LATE_EVENT.getBytes(UTF_8))
+                .read(buffer, offset, length);
+          }
+        };
+
+    new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {})
+        .followEvents(
+            new LinkEventReader(
+                "events", new SequenceInputStream(openEvents(1), lateEvents), TOPOLOGY),
+            InstantSource.fixed(Instant.ofEpochMilli(20_000)),
+            1_000);
+
+    assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("watermark")))
+        .contains(watermark);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "late-event-stream", message = "watermark after 10 s of late events")
+  void lateEventsWithoutGapsDoNotStopTheWatermark() throws Exception {
+    AtomicLong nowMs = new AtomicLong(10_000);
+    InputStream lateEvents = new ByteArrayInputStream(LATE_EVENT.repeat(2_000).getBytes(UTF_8));
+
+    RouteBatch batch =
+        followEvents(
+            new SequenceInputStream(openEvents(1), lateEvents),
+            () -> Instant.ofEpochMilli(nowMs.addAndGet(5)),
+            null);
+
+    assertThat(batch.getWatermarkMs())
+        .as("watermark after 10 s of late events")
+        .isGreaterThan(15_000);
   }
 
   private static void assertEqualsOneRun(

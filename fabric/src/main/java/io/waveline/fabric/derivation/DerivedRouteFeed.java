@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DerivedRouteFeed {
   private static final long WATERMARK_INTERVAL_MS = 1000;
-  private static final long POLL_INTERVAL_MS = 50;
+  private static final long POLL_INTERVAL_MS = 10;
   private static final long MAX_CLOCK_STEP_MS = 10_000;
 
   private final Topology topology;
@@ -46,6 +46,7 @@ public final class DerivedRouteFeed {
   private long startMs;
   private long previousRunEndMs = -1;
   private long latestClockMs;
+  private final IdleTimer idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS, System.nanoTime());
 
   private long watermarkMs = -1;
   private boolean hasLinesAfterWatermark;
@@ -107,14 +108,26 @@ public final class DerivedRouteFeed {
 
   /**
    * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock every second.
-   * While events arrive, it stays before the latest, so it does not overtake a backlog.
+   * While events with increasing times arrive, it stays before the latest, so it does not overtake a backlog.
    */
   public void followEvents(LinkEventReader events, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
+    long newestEventMs = -1;
+    boolean hasTimeAdvanced = true;
     while (true) {
+      if (hasTimeAdvanced) {
+        idleTimer.restartInterval(System.nanoTime());
+      } else {
+        // Events that are out of order share one time, so they cause no watermark themselves.
+        idleTimer.resumeInterval(System.nanoTime());
+      }
       FutureTask<@Nullable LinkEvent> nextEvent = new FutureTask<>(events::readEvent);
       Thread.ofVirtual().start(nextEvent);
       LinkEvent event = waitForEvent(nextEvent, clock, maxDelayMs);
+      hasTimeAdvanced = event != null && event.timeMs() > newestEventMs;
+      if (event != null) {
+        newestEventMs = Math.max(newestEventMs, event.timeMs());
+      }
       if (backlog != null && event != null && event.timeMs() <= previousRunEndMs) {
         backlog.addEvent(event);
         continue;
@@ -164,7 +177,6 @@ public final class DerivedRouteFeed {
   private @Nullable LinkEvent waitForEvent(
       FutureTask<@Nullable LinkEvent> nextEvent, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
-    IdleTimer idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS, System.nanoTime());
     while (true) {
       try {
         return nextEvent.get(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
@@ -176,7 +188,7 @@ public final class DerivedRouteFeed {
             writeWatermark(nowMs - maxDelayMs);
           }
           followBacklog(clock, maxDelayMs);
-          idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS, System.nanoTime());
+          idleTimer.restartInterval(System.nanoTime());
         } else if (intermediateRoutes.hasNextStep() && !idleTimer.wasInterrupted()) {
           writeUpdates(intermediateRoutes.runNextStep());
         }

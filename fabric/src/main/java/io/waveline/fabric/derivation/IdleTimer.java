@@ -18,6 +18,19 @@ final class IdleTimer {
     remainingNanos = intervalNanos;
   }
 
+  void restartInterval(long nowNanos) {
+    previousPollNanos = nowNanos;
+    remainingNanos = intervalNanos;
+    wasInterrupted = false;
+  }
+
+  /** Continues the interval without counting the time since the previous call. */
+  void resumeInterval(long nowNanos) {
+    long previousRemainingNanos = remainingNanos;
+    pollInterval(nowNanos);
+    remainingNanos = Math.max(remainingNanos, previousRemainingNanos);
+  }
+
   /**
    * Returns whether the interval has ended. Half of it between two calls is a pause, after which at
    * least a quarter remains.
