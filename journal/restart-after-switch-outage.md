@@ -15,7 +15,7 @@ Above the limit, the feed now loads the cluster's routes, goes on through the gr
 and touches no prefix that the derivation never produces. The same case now has no wrong route, with a heap of 512 MiB.
 
 **Cost.** One download of the cluster's routes, and a derivation for each event of the group while the feed is idle. In that case the withdrawals came 45 s after the restart,
-with watermarks at most 2.5 s apart.
+with watermarks at most 2.5 s apart. Since split-burst-confirms-stale-routes.md, watermarks wait for them.
 
 **Still open.** Without `--cluster` or `WAVELINE_CLUSTER`, or if the cluster does not answer then, the group is abandoned with a warning. The events are the same
 wherever the earlier run ended, so only withdrawing every prefix of every intermediate state would do, which is the first bug.

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ports of a spine go down 1 ms apart. */
@@ -77,6 +78,51 @@ final class LinkEventBurstTest {
     assertDerivedTables(history, topology, LARGE_EVENT_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"16, 6000", "32, 6000", "32, 5006"})
+  void restartWithdrawsStalePrefixesBeforeItsWatermark(int eventCount, long committedWatermarkMs)
+      throws Exception {
+    Topology topology = createTopology(25_000);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(deriveFeed(topology, 7, 0));
+    history.advanceWatermark(committedWatermarkMs);
+
+    history.apply(deriveThroughWatermark(topology, eventCount, history));
+
+    assertDerivedTables(history, topology, eventCount);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "split-large-burst", message = "tables after the restart")
+  void restartWithoutAClusterWithdrawsStalePrefixesBeforeItsWatermark() throws Exception {
+    Topology topology = createTopology(25_000);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(deriveFeed(topology, 7, 0));
+
+    history.apply(deriveThroughWatermark(topology, EVENT_COUNT, null));
+
+    assertDerivedTables(history, topology, EVENT_COUNT);
+  }
+
+  @Test
+  void completelyCommittedBurstDoesNotDelayTheWatermark() throws Exception {
+    Topology topology = createTopology(25_000);
+    RoutingHistory history = new RoutingHistory();
+    RouteBatch previousRun = deriveFeed(topology, 32, 0);
+    history.apply(previousRun);
+
+    assertThat(deriveThroughWatermark(topology, 32, history).getUpdateCount())
+        .isEqualTo(previousRun.getUpdateCount());
+  }
+
+  /** Returns the lines of a restarted feed up to its first watermark after the burst. */
+  private static RouteBatch deriveThroughWatermark(
+      Topology topology, int eventCount, RoutingHistory committed) throws Exception {
+    String watermark = "{\"time_ms\":7000,\"watermark\":true}";
+    String lines = deriveLines(topology, formatEvents(eventCount) + watermark, 8_000, committed);
+    return parseLines(lines.substring(0, lines.indexOf(watermark)) + watermark);
+  }
+
   private static void assertRestartRestoresTables(Topology topology, int eventCount)
       throws Exception {
     RoutingHistory history = new RoutingHistory();
@@ -117,13 +163,21 @@ final class LinkEventBurstTest {
   private static RouteBatch deriveFeed(
       Topology topology, int eventCount, long previousRunEndMs, RoutingHistory committed)
       throws Exception {
-    String events =
-        IntStream.range(0, eventCount)
-            .mapToObj(
-                rack ->
-                    "{\"time_ms\":%d,\"link\":\"%d-0\",\"state\":\"down\"}"
-                        .formatted(START_MS + rack, rack))
-            .collect(joining());
+    return parseLines(deriveLines(topology, formatEvents(eventCount), previousRunEndMs, committed));
+  }
+
+  private static String formatEvents(int eventCount) {
+    return IntStream.range(0, eventCount)
+        .mapToObj(
+            rack ->
+                "{\"time_ms\":%d,\"link\":\"%d-0\",\"state\":\"down\"}"
+                    .formatted(START_MS + rack, rack))
+        .collect(joining());
+  }
+
+  private static String deriveLines(
+      Topology topology, String events, long previousRunEndMs, RoutingHistory committed)
+      throws Exception {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     DerivedRouteFeed feed = new DerivedRouteFeed(topology, new RouteFeedWriter(output), _ -> {});
     feed.setPreviousRunEndMs(previousRunEndMs);
@@ -134,7 +188,11 @@ final class LinkEventBurstTest {
         new LinkEventReader("events", new ByteArrayInputStream(events.getBytes(UTF_8)), topology),
         InstantSource.fixed(Instant.ofEpochMilli(9_000)),
         1_000);
-    return new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), null)
+    return output.toString(UTF_8);
+  }
+
+  private static RouteBatch parseLines(String lines) throws Exception {
+    return new RouteFeedReader("routes", new ByteArrayInputStream(lines.getBytes(UTF_8)), null)
         .readRequest(_ -> {});
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class DerivedRouteFeed {
   private final Map<String, Set<Prefix>> replacedPrefixes = new LinkedHashMap<>();
 
   private @Nullable EventBacklog backlog;
+  private Predicate<List<LinkEvent>> splitGroupPredicate = _ -> false;
   private long startMs;
   private long previousRunEndMs = -1;
   private long latestClockMs;
@@ -108,7 +110,8 @@ public final class DerivedRouteFeed {
 
   /**
    * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock every second.
-   * While events with increasing times arrive, it stays before the latest, so it does not overtake a backlog.
+   * While events with increasing times arrive, it stays before the latest, so it does not overtake
+   * a backlog.
    */
   public void followEvents(LinkEventReader events, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
@@ -144,6 +147,7 @@ public final class DerivedRouteFeed {
   private void followBacklog(InstantSource clock, long maxDelayMs) throws IOException {
     if (backlog != null) {
       startMs = backlog.findStartMs(startMs);
+      splitGroupPredicate = backlog.createSplitGroupPredicate();
       for (LinkEvent event : backlog.getEvents()) {
         followEvent(event, clock, maxDelayMs);
       }
@@ -238,9 +242,7 @@ public final class DerivedRouteFeed {
         pendingEvents.isEmpty()
             ? startMs
             : Math.max(Math.max(startMs, watermarkMs + 1), pendingEvents.getLatestTimeMs()));
-    while (intermediateRoutes.hasNextStep()) {
-      writeUpdates(intermediateRoutes.runNextStep());
-    }
+    writeIntermediateRoutes();
     if (hasLinesAfterWatermark) {
       writer.writeWatermark(watermarkMs);
       writer.flush();
@@ -264,12 +266,22 @@ public final class DerivedRouteFeed {
       writeUpdates(routes.deriveUpdates(group.getLast().timeMs()));
       if (group.getFirst().timeMs() <= previousRunEndMs) {
         intermediateRoutes.addGroup(group);
+        if (splitGroupPredicate.test(group)) {
+          // Otherwise the watermark would confirm the prefixes that the previous run left.
+          writeIntermediateRoutes();
+        }
       }
     }
     watermarkMs = timeMs;
     hasLinesAfterWatermark = false;
     writer.writeWatermark(timeMs);
     writer.flush();
+  }
+
+  private void writeIntermediateRoutes() throws IOException {
+    while (intermediateRoutes.hasNextStep()) {
+      writeUpdates(intermediateRoutes.runNextStep());
+    }
   }
 
   private void writeFullTables() throws IOException {

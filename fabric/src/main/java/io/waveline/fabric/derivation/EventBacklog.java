@@ -4,8 +4,11 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +25,11 @@ final class EventBacklog {
   private final Topology topology;
   private final Supplier<RoutingHistory> committedRoutes;
   private final List<LinkEvent> events = new ArrayList<>();
+
+  /** The cluster's watermark. A short backlog is not compared, so any group may be incomplete. */
+  private long committedWatermarkMs = Long.MAX_VALUE;
+
+  private boolean hasMissedEvents = true;
 
   EventBacklog(Topology topology, Supplier<RoutingHistory> committedRoutes) {
     this.topology = topology;
@@ -51,6 +59,8 @@ final class EventBacklog {
       return startMs;
     }
     RoutingHistory committed = committedRoutes.get();
+    committedWatermarkMs = committed.getWatermarkMs();
+    hasMissedEvents = committedWatermarkMs != Long.MIN_VALUE && !containsDerivedRoutes(committed);
     long earliestMs =
         Math.max(Math.max(startMs, events.getFirst().timeMs()), committed.getRetainedFromMs());
     for (long distanceMs = MIN_DISTANCE_MS;
@@ -64,13 +74,38 @@ final class EventBacklog {
     return startMs;
   }
 
-  private boolean hasEqualRoutes(RoutingHistory committed, long timeMs) {
+  /**
+   * Returns a test of whether the cluster may have the routes of only a part of a group of events.
+   * Call it after {@link #findStartMs}.
+   */
+  Predicate<List<LinkEvent>> createSplitGroupPredicate() {
+    long watermarkMs = committedWatermarkMs;
+    long completeThroughMs = hasMissedEvents ? Long.MIN_VALUE : watermarkMs;
+    return group ->
+        group.getFirst().timeMs() <= watermarkMs && group.getLast().timeMs() > completeThroughMs;
+  }
+
+  /** Ignores additional prefixes in {@code committed}, which another feed may have sent. */
+  private boolean containsDerivedRoutes(RoutingHistory committed) {
+    return deriveTables(committed.getWatermarkMs()).stream()
+        .allMatch(
+            route ->
+                Arrays.equals(
+                    route.nextHops(),
+                    committed.findLatestNextHops(route.deviceName(), route.prefix()).ifindexes));
+  }
+
+  private List<RouteUpdate> deriveTables(long timeMs) {
     ShortestPathRoutes routes = new ShortestPathRoutes(topology);
     events.stream()
         .filter(event -> event.timeMs() <= timeMs && event.link() != Topology.NONE)
         .forEach(event -> routes.setLinkState(event.link(), event.isUp()));
+    return routes.deriveUpdates(timeMs);
+  }
+
+  private boolean hasEqualRoutes(RoutingHistory committed, long timeMs) {
     RoutingHistory derived = new RoutingHistory();
-    derived.apply(RouteBatch.of(routes.deriveUpdates(timeMs), timeMs));
+    derived.apply(RouteBatch.of(deriveTables(timeMs), timeMs));
     return derived
         .getView(topology, timeMs, timeMs)
         .getDigest()
