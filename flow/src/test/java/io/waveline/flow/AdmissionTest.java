@@ -286,6 +286,37 @@ class AdmissionTest {
     assertThat(sink.records).as("records with exchanged addresses").isEmpty();
   }
 
+  @Test
+  void restoredTemplateDecodesNoDefectThatNoSwitchHasHad() {
+    restartAndExchangeCountersAfterAnotherSwitchSent(encode(4, 1000, 7));
+    assertThat(sink.records).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W6", message = "records with exchanged counters")
+  void restoredTemplateDecodesNoDefectThatIsUsualOnlyAtAnotherSwitch() {
+    restartAndExchangeCountersAfterAnotherSwitchSent(encode(4, 7, 1000));
+    assertThat(sink.records).as("records with exchanged counters").isEmpty();
+  }
+
+  /** Both switches have one template. The second sends {@code otherRecord} 40 times. */
+  private void restartAndExchangeCountersAfterAnotherSwitchSent(byte[] otherRecord) {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    byte[] template = buildIpfixTemplate(256, 1, 4, 2, 4);
+    previous.accept(createMessage(0, 0, template, buildSet(256, encode(4, 1000, 7))));
+    for (int index = 0; index < 40; index++) {
+      previous.accept(
+          createMessage(0, 0, template, buildSet(256, otherRecord))
+              .setSource(IpAddress.ofIpv4(1), PORT));
+    }
+    admission.restoreTemplates(previous.saveTemplates());
+
+    byte[] exchanged = encode(4, 7, 1000);
+    admission.accept(
+        createMessage(0, 0, buildSet(256, exchanged, exchanged, exchanged, exchanged)));
+    admission.finish();
+  }
+
   private void restartAndExchangeElements(long first, long second) {
     long[][] elementsWidthsAndValues = {
       {8, 4, 0x0a000001},
