@@ -19,6 +19,9 @@ user space leave no trace, so every end counts once a node has had 32 inside the
 
 The counter belongs to the machine, so an OOM kill of another process makes a simultaneous plain kill count as one of the four attempts.
 
+Publication waits for the 32 kills: 89 s with three simulated analyzers that restart in 1 s, while the test of d35e9d7 allowed 60 s. This is open as
+`unexplained-step-kills`. The release's limit of four kills met that test, and [caused W14](w14-kills-during-a-step.md).
+
 ## Test
 
-`StepFailureTest.skipsWindowInWhichEveryProcessIsKilled`, `KernelOomKillsTest`.
+`StepFailureTest.skipsWindowInWhichEveryProcessIsKilled`, `KernelOomKillsTest`, and the expected failure `skipsWithinAMinuteAWindowInWhichEveryProcessIsKilled`.

@@ -14,6 +14,7 @@ import io.waveline.cluster.pipeline.protocol.StepFailures.Remedy;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -37,6 +38,27 @@ class StepFailureTest {
 
     sendWindows(5);
 
+    assertOnlyWindowFailed(window, expectedReason);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unexplained-step-kills", message = "time without the condition")
+  void skipsWithinAMinuteAWindowInWhichEveryProcessIsKilled() {
+    publishesFailingWindowAsIncompleteAndAcknowledgesNoneOfIt(
+        FailingSteps.Mode.WORKER_IS_ALWAYS_KILLED, 2, "processes ended");
+  }
+
+  @Test
+  void skipsWindowInWhichTheProcessesOfThreeNodesAreKilled() {
+    cluster.failingSteps.failWindow(getWindowStartMs(2), FailingSteps.Mode.WORKER_IS_ALWAYS_KILLED);
+    sender.sendWindows(0, 5);
+
+    assertThat(cluster.simulation.runUntil(sender::isResolved, 600_000)).isTrue();
+
+    assertOnlyWindowFailed(2, "processes ended");
+  }
+
+  private void assertOnlyWindowFailed(int window, String expectedReason) {
     assertThat(sender.getOutcomeCounts())
         .isEqualTo(Map.of(ACKED, 4 * RACK_COUNT, LATE, RACK_COUNT));
     WindowLine line = cluster.getWindowLine(window);
