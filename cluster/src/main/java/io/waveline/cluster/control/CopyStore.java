@@ -12,7 +12,7 @@ public interface CopyStore {
 
   /**
    * Returns whether the last complete pass lacked copies that only absent members can supply. A new
-   * disk then stays unready, but those members can be removed.
+   * disk then stays unready, and only silent members can be removed.
    */
   default boolean awaitsAbsentMembers() {
     return false;

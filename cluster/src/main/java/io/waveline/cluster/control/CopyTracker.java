@@ -11,6 +11,9 @@ import java.util.List;
 final class CopyTracker {
   static final long INCOMPLETE = -1;
 
+  /** All stores have ended a pass, but one lacks copies that only absent members can supply. */
+  static final long AWAITING_ABSENT_MEMBERS = -2;
+
   private static final long RETRY_DELAY_MS = 1_000;
 
   private final EventLoop loop;
@@ -30,10 +33,15 @@ final class CopyTracker {
 
   /**
    * Returns the log index of the latest group or requested pass for which all stores were complete,
-   * or {@link #INCOMPLETE}.
+   * {@link #INCOMPLETE} or {@link #AWAITING_ABSENT_MEMBERS}.
    */
   long getCompleteGroupIndex() {
-    return copyStores.stream().mapToLong(progress -> progress.groupIndex).min().orElse(INCOMPLETE);
+    long groupIndex =
+        copyStores.stream().mapToLong(progress -> progress.groupIndex).min().orElse(INCOMPLETE);
+    return groupIndex != INCOMPLETE
+            && copyStores.stream().anyMatch(progress -> progress.copyStore.awaitsAbsentMembers())
+        ? AWAITING_ABSENT_MEMBERS
+        : groupIndex;
   }
 
   /** Requests a pass that starts after the committed entry at {@code index} is applied. */
@@ -90,8 +98,7 @@ final class CopyTracker {
       if (complete) {
         groupIndex = targetGroupIndex;
       }
-      if (getCompleteGroupIndex() != INCOMPLETE
-          && copyStores.stream().noneMatch(progress -> progress.copyStore.awaitsAbsentMembers())) {
+      if (getCompleteGroupIndex() >= 0) {
         store.setCopiesMissing(false);
       }
     }

@@ -14,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * Admits a leader's changes of the directory one at a time, and makes the Raft group follow them.
@@ -37,6 +38,10 @@ final class GroupReconciler {
   private BitSet silentIdsAtPass = new BitSet();
 
   private long silentIdsVersionAtPass;
+  private long passEntryIndex;
+
+  /** Whether {@link #appendPassEntry} has run for the first queued change. */
+  private boolean hasPassEntry;
 
   GroupReconciler(
       EventLoop loop,
@@ -78,6 +83,7 @@ final class GroupReconciler {
             : Optional.of(change.proposal());
     if (proposal.isPresent()) {
       changes.remove();
+      hasPassEntry = false;
       lastChangeIndex = raft.getLastEntry().getIndex() + 1;
     }
     return proposal;
@@ -131,28 +137,34 @@ final class GroupReconciler {
       return Optional.of(
           proposal.toRefusal(
               "without member " + memberId + ", no majority of the voters would be reachable"));
-    } else if (!suppliesCopies(memberId)) {
+    } else if (followers.getSilentIds().get(memberId)) {
       return Optional.of(proposal);
     } else if (countReachableMembers() <= copies.getMinSourceCount()) {
-      obstacle =
-          "erasure-coded records need member %d until the unreachable members %s return or are removed"
-              .formatted(memberId, followers.getSilentIds());
+      obstacle = describeNeedForFragments(memberId);
     } else {
-      requestPassIfMembersFailed();
-      List<Integer> copyingIds = listMembersThatNeedCopiesOf(memberId);
+      List<Integer> awaitingIds = listOtherReachableIds(memberId, this::awaitsAbsentMembers);
+      if (haveMembersFailedSincePass() || (!awaitingIds.isEmpty() && !hasPassEntry)) {
+        appendPassEntry();
+        return Optional.empty();
+      }
+      copies.requestPass(passEntryIndex);
+      List<Integer> copyingIds = listOtherReachableIds(memberId, this::mayLackCopies);
       if (copyingIds.isEmpty()) {
         return Optional.of(proposal);
       }
-      obstacle = "members " + copyingIds + " are still copying the history";
+      obstacle =
+          awaitingIds.isEmpty() || followers.getSilentIds().isEmpty()
+              ? "members " + copyingIds + " are still copying the history"
+              : describeNeedForFragments(memberId);
     }
     return loop.getMonotonicMs() < change.deadlineMs()
         ? Optional.empty()
         : Optional.of(proposal.toRefusal(obstacle + "; repeat the request later"));
   }
 
-  /** An unreachable member can supply no copies, and a learner was never counted as one. */
-  private boolean suppliesCopies(int memberId) {
-    return !followers.getSilentIds().get(memberId) && state.isVotingMember(new NodeId(memberId));
+  private String describeNeedForFragments(int memberId) {
+    return "erasure-coded records need member %d until the unreachable members %s return or are removed"
+        .formatted(memberId, followers.getSilentIds());
   }
 
   private long countReachableMembers() {
@@ -162,25 +174,44 @@ final class GroupReconciler {
   }
 
   /** An earlier pass has counted on the copies of members that are now silent. */
-  private void requestPassIfMembersFailed() {
-    if (followers.getSilentIdsVersion() != silentIdsVersionAtPass
-        && !(followers.getSilentIds().isEmpty() && silentIdsAtPass.isEmpty())) {
-      silentIdsVersionAtPass = followers.getSilentIdsVersion();
-      silentIdsAtPass = followers.getSilentIds();
-      copies.requestPass(state.commitIndex());
-    }
+  private boolean haveMembersFailedSincePass() {
+    return followers.getSilentIdsVersion() != silentIdsVersionAtPass
+        && !(followers.getSilentIds().isEmpty() && silentIdsAtPass.isEmpty());
   }
 
-  private List<Integer> listMembersThatNeedCopiesOf(int memberId) {
-    long groupIndex =
-        Math.max(state.committedGroupMembers().getLogIndex(), copies.getRequestedPassIndex());
+  /**
+   * A pass takes the silent members from the last applied entry, and runs once for each index. It
+   * is requested when this entry has committed.
+   */
+  private void appendPassEntry() {
+    hasPassEntry = true;
+    silentIdsVersionAtPass = followers.getSilentIdsVersion();
+    silentIdsAtPass = followers.getSilentIds();
+    passEntryIndex = raft.getLastEntry().getIndex() + 1;
+    lastChangeIndex = passEntryIndex;
+    raft.replicate(
+        new Batch(0, state.commitIndex(), new BitSet(), silentIdsAtPass, List.of(), List.of()));
+  }
+
+  private long getRequiredPassIndex() {
+    return Math.max(state.committedGroupMembers().getLogIndex(), copies.getRequestedPassIndex());
+  }
+
+  /** The result is that of the last pass: since then, members may have returned. */
+  private boolean awaitsAbsentMembers(int memberId) {
+    return followers.getCompleteGroupIndex(memberId) == CopyTracker.AWAITING_ABSENT_MEMBERS;
+  }
+
+  /** A learner does not report that it awaits absent members until it is promoted. */
+  private boolean mayLackCopies(int memberId) {
+    return !state.isVotingMember(new NodeId(memberId))
+        || followers.getCompleteGroupIndex(memberId) < getRequiredPassIndex();
+  }
+
+  private List<Integer> listOtherReachableIds(int memberId, IntPredicate isSelected) {
     return directory.getMembers().stream()
         .map(Member::id)
-        .filter(
-            id ->
-                id != memberId
-                    && !followers.getSilentIds().get(id)
-                    && followers.getCompleteGroupIndex(id) < groupIndex)
+        .filter(id -> id != memberId && !followers.getSilentIds().get(id) && isSelected.test(id))
         .toList();
   }
 

@@ -116,8 +116,8 @@ final class SegmentCatchUp {
         selector.listFragmentCandidates(id.originId()).stream()
             .filter(absentIds::contains)
             .toList();
-    if (!holderIds.isEmpty()
-        && indexes.cardinality() + holderIds.size() >= SegmentFragment.DATA_COUNT) {
+    int fragmentCount = indexes.cardinality() + (repair.hasFragment(id) ? 1 : 0);
+    if (!holderIds.isEmpty() && fragmentCount + holderIds.size() >= SegmentFragment.DATA_COUNT) {
       absentHolderIds.put(id, holderIds);
     }
   }

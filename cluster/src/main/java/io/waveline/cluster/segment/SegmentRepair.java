@@ -151,6 +151,11 @@ final class SegmentRepair {
     }
   }
 
+  /** Returns whether a segment that {@link #needsCopy} has a fragment here that no peer has. */
+  boolean hasFragment(SegmentId id) {
+    return !logs.apply(id.kind()).needsCopy(id);
+  }
+
   boolean needsCopy(SegmentId id) {
     return logs.apply(id.kind()).needsCopy(selector.selectRepairedId(id));
   }

@@ -147,6 +147,82 @@ class CopyRecoveryTest {
     assertWindowsVerify(cluster, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToRemoveALiveHolderWhileNewDisksAwaitAnAbsentOne(boolean removesAbsentHolder) {
+    PipelineCluster cluster = startClusterWithTwoAwaitingDisks(7);
+
+    assertThat(removeMember(cluster, 0, 3).getFirst()).contains("unreachable members {6}");
+
+    if (removesAbsentHolder) {
+      removeAndStop(cluster, 0, 6);
+      removeAndStop(cluster, 0, 3);
+    } else {
+      cluster.startNode(6);
+      List.of(4, 5).forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+      removeAndStop(cluster, 0, 3);
+      assertWindowsVerify(cluster, 0);
+    }
+  }
+
+  /** No disk is new, so no node repeats its pass unless the leader requests it. */
+  @Test
+  void refusesToRemoveALiveHolderUntilOneOfThreeAbsentHoldersReturns() {
+    PipelineCluster cluster = new PipelineCluster(8);
+    publishErasureCodedWindows(cluster);
+    List.of(5, 6, 7).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(10_000);
+
+    assertThat(removeMember(cluster, 0, 4).getFirst()).contains("unreachable members {5, 6, 7}");
+
+    cluster.startNode(5);
+    cluster.waitUntil(cluster.getAnalyzer(5)::isReady);
+    removeAndStop(cluster, 0, 4);
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void refusesToRemoveALearnerThatIsOneOfTheLastFourFragmentHolders() {
+    PipelineCluster cluster = new PipelineCluster(5);
+    publishErasureCodedWindows(cluster);
+    cluster.addMember();
+    cluster.getAnalyzer(5).getControlLog().addCopyStore(onFinished -> onFinished.accept(false));
+    cluster.simulation.runFor(20_000);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 2);
+    cluster.waitUntil(sender::isResolved);
+    List.of(3, 4).forEach(id -> cluster.getMachine(id).cutPower());
+    cluster.simulation.runFor(10_000);
+    assertThat(cluster.getAnalyzer(0).getControlLog().isVoter(5)).isFalse();
+
+    assertThat(removeMember(cluster, 0, 5).getFirst()).contains("unreachable members {3, 4}");
+
+    List.of(4, 5).forEach(id -> removeAndStop(cluster, 0, id));
+    assertThat(cluster.verifyWindow(0, WINDOW_COUNT + 1).status())
+        .isEqualTo(Verification.Status.MATCH);
+  }
+
+  /** With five members the holders make whole copies, and each has one of the fragments itself. */
+  @Test
+  void refusesToRemoveOneOfThreeReachableFragmentHoldersAmongFiveMembers() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    publishErasureCodedWindows(cluster);
+    List.of(3, 4, 5).forEach(id -> cluster.getMachine(id).kill());
+    corruptSegments(cluster, 4);
+    cluster.startNode(4);
+    cluster.simulation.runFor(10_000);
+    removeAndStop(cluster, 0, 5);
+
+    // Member 4 has no fragment, and its own result does not count for its removal.
+    assertThat(removeMember(cluster, 0, 4).getFirst()).contains("unreachable members {3}");
+    assertThat(removeMember(cluster, 0, 2).getFirst()).contains("unreachable members {3}");
+
+    cluster.startNode(3);
+    cluster.waitUntil(cluster.getAnalyzer(3)::isReady);
+    removeAndStop(cluster, 0, 2);
+    assertWindowsVerify(cluster, 0);
+  }
+
   @Test
   void copiesSegmentsBeforeARemovalWhenTheSameMembersFailAgain() {
     PipelineCluster cluster = new PipelineCluster(7);
@@ -490,6 +566,18 @@ class CopyRecoveryTest {
           }
         });
     cluster.getMachine(id).getDisk().restore(files);
+  }
+
+  /** The last member is down, and the new disks of the two before it need its fragments. */
+  private static PipelineCluster startClusterWithTwoAwaitingDisks(int memberCount) {
+    PipelineCluster cluster = new PipelineCluster(memberCount);
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(memberCount - 1).kill();
+    cluster.simulation.runFor(10_000);
+    List<Integer> replacedIds = List.of(memberCount - 3, memberCount - 2);
+    replacedIds.forEach(id -> replaceDisk(cluster, id));
+    assertNodesStayUnready(cluster, replacedIds);
+    return cluster;
   }
 
   private static void publishErasureCodedWindows(PipelineCluster cluster) {
