@@ -12,6 +12,7 @@ import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.LinkEventReader;
+import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
@@ -29,8 +30,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RouteDerivationTest {
   private static final String DOWN_EVENT =
@@ -38,6 +42,9 @@ final class RouteDerivationTest {
   private static final String FUTURE_AND_PRESENT_EVENTS =
       DOWN_EVENT.replace("5000", "3600000")
           + DOWN_EVENT.replace("5000", "25000").replace("t1", "t2");
+  private static final String CONTRADICTED_FUTURE_EVENT =
+      DOWN_EVENT.replace("5000", "3600000")
+          + DOWN_EVENT.replace("5000", "25000").replace("down", "up");
 
   private final Topology leafSpine = new LeafSpine(EcmpHash.OPAQUE).topology;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -216,25 +223,120 @@ final class RouteDerivationTest {
   }
 
   @Test
-  void liveFeedConfirmsNoRoutesPastAnEventThatFollowsAFutureOne() {
-    assertThatThrownBy(() -> followLiveEvents(FUTURE_AND_PRESENT_EVENTS))
-        .hasMessageContaining("before an earlier line's 3600000");
-    assertThat(output.toString(UTF_8)).doesNotContain("watermark");
+  void liveFeedContinuesAfterAFutureEvent() throws Exception {
+    followLiveEvents(FUTURE_AND_PRESENT_EVENTS);
+
+    RoutingHistory history = new RoutingHistory();
+    history.apply(openFeed(output.toString(UTF_8)).readThrough(25_000));
+    assertDownLinks(history, 25_000, "t1-s2", "t2-s2");
+    assertThat(output.toString(UTF_8)).endsWith("{\"time_ms\":25000,\"watermark\":true}\n");
+    assertThat(warnings).singleElement().asString().contains("events:1: time_ms 3600000 is in");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40_000, 3_595_000, 4_000_000})
+  void restartAfterABackdatedEventKeepsTheLinkStates(long restartMs) throws Exception {
+    followLiveEvents(FUTURE_AND_PRESENT_EVENTS);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(openFeed(output.toString(UTF_8)).readThrough(26_000));
+    output.reset();
+
+    DerivedRouteFeed restarted =
+        new DerivedRouteFeed(leafSpine, new RouteFeedWriter(output), warnings::add);
+    restarted.setPreviousRunEndMs(restartMs - 1_000);
+    followLiveEvents(
+        restarted,
+        FUTURE_AND_PRESENT_EVENTS
+            + DOWN_EVENT.replace("5000", "35000").replace("t1", "t2").replace("down", "up"),
+        restartMs);
+
+    history.apply(openFeed(output.toString(UTF_8)).readThrough(4_000_000));
+    assertDownLinks(history, history.getWatermarkMs(), "t1-s2");
   }
 
   @Test
-  @ExpectedFailure(bug = "future-link-event", message = "feed after a future event")
-  void liveFeedContinuesAfterAFutureEvent() {
-    assertThatCode(() -> followLiveEvents(FUTURE_AND_PRESENT_EVENTS))
-        .as("feed after a future event")
+  void liveFeedConfirmsNoRoutesPastAnEventThatContradictsAFutureOne() {
+    assertThatThrownBy(() -> followLiveEvents(CONTRADICTED_FUTURE_EVENT))
+        .hasMessageContaining("events:1: time_ms 3600000 is in the future, and line 2");
+    assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("watermark")))
+        .isSubsetOf("{\"time_ms\":24999,\"watermark\":true}");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "future-link-event", message = "feed after a contradicted future event")
+  void liveFeedContinuesAfterAnEventThatContradictsAFutureOne() {
+    assertThatCode(() -> followLiveEvents(CONTRADICTED_FUTURE_EVENT))
+        .as("feed after a contradicted future event")
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void liveFeedRefusesAnEventAfterAFutureWatermark() {
+    assertThatThrownBy(
+            () -> followLiveEvents("{\"time_ms\":3600000,\"watermark\":true}" + DOWN_EVENT))
+        .hasMessageContaining("before an earlier line's 3600000");
+  }
+
+  @Test
+  void scheduledEventKeepsItsTimeWhileTheInputIsIdle() throws IOException {
+    AtomicLong nowMs = new AtomicLong(30_000);
+    try (PipedOutputStream pipe = new PipedOutputStream()) {
+      LinkEventReader events = openLiveEvents(pipe, nowMs);
+      writeLines(
+          pipe, DOWN_EVENT.replace("5000", "3600000") + "{\"time_ms\":29000,\"watermark\":true}");
+
+      assertThat(events.readEvent().timeMs()).isEqualTo(29_000);
+      nowMs.set(3_595_000);
+      assertThat(events.readEvent().timeMs()).isEqualTo(3_600_000);
+      assertThat(warnings).isEmpty();
+    }
+  }
+
+  @Test
+  void futureEventAfterABackdatedOneDoesNotWaitForAnotherLine() throws IOException {
+    try (PipedOutputStream pipe = new PipedOutputStream()) {
+      LinkEventReader events = openLiveEvents(pipe, new AtomicLong(90_000));
+      writeLines(
+          pipe,
+          FUTURE_AND_PRESENT_EVENTS + DOWN_EVENT.replace("5000", "3660000").replace("down", "up"));
+
+      int link = leafSpine.findLink("t1-s2");
+      assertThat(List.of(events.readEvent(), events.readEvent(), events.readEvent()))
+          .containsExactly(
+              new LinkEvent(25_000, link, false),
+              new LinkEvent(25_000, leafSpine.findLink("t2-s2"), false),
+              new LinkEvent(80_000, link, true));
+    }
+  }
+
+  private LinkEventReader openLiveEvents(PipedOutputStream pipe, AtomicLong nowMs)
+      throws IOException {
+    LinkEventReader events = new LinkEventReader("events", new PipedInputStream(pipe), leafSpine);
+    events.acceptLateLines(() -> Instant.ofEpochMilli(nowMs.get()), warnings::add);
+    return events;
+  }
+
+  private static void writeLines(PipedOutputStream pipe, String text) throws IOException {
+    pipe.write(text.getBytes(UTF_8));
+    pipe.flush();
+  }
+
+  private void assertDownLinks(RoutingHistory history, long timeMs, String... linkIds) {
+    BitSet downLinks = new BitSet();
+    Arrays.stream(linkIds).mapToInt(leafSpine::findLink).forEach(downLinks::set);
+    assertSameTablesAsFreshStart(history.getView(leafSpine, timeMs, timeMs), downLinks);
+  }
+
   private void followLiveEvents(String text) throws Exception {
-    InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(30_000));
+    followLiveEvents(feed, text, 30_000);
+  }
+
+  private void followLiveEvents(DerivedRouteFeed liveFeed, String text, long nowMs)
+      throws Exception {
+    InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(nowMs));
     LinkEventReader events = openEvents(text);
     events.acceptLateLines(clock, warnings::add);
-    feed.followEvents(events, clock, 1_000);
+    liveFeed.followEvents(events, clock, 1_000);
   }
 
   private LinkEventReader openEvents(String text) {

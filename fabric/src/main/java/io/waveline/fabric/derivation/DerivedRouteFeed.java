@@ -16,9 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -159,10 +157,6 @@ public final class DerivedRouteFeed {
       throws IOException {
     acceptEvent(event);
     long nowMs = readClockMs(clock);
-    if (LinkEventReader.isInFuture(event.timeMs(), nowMs)) {
-      // The next line may end the feed, and a watermark at each restart would confirm stale routes.
-      return;
-    }
     // An event completes the time before it. A late one delays the watermark by one interval at
     // most, in which the rest of its group can arrive. It also advances it by a bounded time: after
     // a pause, timely events can wait behind it.
@@ -183,7 +177,7 @@ public final class DerivedRouteFeed {
       throws IOException, InterruptedException {
     while (true) {
       try {
-        return nextEvent.get(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        return LinkEventReader.awaitRead(nextEvent, POLL_INTERVAL_MS);
       } catch (TimeoutException _) {
         if (idleTimer.pollInterval(System.nanoTime())) {
           long nowMs = readClockMs(clock);
@@ -196,11 +190,6 @@ public final class DerivedRouteFeed {
         } else if (intermediateRoutes.hasNextStep() && !idleTimer.wasInterrupted()) {
           writeUpdates(intermediateRoutes.runNextStep());
         }
-      } catch (ExecutionException failure) {
-        if (failure.getCause() instanceof RuntimeException invalidInput) {
-          throw invalidInput;
-        }
-        throw new IOException("cannot read link events", failure.getCause());
       }
     }
   }

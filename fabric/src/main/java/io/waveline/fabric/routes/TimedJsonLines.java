@@ -52,11 +52,11 @@ final class TimedJsonLines implements Closeable {
   private long latestTimeMs = Long.MIN_VALUE;
   private long watermarkMs = Long.MIN_VALUE;
   private boolean isWatermark;
-  private DisorderPolicy disorderPolicy = (_, _) -> false;
+  private DisorderPolicy disorderPolicy = _ -> false;
 
   /** Decides on a line that is over {@link #MAX_DISORDER_MS} older than an earlier one. */
   interface DisorderPolicy {
-    boolean acceptLine(long timeMs, long previousTimeMs);
+    boolean acceptLine(long watermarkMs);
   }
 
   TimedJsonLines(String sourceName, InputStream input) {
@@ -126,8 +126,16 @@ final class TimedJsonLines implements Closeable {
     return statedTimeMs;
   }
 
+  int getLineNumber() {
+    return lineNumber;
+  }
+
   InvalidInputException createError(String cause) {
-    return new InvalidInputException(sourceName, lineNumber, cause);
+    return createError(lineNumber, cause);
+  }
+
+  InvalidInputException createError(int errorLineNumber, String cause) {
+    return new InvalidInputException(sourceName, errorLineNumber, cause);
   }
 
   static String readString(String name, JsonParser parser) {
@@ -184,8 +192,7 @@ final class TimedJsonLines implements Closeable {
       throw createError("time_ms " + timeMs + " is in seconds; expected Unix milliseconds");
     }
     long previousTimeMs = isWatermark ? watermarkMs : latestTimeMs;
-    if (timeMs + MAX_DISORDER_MS < previousTimeMs
-        && !disorderPolicy.acceptLine(timeMs, previousTimeMs)) {
+    if (timeMs + MAX_DISORDER_MS < previousTimeMs && !disorderPolicy.acceptLine(watermarkMs)) {
       throw createError(
           "time_ms %d is before an earlier line's %d; lines must be in time order, within %d ms"
               .formatted(timeMs, previousTimeMs, MAX_DISORDER_MS));
