@@ -7,14 +7,10 @@ each restart first wrote a present watermark, so windows were traced on stale ro
 
 **Cause.** The live feed refused disorder like a conversion of a file does, and took any event as proof that the time before it was complete.
 
-**Fix.** The live feed warns, and treats the late event like one within 10 s. An event over 10 s in the future causes no watermark.
+**Fix.** The live feed warns, and treats the late event like one within 10 s.
 
-**Cost.** The late event's routes change late. While events in the future arrive less than a second apart, the watermark waits.
+**Cost.** The late event's routes change late.
 
-**Still open (future-link-event).** A present event after a future one still ends the feed, and windows now wait. Accepting it would postpone it to the future time.
-Dating the future event at the present would break files of scheduled events, and not survive a restart: once its time has passed, the file equals one with late events,
-and a `down` with the wrong time outranks the link's later `up`. For the same reason, a feed that is left until then resumes with all later events dated at that time.
-Skipping the future event has the same restart problem, and would confirm routes without a change that may have happened. The file does not say which time is wrong, so none of these was built.
+A present event after a future one still ended the feed; see future-link-event.md.
 
-**Tests.** `RouteDerivationTest.liveFeedCountsAnEventThatIsOverTenSecondsOutOfOrder` and `liveFeedConfirmsNoRoutesPastAnEventThatFollowsAFutureOne`;
-`liveFeedContinuesAfterAFutureEvent` is expected to fail.
+**Test.** `RouteDerivationTest.liveFeedCountsAnEventThatIsOverTenSecondsOutOfOrder`.

@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A live derived feed after a restart or a pause. One link changes its state every 10 s. */
 final class DerivedFeedResumeTest {
@@ -101,6 +103,54 @@ final class DerivedFeedResumeTest {
     assertThat(batch.getUpdates()).extracting(RouteUpdate::timeMs).endsWith(20_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"link\":\"2-0\",\"state\":\"down\"", "\"watermark\":true"})
+  void lateLineDoesNotPostponeADenseBacklog(String lateFields) throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    DerivedRouteFeed feed = new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {});
+    feed.convertEvents(openLines("{\"time_ms\":13000,\"watermark\":true}"));
+    StringBuilder lines = new StringBuilder("{\"time_ms\":12500,%s}".formatted(lateFields));
+    for (int index = 1; index <= 20; index++) {
+      lines.append(formatEvent(13_000 + 500 * index, "1-0", index % 2 == 0 ? "up" : "down"));
+    }
+
+    feed.followEvents(
+        openLines(lines.toString()), InstantSource.fixed(Instant.ofEpochMilli(60_000)), 1_000);
+
+    assertThat(parseFeed(output).readRequest(_ -> {}).getUpdates())
+        .filteredOn(update -> update.statedTimeMs() > 13_000)
+        .isNotEmpty()
+        .allMatch(update -> update.timeMs() == update.statedTimeMs());
+  }
+
+  /** The last event of link 1-0 shares its time with two that the previous run has written. */
+  @ParameterizedTest
+  @ValueSource(longs = {16_000, 30_000})
+  void restartAppliesAnEventThatReturnsToARouteOfTheSameTime(long timeMs) throws Exception {
+    String committedLines = formatEvent(10_000, "2-0", "down") + formatEvent(4_000, "1-0", "down");
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    DerivedRouteFeed feed = new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {});
+    feed.convertEvents(openLines(committedLines + "{\"time_ms\":13000,\"watermark\":true}"));
+    feed.convertEvents(openLines(formatEvent(10_001, "1-0", "up")));
+    RoutingHistory history = new RoutingHistory();
+    applyBatches(history, parseFeed(output));
+    String allLines =
+        committedLines
+            + formatEvent(6_000, "1-0", "up")
+            + formatEvent(9_000, "1-0", "down")
+            + formatEvent(11_500, "edge3", "down")
+            + formatEvent(20_000, "edge3", "up")
+            + formatEvent(40_000, "edge3", "down");
+    RoutingHistory committed = RoutingHistory.decode(history.encode());
+
+    applyBatches(history, followLines(allLines, committed));
+
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(followLines(allLines, null).readRequest(_ -> {}));
+    assertThat(history.getView(TOPOLOGY, timeMs, timeMs).getDigest())
+        .isEqualTo(expected.getView(TOPOLOGY, timeMs, timeMs).getDigest());
+  }
+
   @Test
   void streamOfLateEventsDoesNotStopTheWatermark() throws Exception {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -164,6 +214,17 @@ final class DerivedFeedResumeTest {
 
   private static RouteBatch followEvents(
       InputStream input, InstantSource clock, RoutingHistory committed) throws Exception {
+    return parseFeed(writeFeed(input, clock, committed)).readRequest(_ -> {});
+  }
+
+  private static RouteFeedReader followLines(String lines, RoutingHistory committed)
+      throws Exception {
+    InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(2 * END_MS));
+    return parseFeed(writeFeed(new ByteArrayInputStream(lines.getBytes(UTF_8)), clock, committed));
+  }
+
+  private static ByteArrayOutputStream writeFeed(
+      InputStream input, InstantSource clock, RoutingHistory committed) throws Exception {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     DerivedRouteFeed feed = new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {});
     if (committed != null) {
@@ -171,8 +232,26 @@ final class DerivedFeedResumeTest {
       feed.setCommittedRoutes(() -> committed);
     }
     feed.followEvents(new LinkEventReader("events", input, TOPOLOGY), clock, 1_000);
-    return new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), null)
-        .readRequest(_ -> {});
+    return output;
+  }
+
+  private static void applyBatches(RoutingHistory history, RouteFeedReader feed)
+      throws IOException {
+    for (RouteBatch batch; (batch = feed.readBatch()) != null; ) {
+      history.apply(batch);
+    }
+  }
+
+  private static RouteFeedReader parseFeed(ByteArrayOutputStream output) {
+    return new RouteFeedReader("routes", new ByteArrayInputStream(output.toByteArray()), null);
+  }
+
+  private static LinkEventReader openLines(String lines) {
+    return new LinkEventReader("events", new ByteArrayInputStream(lines.getBytes(UTF_8)), TOPOLOGY);
+  }
+
+  private static String formatEvent(long timeMs, String link, String state) {
+    return "{\"time_ms\":%d,\"link\":\"%s\",\"state\":\"%s\"}".formatted(timeMs, link, state);
   }
 
   private static InputStream openEvents(int eventCount) {

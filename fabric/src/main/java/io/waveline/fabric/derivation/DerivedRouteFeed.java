@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +40,12 @@ public final class DerivedRouteFeed {
 
   private final LinkEventQueue pendingEvents;
   private final IntermediateRoutes intermediateRoutes;
+  private final TiedUpdates tiedUpdates = new TiedUpdates();
   private final Map<String, Set<Prefix>> replacedPrefixes = new LinkedHashMap<>();
 
   private @Nullable EventBacklog backlog;
   private Predicate<List<LinkEvent>> splitGroupPredicate = _ -> false;
+  private LongSupplier committedWatermarkMs = () -> Long.MIN_VALUE;
   private long startMs;
   private long previousRunEndMs = -1;
   private long latestClockMs;
@@ -80,6 +83,7 @@ public final class DerivedRouteFeed {
    */
   public void setCommittedRoutes(Supplier<RoutingHistory> committedRoutes) {
     backlog = new EventBacklog(topology, committedRoutes);
+    committedWatermarkMs = backlog::loadCommittedWatermarkMs;
     intermediateRoutes.setCommittedRoutes(committedRoutes);
   }
 
@@ -108,8 +112,8 @@ public final class DerivedRouteFeed {
 
   /**
    * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock every second.
-   * While events with increasing times arrive, it stays before the latest, so it does not overtake
-   * a backlog.
+   * While events with increasing times after it arrive, it stays before the latest, so it does not
+   * overtake a backlog.
    */
   public void followEvents(LinkEventReader events, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
@@ -119,13 +123,13 @@ public final class DerivedRouteFeed {
       if (hasTimeAdvanced) {
         idleTimer.restartInterval(System.nanoTime());
       } else {
-        // Events that are out of order share one time, so they cause no watermark themselves.
+        // Events that are late or out of order cause no watermark themselves.
         idleTimer.resumeInterval(System.nanoTime());
       }
       FutureTask<@Nullable LinkEvent> nextEvent = new FutureTask<>(events::readEvent);
       Thread.ofVirtual().start(nextEvent);
       LinkEvent event = waitForEvent(nextEvent, clock, maxDelayMs);
-      hasTimeAdvanced = event != null && event.timeMs() > newestEventMs;
+      hasTimeAdvanced = event != null && event.timeMs() > Math.max(newestEventMs, watermarkMs);
       if (event != null) {
         newestEventMs = Math.max(newestEventMs, event.timeMs());
       }
@@ -146,7 +150,7 @@ public final class DerivedRouteFeed {
     if (backlog != null) {
       startMs = backlog.findStartMs(startMs);
       splitGroupPredicate = backlog.createSplitGroupPredicate();
-      for (LinkEvent event : backlog.getEvents()) {
+      for (LinkEvent event : backlog.removeEvents()) {
         followEvent(event, clock, maxDelayMs);
       }
       backlog = null;
@@ -156,18 +160,9 @@ public final class DerivedRouteFeed {
   private void followEvent(LinkEvent event, InstantSource clock, long maxDelayMs)
       throws IOException {
     acceptEvent(event);
-    long nowMs = readClockMs(clock);
-    // An event completes the time before it. A late one delays the watermark by one interval at
-    // most, in which the rest of its group can arrive. It also advances it by a bounded time: after
-    // a pause, timely events can wait behind it.
-    boolean isLate = event.timeMs() < watermarkMs;
-    long completeTimeMs =
-        Math.min(
-            isLate ? watermarkMs + 3 * WATERMARK_INTERVAL_MS : event.timeMs() - 1,
-            nowMs - maxDelayMs);
-    if (isLate
-        ? completeTimeMs > watermarkMs + 2 * WATERMARK_INTERVAL_MS
-        : completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
+    // An event completes only the time before it: after a pause, timely events can wait behind it.
+    long completeTimeMs = Math.min(event.timeMs() - 1, readClockMs(clock) - maxDelayMs);
+    if (completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
       writeWatermark(completeTimeMs, /* keepsLastGroup= */ true);
     }
   }
@@ -255,11 +250,16 @@ public final class DerivedRouteFeed {
       writeUpdates(routes.deriveUpdates(group.getLast().timeMs()));
       if (group.getFirst().timeMs() <= previousRunEndMs) {
         intermediateRoutes.addGroup(group);
+        tiedUpdates.addGroup(group);
         if (splitGroupPredicate.test(group)) {
           // Otherwise the watermark would confirm the prefixes that the previous run left.
           writeIntermediateRoutes();
         }
       }
+    }
+    for (RouteUpdate update :
+        tiedUpdates.takeDueUpdates(watermarkMs, timeMs, committedWatermarkMs, previousRunEndMs)) {
+      writeUpdate(update);
     }
     watermarkMs = timeMs;
     hasLinesAfterWatermark = false;
@@ -269,7 +269,9 @@ public final class DerivedRouteFeed {
 
   private void writeIntermediateRoutes() throws IOException {
     while (intermediateRoutes.hasNextStep()) {
-      writeUpdates(intermediateRoutes.runNextStep());
+      List<RouteUpdate> updates = intermediateRoutes.runNextStep();
+      writeUpdates(updates);
+      updates.forEach(tiedUpdates::addUpdate);
     }
   }
 
@@ -285,8 +287,13 @@ public final class DerivedRouteFeed {
 
   private void writeUpdates(List<RouteUpdate> updates) throws IOException {
     for (RouteUpdate update : updates) {
-      writer.writeUpdate(update.withTimeMs(Math.max(update.timeMs(), watermarkMs + 1)));
-      hasLinesAfterWatermark = true;
+      tiedUpdates.removeReplacedUpdate(update);
+      writeUpdate(update);
     }
+  }
+
+  private void writeUpdate(RouteUpdate update) throws IOException {
+    writer.writeUpdate(update.withTimeMs(Math.max(update.timeMs(), watermarkMs + 1)));
+    hasLinesAfterWatermark = true;
   }
 }

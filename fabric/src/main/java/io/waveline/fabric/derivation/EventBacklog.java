@@ -24,7 +24,7 @@ final class EventBacklog {
 
   private final Topology topology;
   private final Supplier<RoutingHistory> committedRoutes;
-  private final List<LinkEvent> events = new ArrayList<>();
+  private List<LinkEvent> events = new ArrayList<>();
 
   /** The cluster's watermark. A short backlog is not compared, so any group may be incomplete. */
   private long committedWatermarkMs = Long.MAX_VALUE;
@@ -46,8 +46,10 @@ final class EventBacklog {
     events.add(event);
   }
 
-  List<LinkEvent> getEvents() {
-    return events;
+  List<LinkEvent> removeEvents() {
+    List<LinkEvent> removed = events;
+    events = new ArrayList<>();
+    return removed;
   }
 
   /**
@@ -83,6 +85,14 @@ final class EventBacklog {
     long completeThroughMs = hasMissedEvents ? Long.MIN_VALUE : watermarkMs;
     return group ->
         group.getFirst().timeMs() <= watermarkMs && group.getLast().timeMs() > completeThroughMs;
+  }
+
+  /** Returns the cluster's watermark, which is read at the first call unless it is known. */
+  long loadCommittedWatermarkMs() {
+    if (committedWatermarkMs == Long.MAX_VALUE) {
+      committedWatermarkMs = committedRoutes.get().getWatermarkMs();
+    }
+    return committedWatermarkMs;
   }
 
   /** Ignores additional prefixes in {@code committed}, which another feed may have sent. */
