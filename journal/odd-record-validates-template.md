@@ -13,7 +13,6 @@ The second rule alone failed two tests in which a relay restarts after an export
 **Cost.** Up to four map operations for each inspected set, and one lookup for each other set; the speed was not measured. If under half of a switch's records are
 impossible, a run of more than three just after a relay's restart waits for possible ones or the refresh.
 
-**Limit.** A defect that one switch has had in most of its records still cannot show a stale template at any switch. That is part of W6,
-with the expected failure `AdmissionTest.restoredTemplateDecodesNoDefectThatIsUsualOnlyAtAnotherSwitch`.
+Since defects-of-one-switch.md, the second rule applies only to that exporter.
 
 **Test.** `AdmissionTest.occasionalImpossibleRecordsMakeNoDefectUsual`.

@@ -144,8 +144,8 @@ class AdmissionTest {
     assertThat(sink.records)
         .extracting("octets", "samplingInterval")
         .containsExactly(tuple(1000L, 64));
-    saved[0] = 4;
-    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 4");
+    saved[0] = 5;
+    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 5");
   }
 
   @Test
@@ -263,6 +263,48 @@ class AdmissionTest {
     assertThat(sink.records).hasSize(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"25, 0, 25, 29", "25, 0, 40, 0", "17, 15, 25, 0"})
+  void restoredTemplateOutlastsOnlyARunOfImpossibleRecordsThatTheExporterHasHad(
+      int earlierImpossibleCount,
+      int earlierPossibleCount,
+      int impossibleCount,
+      int expectedCount) {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    previous.accept(createMessage(0, 0, buildCounterSet(0, 4)));
+    previous.accept(
+        createMessage(0, 0, buildCounterSet(earlierImpossibleCount, earlierPossibleCount)));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, buildCounterSet(impossibleCount, 0)));
+    admission.accept(createMessage(0, 0, buildCounterSet(0, 4)));
+    admission.finish();
+
+    assertThat(sink.records).hasSize(expectedCount);
+  }
+
+  @Test
+  void restoresTheUsualDefectsOfVersion3() {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
+    previous.accept(createMessage(0, 0, buildCounterSet(1, 0)));
+    // Version 3 lacks the defects of single exporters, of which there is none.
+    byte[] version3 = Arrays.copyOf(previous.saveTemplates(), previous.saveTemplates().length - 1);
+    version3[0] = 3;
+    admission.restoreTemplates(version3);
+
+    admission.accept(createMessage(0, 0, buildCounterSet(40, 0)));
+
+    assertThat(sink.records).hasSize(40);
+  }
+
+  private static byte[] buildCounterSet(int impossibleCount, int possibleCount) {
+    byte[][] records = new byte[impossibleCount + possibleCount][];
+    Arrays.setAll(records, index -> encode(4, 1000, index < impossibleCount ? 0 : 7));
+    return buildSet(256, records);
+  }
+
   /** Before the restart, {@code possibleCount} records follow each impossible one. */
   private void restartAfterImpossibleRecords(int impossibleCount, int possibleCount) {
     Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
@@ -293,7 +335,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W6", message = "records with exchanged counters")
   void restoredTemplateDecodesNoDefectThatIsUsualOnlyAtAnotherSwitch() {
     restartAndExchangeCountersAfterAnotherSwitchSent(encode(4, 7, 1000));
     assertThat(sink.records).as("records with exchanged counters").isEmpty();
@@ -355,8 +396,8 @@ class AdmissionTest {
     byte[] impossibleData = buildSet(256, encode(4, 7, 1000));
     Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
     previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    // Version 2 lacks the list of defects, which is still empty.
-    byte[] version2 = Arrays.copyOf(previous.saveTemplates(), previous.saveTemplates().length - 1);
+    // Version 2 lacks the two lists of defects, which are still empty.
+    byte[] version2 = Arrays.copyOf(previous.saveTemplates(), previous.saveTemplates().length - 2);
     version2[0] = 2;
     previous.accept(createMessage(0, 0, impossibleData));
     admission.restoreTemplates(hasVersion2 ? version2 : previous.saveTemplates());

@@ -32,6 +32,17 @@ final class RecordDefects {
     return commonDefects;
   }
 
+  /** Returns how many of the set's records have one of {@code defects}. */
+  static int countRecords(FlowLayout layout, DataSet set, int defects) {
+    FlowRecord record = new FlowRecord();
+    int count = 0;
+    for (int index = 0; index < set.recordCount; index++) {
+      int offset = set.offset + index * set.recordLength;
+      count += (findDefects(layout, set, offset, record) & defects) == 0 ? 0 : 1;
+    }
+    return count;
+  }
+
   private static int findDefects(FlowLayout layout, DataSet set, int offset, FlowRecord record) {
     layout.addresses().readInto(set.data, offset, record);
     layout.counters().readInto(set.data, offset, record);

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * to one switch except its slot in the table.
  */
 public final class SessionTable {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int VERSION_WITHOUT_SOURCE_DEFECTS = 3;
   private static final int VERSION_WITHOUT_DEFECTS = 2;
   private static final int VERSION_WITHOUT_COLLECTOR_PORTS = 1;
-  private static final int MAX_SESSIONS = 1 << 19;
+  static final int MAX_SESSIONS = 1 << 19;
   private static final int MAX_INTERNED_VALUES = 1 << 14;
 
   /** Exposes the arrays of the hash table. */
@@ -233,6 +234,9 @@ public final class SessionTable {
       usualDefects.readEntries(reader);
     } else {
       usualDefects.markIncomplete();
+    }
+    if (version > VERSION_WITHOUT_SOURCE_DEFECTS) {
+      usualDefects.readSourceEntries(reader);
     }
     restored.forEach(this::put);
     validity.markAllRestored();

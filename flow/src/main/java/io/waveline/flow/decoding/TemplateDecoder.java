@@ -213,11 +213,15 @@ final class TemplateDecoder {
     if (templateState == TemplateValidity.State.RESTORED
         && template.layout instanceof FlowLayout layout) {
       prepareDataSet(template, datagram.data, offset, limit);
-      boolean isPlausible = !sessions.usualDefects.hasUnusualDefects(template, layout, dataSet);
+      long key = TemplateValidity.computeKey(datagram, domain, template);
+      boolean isPlausible =
+          !sessions.usualDefects.hasUnusualDefects(key, template, layout, dataSet);
       int recordCount = attempt == DecodeAttempt.FIRST ? dataSet.recordCount : 0;
       // Impossible values may be a few odd flows, so they wait for the sets that follow.
       return sessions.validity.addPlausibility(
-              datagram, domain, template, isPlausible ? recordCount : -recordCount)
+              key,
+              isPlausible ? recordCount : -recordCount,
+              sessions.usualDefects.getMaxExcess(key))
           && (isPlausible || attempt == DecodeAttempt.LAST);
     }
     return templateState != TemplateValidity.State.STALE;

@@ -32,8 +32,8 @@ final class TemplateValidity {
   /** This excess of possible over impossible records, or the reverse, ends their inspection. */
   static final int DECISIVE_RECORD_COUNT = 32;
 
-  /** Up to this excess of impossible records, they are taken for the exporter's own. */
-  private static final int MAX_ODD_RECORD_COUNT = 3;
+  /** Up to this excess of impossible records, they are taken for any exporter's own. */
+  static final int MAX_ODD_RECORD_COUNT = 3;
 
   /** What is known of one definition. Receiving it again makes it {@link #CONFIRMED}. */
   enum State {
@@ -92,16 +92,16 @@ final class TemplateValidity {
    *
    * @param recordCount the further records that it has decoded to possible values; negative for
    *     impossible ones
+   * @param maxExcess the excess of impossible records that the exporter may have by itself
    */
-  boolean addPlausibility(Datagram datagram, long domain, Template template, int recordCount) {
-    long key = computeKey(datagram, domain, template);
+  boolean addPlausibility(long key, int recordCount, int maxExcess) {
     int balance = Math.max(-DECISIVE_RECORD_COUNT, plausibleBalances.remove(key) + recordCount);
     if (balance >= DECISIVE_RECORD_COUNT) {
       setState(key, State.PLAUSIBLE);
     } else {
       plausibleBalances.put(key, balance);
     }
-    return balance >= -MAX_ODD_RECORD_COUNT;
+    return balance >= -maxExcess;
   }
 
   /** A restored template counts as refreshed at the first data set of this process. */

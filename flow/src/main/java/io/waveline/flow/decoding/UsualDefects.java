@@ -4,13 +4,17 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /**
- * The {@link RecordDefects} that most of a definition's data has had at some exporter. They are the
- * exporter's own, so they do not show that a restored template is out of date.
+ * The {@link RecordDefects} that all of a definition's data has had, or most of it at one exporter,
+ * and each exporter's longest run of others. They are the exporter's own, so they do not show that
+ * a restored template is out of date.
  */
 final class UsualDefects {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
+
+  private static final int MAX_SOURCE_COUNT = SessionTable.MAX_SESSIONS;
 
   /** After a template's first records, one data set in this many is inspected. */
   private static final int SAMPLING_INTERVAL = 61;
@@ -18,8 +22,15 @@ final class UsualDefects {
   private final Int2IntOpenHashMap defectsByTemplateHash = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap provisionalDefects = new Int2IntOpenHashMap();
   private final Long2IntOpenHashMap impossibleExcesses = new Long2IntOpenHashMap();
+  private final Long2ObjectOpenHashMap<SourceDefects> defectsBySource =
+      new Long2ObjectOpenHashMap<>();
   private int setCount;
   private boolean isIncomplete;
+
+  /** {@code maxExcess} is the greatest excess of impossible records that was not decisive. */
+  private record SourceDefects(int usualDefects, int maxExcess) {
+    static final SourceDefects NONE = new SourceDefects(0, TemplateValidity.MAX_ODD_RECORD_COUNT);
+  }
 
   /** Accepts every defect, because the process that saved the templates has recorded none. */
   void markIncomplete() {
@@ -37,9 +48,8 @@ final class UsualDefects {
   }
 
   /**
-   * Returns whether {@code set} has changed the usual defects: those that every inspected set of
-   * the definition has had, or a decisive excess of one exporter's records. A restored template
-   * outlasts occasional impossible records anyway.
+   * Returns whether {@code set} has changed what is saved. A defect is usual for the definition
+   * while every inspected set has had it, and for one exporter after a decisive excess of records.
    *
    * @param sourceKey identifies the exporter, the domain and {@code template}
    */
@@ -55,43 +65,81 @@ final class UsualDefects {
     int provisional = provisionalDefects.getOrDefault(hash, defects & ~previous);
     provisionalDefects.put(hash, provisional & defects);
     int usual = (previous & ~provisional) | (provisional & defects);
-    if (addExcess(sourceKey, (defects & ~usual) == 0 ? -set.recordCount : set.recordCount)) {
-      usual |= defects;
-    }
     if (usual != previous) {
       defectsByTemplateHash.put(hash, usual);
     }
-    return usual != previous;
+    boolean hasSourceChanged = learnSourceDefects(sourceKey, layout, set, defects & ~usual);
+    return hasSourceChanged || usual != previous;
   }
 
-  /** Returns whether the excess of impossible over possible records has become decisive. */
-  private boolean addExcess(long sourceKey, int recordCount) {
-    int excess = impossibleExcesses.remove(sourceKey) + recordCount;
-    if (excess >= TemplateValidity.DECISIVE_RECORD_COUNT) {
-      return true;
+  private boolean learnSourceDefects(long sourceKey, FlowLayout layout, DataSet set, int defects) {
+    if (defects == 0) {
+      var _ = addExcess(sourceKey, -set.recordCount);
+      return false;
     }
-    if (excess > 0) {
+    SourceDefects known = getSourceDefects(sourceKey);
+    int newDefects = defects & ~known.usualDefects();
+    int impossibleCount = newDefects == 0 ? 0 : RecordDefects.countRecords(layout, set, newDefects);
+    int excess = addExcess(sourceKey, 2 * impossibleCount - set.recordCount);
+    SourceDefects learned =
+        excess >= TemplateValidity.DECISIVE_RECORD_COUNT
+            ? new SourceDefects(known.usualDefects() | newDefects, known.maxExcess())
+            : new SourceDefects(known.usualDefects(), Math.max(known.maxExcess(), excess));
+    if (learned.equals(known)) {
+      return false;
+    }
+    if (defectsBySource.size() >= MAX_SOURCE_COUNT) {
+      defectsBySource.clear();
+    }
+    defectsBySource.put(sourceKey, learned);
+    return true;
+  }
+
+  /** Returns the excess of impossible over possible records; a decisive one starts again at 0. */
+  private int addExcess(long sourceKey, int recordCount) {
+    int excess = impossibleExcesses.remove(sourceKey) + recordCount;
+    if (excess > 0 && excess < TemplateValidity.DECISIVE_RECORD_COUNT) {
       if (impossibleExcesses.size() == MAX_ENTRY_COUNT) {
         impossibleExcesses.clear();
       }
       impossibleExcesses.put(sourceKey, excess);
     }
-    return false;
+    return excess;
   }
 
-  boolean hasUnusualDefects(Template template, FlowLayout layout, DataSet set) {
-    return !isIncomplete && findNewDefects(template, layout, set) != 0;
+  boolean hasUnusualDefects(long sourceKey, Template template, FlowLayout layout, DataSet set) {
+    int usual =
+        defectsByTemplateHash.get(template.hashCode()) | getSourceDefects(sourceKey).usualDefects();
+    return !isIncomplete && (RecordDefects.findCommonDefects(layout, set) & ~usual) != 0;
   }
 
-  private int findNewDefects(Template template, FlowLayout layout, DataSet set) {
-    return RecordDefects.findCommonDefects(layout, set)
-        & ~defectsByTemplateHash.get(template.hashCode());
+  /** Returns up to which excess impossible records are taken for the exporter's own. */
+  int getMaxExcess(long sourceKey) {
+    return getSourceDefects(sourceKey).maxExcess();
+  }
+
+  private SourceDefects getSourceDefects(long sourceKey) {
+    return defectsBySource.getOrDefault(sourceKey, SourceDefects.NONE);
   }
 
   void writeTo(BinaryWriter writer) {
     writer.writeList(
         defectsByTemplateHash.int2IntEntrySet(),
         (entry, _) -> writer.writeInt(entry.getIntKey()).writeByte(entry.getIntValue()));
+    writer.writeList(
+        defectsBySource.long2ObjectEntrySet(),
+        (entry, _) ->
+            writer
+                .writeLong(entry.getLongKey())
+                .writeByte(entry.getValue().usualDefects())
+                .writeByte(entry.getValue().maxExcess()));
+  }
+
+  void readSourceEntries(BinaryReader reader) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      defectsBySource.put(
+          reader.readLong(), new SourceDefects(reader.readByte(), reader.readByte()));
+    }
   }
 
   void readEntries(BinaryReader reader) {
