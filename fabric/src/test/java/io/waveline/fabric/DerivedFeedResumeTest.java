@@ -57,6 +57,22 @@ final class DerivedFeedResumeTest {
   }
 
   @Test
+  void fullTablesOfARestartDoNotSupersedeAnEventThatArrivesLater() throws Exception {
+    RoutingHistory committed = new RoutingHistory();
+    committed.apply(deriveFeed(281, new RoutingHistory()));
+    committed.advanceWatermark(END_MS - 1);
+    committed.apply(deriveFeed(281, committed));
+
+    committed.apply(deriveFeed(282, committed));
+
+    committed.advanceWatermark(END_MS);
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(RouteBatch.of(deriveFeed(282, null).getUpdates(), END_MS));
+    assertThat(committed.getView(TOPOLOGY, END_MS, END_MS).getDigest())
+        .isEqualTo(expected.getView(TOPOLOGY, END_MS, END_MS).getDigest());
+  }
+
+  @Test
   void derivesAllEventsForAClusterWithOtherRoutes() throws Exception {
     RoutingHistory committed = new RoutingHistory();
     committed.advanceWatermark(END_MS);

@@ -105,6 +105,27 @@ final class LinkEventBurstTest {
   }
 
   @Test
+  void redundantFeedWithdrawsThePrefixesOfOneThatEndedAmongEventsOfOneTime() throws Exception {
+    assertRedundantFeedRestoresTables(createTopology(100));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "redundant-feed-burst", message = "tables after the restart")
+  void redundantFeedWithdrawsThePrefixesOfOneThatEndedWithinASharedDerivation() throws Exception {
+    assertRedundantFeedRestoresTables(createTopology(25_000));
+  }
+
+  private static void assertRedundantFeedRestoresTables(Topology topology) throws Exception {
+    RoutingHistory history = new RoutingHistory();
+    for (int eventCount : new int[] {7, EVENT_COUNT}) {
+      String events = formatEvents(eventCount).replaceAll("\"time_ms\":\\d+", "\"time_ms\":5000");
+      history.apply(parseLines(deriveLines(topology, events, 0, null)));
+    }
+
+    assertDerivedTables(history, topology, EVENT_COUNT);
+  }
+
+  @Test
   void completelyCommittedBurstDoesNotDelayTheWatermark() throws Exception {
     Topology topology = createTopology(25_000);
     RoutingHistory history = new RoutingHistory();

@@ -11,6 +11,7 @@ import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class DerivedRouteFeed {
   private @Nullable EventBacklog backlog;
   private Predicate<List<LinkEvent>> splitGroupPredicate = _ -> false;
   private LongSupplier committedWatermarkMs = () -> Long.MIN_VALUE;
+  private boolean isLive;
   private long startMs;
   private long previousRunEndMs = -1;
   private long latestClockMs;
@@ -117,6 +119,7 @@ public final class DerivedRouteFeed {
    */
   public void followEvents(LinkEventReader events, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
+    isLive = true;
     long newestEventMs = -1;
     boolean hasTimeAdvanced = true;
     while (true) {
@@ -246,8 +249,7 @@ public final class DerivedRouteFeed {
       writeFullTables();
     }
     for (List<LinkEvent> group : pendingEvents.removeGroupsThrough(timeMs, keepsLastGroup)) {
-      group.forEach(event -> routes.setLinkState(event.link(), event.isUp()));
-      writeUpdates(routes.deriveUpdates(group.getLast().timeMs()));
+      writeUpdates(deriveGroup(group));
       if (group.getFirst().timeMs() <= previousRunEndMs) {
         intermediateRoutes.addGroup(group);
         tiedUpdates.addGroup(group);
@@ -265,6 +267,24 @@ public final class DerivedRouteFeed {
     hasLinesAfterWatermark = false;
     writer.writeWatermark(timeMs);
     writer.flush();
+  }
+
+  /**
+   * A redundant feed may have ended after a part of {@code group}. So where the limit allows, a
+   * live feed also restates the routes that change only in between.
+   */
+  private Collection<RouteUpdate> deriveGroup(List<LinkEvent> group) {
+    long timeMs = group.getLast().timeMs();
+    if (!isLive || !pendingEvents.reserveDerivations(group) || group.size() == 1) {
+      group.forEach(event -> routes.setLinkState(event.link(), event.isUp()));
+      return routes.deriveUpdates(timeMs);
+    }
+    Map<RouteKey, RouteUpdate> updates = new LinkedHashMap<>();
+    for (LinkEvent event : group) {
+      routes.setLinkState(event.link(), event.isUp());
+      routes.deriveUpdates(timeMs).forEach(update -> updates.put(RouteKey.of(update), update));
+    }
+    return updates.values();
   }
 
   private void writeIntermediateRoutes() throws IOException {
@@ -285,7 +305,7 @@ public final class DerivedRouteFeed {
     writeUpdates(routes.deriveUpdates(startMs));
   }
 
-  private void writeUpdates(List<RouteUpdate> updates) throws IOException {
+  private void writeUpdates(Collection<RouteUpdate> updates) throws IOException {
     for (RouteUpdate update : updates) {
       tiedUpdates.removeReplacedUpdate(update);
       writeUpdate(update);

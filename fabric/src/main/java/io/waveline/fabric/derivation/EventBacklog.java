@@ -54,7 +54,8 @@ final class EventBacklog {
 
   /**
    * Returns such a time, or else {@code startMs}. The search goes back from the cluster's
-   * watermark, because the previous run may have ended within a burst, or have missed events.
+   * watermark, because the previous run may have ended within a burst, or have missed events. The
+   * time is that of an event: later tables would supersede the routes of one that is still to come.
    */
   long findStartMs(long startMs) {
     if ((long) events.size() * topology.getSwitchCount() < MIN_TABLE_COUNT) {
@@ -70,7 +71,7 @@ final class EventBacklog {
         distanceMs *= 4) {
       long timeMs = committed.getWatermarkMs() - distanceMs;
       if (hasEqualRoutes(committed, timeMs)) {
-        return timeMs;
+        return Math.max(startMs, findLastEventMs(timeMs));
       }
     }
     return startMs;
@@ -93,6 +94,14 @@ final class EventBacklog {
       committedWatermarkMs = committedRoutes.get().getWatermarkMs();
     }
     return committedWatermarkMs;
+  }
+
+  private long findLastEventMs(long timeMs) {
+    return events.stream()
+        .filter(event -> event.timeMs() <= timeMs && event.link() != Topology.NONE)
+        .mapToLong(LinkEvent::timeMs)
+        .max()
+        .orElse(0);
   }
 
   /** Ignores additional prefixes in {@code committed}, which another feed may have sent. */

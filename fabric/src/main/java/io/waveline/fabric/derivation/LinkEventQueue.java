@@ -22,6 +22,8 @@ final class LinkEventQueue {
   private final Deque<List<LinkEvent>> groups = new ArrayDeque<>();
   private long intervalIndex = -1;
   private int intervalGroupCount;
+  private long derivedIntervalIndex = -1;
+  private int derivationCount;
 
   LinkEventQueue(int switchCount) {
     maxGroupCount = Math.max(1, MAX_TABLE_COUNT / Math.max(1, switchCount));
@@ -59,6 +61,17 @@ final class LinkEventQueue {
       removed.add(groups.remove());
     }
     return removed;
+  }
+
+  /** Returns whether the interval of a removed group has a derivation left for each event. */
+  boolean reserveDerivations(List<LinkEvent> group) {
+    if (group.getLast().timeMs() / INTERVAL_MS != derivedIntervalIndex) {
+      derivedIntervalIndex = group.getLast().timeMs() / INTERVAL_MS;
+      derivationCount = 0;
+    }
+    boolean isWithinLimit = derivationCount + group.size() <= maxGroupCount;
+    derivationCount += isWithinLimit ? group.size() : 1;
+    return isWithinLimit;
   }
 
   private boolean joinsLastGroup(LinkEvent event, long watermarkMs) {

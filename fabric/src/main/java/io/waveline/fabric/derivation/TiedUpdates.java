@@ -1,6 +1,5 @@
 package io.waveline.fabric.derivation;
 
-import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.util.HashSet;
@@ -16,8 +15,6 @@ import java.util.function.LongSupplier;
  * earlier watermark than theirs. So they are written again when the feed has caught up.
  */
 final class TiedUpdates {
-  private record RouteKey(String deviceName, Prefix prefix) {}
-
   private final Set<Long> tiedTimesMs = new HashSet<>();
   private final Map<RouteKey, RouteUpdate> updatesByRoute = new LinkedHashMap<>();
 
@@ -29,14 +26,14 @@ final class TiedUpdates {
 
   void addUpdate(RouteUpdate update) {
     if (tiedTimesMs.contains(update.statedTimeMs())) {
-      updatesByRoute.put(new RouteKey(update.deviceName(), update.prefix()), update);
+      updatesByRoute.put(RouteKey.of(update), update);
     }
   }
 
   /** Forgets the update that {@code newer} replaces. */
   void removeReplacedUpdate(RouteUpdate newer) {
     if (!updatesByRoute.isEmpty()) {
-      updatesByRoute.remove(new RouteKey(newer.deviceName(), newer.prefix()));
+      updatesByRoute.remove(RouteKey.of(newer));
     }
   }
 
