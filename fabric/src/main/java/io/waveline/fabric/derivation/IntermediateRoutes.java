@@ -57,7 +57,13 @@ final class IntermediateRoutes {
 
   /** Requires that every earlier event has been added. */
   void addGroup(List<LinkEvent> group) {
-    groups.add(group);
+    List<LinkEvent> last = groups.peekLast();
+    if (last != null && last.size() > 1 && last.getLast().timeMs() == group.getLast().timeMs()) {
+      // Otherwise the restated routes of the earlier group would replace those of this one.
+      last.addAll(group);
+      return;
+    }
+    groups.add(new ArrayList<>(group));
     pendingCount += group.size() > 1 ? 1 : 0;
   }
 
