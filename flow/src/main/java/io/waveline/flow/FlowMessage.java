@@ -259,8 +259,8 @@ public final class FlowMessage {
     if ((getFlags() & senderStateFlags) == 0) {
       return ContentHash.of(data, offset + 1, getLength() - 1);
     }
-    byte[] confirmed = toByteArray();
-    confirmed[FLAGS_OFFSET] = (byte) (getFlags() & ~senderStateFlags);
+    byte[] confirmed = hasRedefinitionAge() ? copyWithoutRedefinitionAge() : toByteArray();
+    confirmed[FLAGS_OFFSET] &= (byte) ~senderStateFlags;
     return new FlowMessage().wrap(confirmed, 0).hashContent();
   }
 
@@ -276,9 +276,9 @@ public final class FlowMessage {
 
   /**
    * Orders copies of one message; the least is the one that counts. It has the fewest undecoded
-   * bytes, then the fewest missing options, then a confirmed template, then a recent redefinition,
-   * then the most exact count of dropped samples, then the earliest export time, then the
-   * lexicographically least bytes after the format version.
+   * bytes, then the fewest missing options, then a confirmed template, then the latest
+   * redefinition, then the most exact count of dropped samples, then the earliest export time, then
+   * the lexicographically least bytes after the format version.
    */
   public int compareCopies(FlowMessage other) {
     int order = Integer.compare(getUndecodedBytes(), other.getUndecodedBytes());
@@ -289,8 +289,7 @@ public final class FlowMessage {
       order = Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
     }
     if (order == 0) {
-      order =
-          Integer.compare(other.getFlags() & RECENT_REDEFINITION, getFlags() & RECENT_REDEFINITION);
+      order = Long.compare(rankRedefinition(), other.rankRedefinition());
     }
     if (order == 0) {
       order = Integer.compare(rankDropCount(), other.rankDropCount());
@@ -371,6 +370,29 @@ public final class FlowMessage {
     boolean lacksBootTime =
         Arrays.stream(records.flags).anyMatch(flags -> (flags & FlowRecord.ESTIMATED_TIME) != 0);
     return (lacksInterval ? 1 : 0) + (lacksBootTime ? 1 : 0);
+  }
+
+  private boolean hasRedefinitionAge() {
+    return (getFlags() & RECENT_REDEFINITION) != 0
+        && (getFlags() & HAS_UPTIME) != 0
+        && getProtocol() != ExportProtocol.SFLOW5;
+  }
+
+  /** Orders by age; a redefinition without one follows these, and no redefinition is last. */
+  private long rankRedefinition() {
+    if ((getFlags() & RECENT_REDEFINITION) == 0) {
+      return Long.MAX_VALUE;
+    }
+    return hasRedefinitionAge() ? getUptimeMs() : Long.MAX_VALUE - 1;
+  }
+
+  private byte[] copyWithoutRedefinitionAge() {
+    int ageOffset = getHeaderEnd() - Integer.BYTES - offset;
+    byte[] copy = Arrays.copyOfRange(data, offset, offset + getLength() - Integer.BYTES);
+    System.arraycopy(data, getHeaderEnd(), copy, ageOffset, copy.length - ageOffset);
+    LittleEndian.putInt(copy, 0, copy.length << 8 | VERSION);
+    copy[FLAGS_OFFSET] &= (byte) ~HAS_UPTIME;
+    return copy;
   }
 
   /**

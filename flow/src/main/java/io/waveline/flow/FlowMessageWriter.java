@@ -79,10 +79,13 @@ public final class FlowMessageWriter {
   }
 
   /**
-   * States that a template or an option has changed recently, which another sender may have missed.
+   * States that a template or an option changed {@code ageMs} ago, which another sender may have
+   * missed. The least age of a message takes the field of the sFlow uptime.
    */
-  public FlowMessageWriter markRecentRedefinition() {
-    version4Flags |= MessageLayout.RECENT_REDEFINITION;
+  public FlowMessageWriter markRecentRedefinition(int ageMs) {
+    boolean hasAge = (version4Flags & MessageLayout.RECENT_REDEFINITION) != 0;
+    uptimeMs = hasAge ? Math.min(uptimeMs, ageMs) : ageMs;
+    version4Flags |= MessageLayout.RECENT_REDEFINITION | MessageLayout.HAS_UPTIME;
     return this;
   }
 

@@ -12,7 +12,7 @@ import io.waveline.common.LittleEndian;
  * 24 export time in ms u48 | record count u16
  * 32 sequence increment u16 | undecoded bytes u16
  * 36 exporter address (4 or 16)
- *    if flagged: uptime in ms u32
+ *    if flagged: sFlow uptime, or age of a redefinition, in ms u32
  *    if flagged: counter sample count u16 | counter samples
  *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
  * </pre>

@@ -459,7 +459,6 @@ class AdmissionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "second-redefinition", message = "order of the stale copy")
   void copyOfARelayThatMissedTheSecondOfTwoRedefinitionsLoses() {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
@@ -473,6 +472,39 @@ class AdmissionTest {
     assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast()))
         .as("order of the stale copy")
         .isPositive();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "missed-reverted-change", message = "order of the stale copy")
+  void copyOfARelayThatMissedAReversalLosesAgainstOneThatSawNoChange() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
+    Datagram changed = createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4));
+    Datagram reverted = createMessage(20_000_000, 20, buildIpfixTemplate(256, 2, 4, 1, 4));
+    Datagram data = createMessage(50_000_000, 50, buildSet(256, encode(4, 7, 1000)));
+    List.of(original, changed, data).forEach(admission::accept);
+    List.of(original, reverted, data).forEach(partner::accept);
+
+    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast()))
+        .as("order of the stale copy")
+        .isPositive();
+  }
+
+  @Test
+  void ageOfARedefinitionDoesNotChangeTheContentHash() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
+    Datagram changed = createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4));
+    Datagram data = createMessage(50_000_000, 50, buildSet(256, encode(4, 1000, 7)));
+    List.of(original, changed, data).forEach(admission::accept);
+    List.of(changed, data).forEach(partner::accept);
+
+    byte[] message = sink.messages.getLast().toByteArray();
+    assertThat(FlowMessage.validate(message, 0, message.length)).isOne();
+    assertThat(sink.messages.getLast().hashContent())
+        .isEqualTo(partnerSink.messages.getLast().hashContent());
   }
 
   @ParameterizedTest

@@ -77,10 +77,14 @@ final class SessionTransaction {
     return options != null ? options : session.options();
   }
 
-  boolean hasRecentRedefinition(int templateId) {
-    return session.hasRecentRedefinition(templateId, captureTimeUs)
-        && findReplacedTemplate(templateId) == null
-        && findApplicable(session.replacedOptions()) == null;
+  /** See {@link Session#getRedefinitionAgeUs}. One that follows the message does not count. */
+  long getRedefinitionAgeUs(int templateId) {
+    long ageUs = session.getRedefinitionAgeUs(templateId, captureTimeUs);
+    return ageUs != Session.NO_REDEFINITION
+            && findReplacedTemplate(templateId) == null
+            && findApplicable(session.replacedOptions()) == null
+        ? ageUs
+        : Session.NO_REDEFINITION;
   }
 
   void stageOptions(Long2LongOpenHashMap updates) {

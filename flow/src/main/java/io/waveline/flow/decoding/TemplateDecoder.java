@@ -305,9 +305,12 @@ final class TemplateDecoder {
             ? sessions.getSharedSession(datagram)
             : Session.EMPTY;
     ExporterOptions sharedOptions = shared.options();
-    if (transaction.hasRecentRedefinition(templateId)
-        || shared.hasRecentRedefinition(templateId, datagram.captureTimeUs)) {
-      writer.markRecentRedefinition();
+    long redefinitionAgeUs =
+        Math.min(
+            transaction.getRedefinitionAgeUs(templateId),
+            shared.getRedefinitionAgeUs(templateId, datagram.captureTimeUs));
+    if (redefinitionAgeUs != Session.NO_REDEFINITION) {
+      writer.markRecentRedefinition((int) (redefinitionAgeUs / 1000));
     }
     if (options.hasRestoredValues(isIpfix && timing.needsUptimeOrigin())
         || sharedOptions.hasRestoredValues(false)) {
