@@ -105,7 +105,7 @@ public final class RouteAdmission {
                     regions,
                     isFutureDataset,
                     callback);
-            return () -> admitRequest(request);
+            return () -> clocks.runWhenSampled(() -> admitRequest(request));
           } catch (InvalidInputException failure) {
             return () -> callback.accept(Outcome.ofRefusal(String.valueOf(failure.getMessage())));
           } catch (UploadBudget.ExceededException failure) {
@@ -143,19 +143,18 @@ public final class RouteAdmission {
   }
 
   private void admitRequest(Request request) {
-    clocks.requestSamples();
     RouteBatch batch = request.batch();
     long nowMs = loop.getWallClockMs();
-    long medianMs = clocks.estimateMedianMs(nowMs);
+    long confirmedMs = clocks.estimateConfirmedTimeMs();
     RouteBatch corrected =
-        batch.selectUpdates(_ -> true, batch.getWatermarkMs() - (nowMs - medianMs));
+        batch.selectUpdates(_ -> true, batch.getWatermarkMs() - (nowMs - confirmedMs));
     // A feed on this node's machine shares its clock, so its watermark is ahead by a known offset.
     // An update may be dated by the clock of its switch, and is never corrected.
     if (dependsOnDeviatingClock(request)
         && batch.getWatermarkMs() <= nowMs + MAX_LEAD_MS
         && batch.getWatermarkMs() >= nowMs - MAX_FEED_DELAY_MS
         && Math.max(corrected.findLatestTimeMs(), state.getRoutingWatermarkMs())
-            <= medianMs + MAX_LEAD_MS) {
+            <= confirmedMs + MAX_LEAD_MS) {
       repairWatermark(
           new Request(
               corrected,
@@ -305,17 +304,16 @@ public final class RouteAdmission {
   }
 
   /**
-   * Returns whether this node's clock, by being ahead or behind, admits a time that most clocks do
-   * not. Other nodes then decide.
+   * Returns whether this node's clock, by being ahead or behind, admits a time that the other
+   * clocks do not confirm. Other nodes then decide.
    */
   private boolean dependsOnDeviatingClock(Request request) {
     long timeMs = request.batch().findLatestTimeMs();
     long watermarkMs = Math.max(0, state.getRoutingWatermarkMs());
+    long limitMs = clocks.estimateConfirmedTimeMs() + MAX_LEAD_MS;
     return !request.isFutureDataset()
-        && timeMs > watermarkMs
-        && clocks.isMajorityBefore(timeMs - MAX_LEAD_MS, Long.MAX_VALUE)
-        && (timeMs <= loop.getWallClockMs() + MAX_LEAD_MS
-            || !clocks.isMajorityBefore(watermarkMs - MAX_LEAD_MS, Long.MAX_VALUE));
+        && timeMs > Math.max(watermarkMs, limitMs)
+        && (timeMs <= loop.getWallClockMs() + MAX_LEAD_MS || watermarkMs <= limitMs);
   }
 
   private Optional<String> findTimeError(RouteBatch batch, boolean isFutureDataset) {

@@ -89,8 +89,7 @@ class RouteRequestsTest {
   void watermarkFromOneSteppedClockIsRewoundAndNotAdmittedAgain() {
     long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
     cluster.getMachine(2).jumpWallClock(300_000);
-    assertThat(submitRoutes(2, RouteBatch.of(List.of(), nowMs + 300_000)))
-        .isEqualTo(CommandResult.ACCEPTED);
+    commitUncheckedWatermark(2, nowMs + 300_000);
     cluster.simulation.runFor(1_000);
 
     for (int count = 0; count < 2; count++) {
@@ -143,7 +142,6 @@ class RouteRequestsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "tied-clocks", message = "watermark of a feed that is ahead")
   void watermarkFromOneOfTwoRunningClocksStaysInThePresent() {
     cluster.getMachine(2).kill();
     cluster.simulation.runFor(60_000);
@@ -192,7 +190,7 @@ class RouteRequestsTest {
     writes.setTopology(createTopology("east", "west"), Command.NEXT_WINDOW);
     long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
     cluster.getMachine(2).jumpWallClock(3_600_000);
-    submitRoutes(2, RouteBatch.of(List.of(), nowMs + 3_600_000), "west");
+    commitUncheckedWatermark(2, nowMs + 3_600_000, "west");
     cluster.getMachine(2).jumpWallClock(-3_600_000);
 
     appendRoutes(List.of(), nowMs, "east");
@@ -256,6 +254,23 @@ class RouteRequestsTest {
 
     appendRoutes(List.of(), getWindowStartMs(5), "west");
     assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(5));
+  }
+
+  /** Commits a future watermark on node {@code id} while all clocks agree with that node's. */
+  private void commitUncheckedWatermark(int id, long watermarkMs, String... regions) {
+    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
+    List<Integer> otherIds =
+        cluster.listRunningIds().stream().filter(other -> other != id).toList();
+    otherIds.forEach(other -> cluster.getMachine(other).jumpWallClock(watermarkMs - nowMs));
+    assertThat(submitRoutes(id, RouteBatch.of(List.of(), watermarkMs), regions))
+        .isEqualTo(CommandResult.ACCEPTED);
+    cluster.simulation.runFor(1_000);
+    assertThat(
+            node.getState().getRoutingWatermarkMs() == watermarkMs
+                || node.getState().getRegionWatermarksMs().containsValue(watermarkMs))
+        .isTrue();
+    otherIds.forEach(other -> cluster.getMachine(other).jumpWallClock(nowMs - watermarkMs));
+    cluster.getAnalyzer(id).getStateLog().getClocks().requestSamples();
   }
 
   /** Sends and returns the true time while the clocks of two of the three nodes are behind. */

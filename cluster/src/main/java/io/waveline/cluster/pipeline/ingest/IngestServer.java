@@ -18,6 +18,7 @@ import io.waveline.runtime.Network;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -215,12 +216,16 @@ public final class IngestServer implements Connection.Handler {
         !committed && attempt != null && attempt.ownsShard(batch.shardIndex(), batch.attempt())
             ? attempt.placement()
             : null;
-    int messageCount;
+    LongSummaryStatistics exportTimesMs;
     try {
-      messageCount = validateBatch(batch, placement);
+      exportTimesMs = validateBatch(batch, placement);
     } catch (InvalidInputException failure) {
       refuseRequest(connection, batch.requestId(), String.valueOf(failure.getMessage()));
       return;
+    }
+    int messageCount = (int) exportTimesMs.getCount();
+    if (messageCount > 0) {
+      services.stateLog().getClocks().recordExportTime(exportTimesMs.getMax());
     }
     HeldBatch held = new HeldBatch(connection, batch, batch.messages(), messageCount);
     if ((committed || placement != null) && owner.acceptRepeat(connection, batch)) {
@@ -239,14 +244,16 @@ public final class IngestServer implements Connection.Handler {
     }
   }
 
-  /** Returns the number of messages. Their shard is checked if there is a {@code placement}. */
-  private static int validateBatch(Frame.Batch batch, @Nullable Placement placement) {
+  /** Returns the messages' export times. Their shard is checked if there is a {@code placement}. */
+  private static LongSummaryStatistics validateBatch(
+      Frame.Batch batch, @Nullable Placement placement) {
     byte[] messages = batch.messages();
     if (messages.length > MAX_BATCH_BYTES) {
       throw new InvalidInputException(
           "the batch has %d bytes; the limit is %d".formatted(messages.length, MAX_BATCH_BYTES));
     }
-    int messageCount = FlowMessage.validate(messages, 0, messages.length);
+    FlowMessage.validate(messages, 0, messages.length);
+    LongSummaryStatistics exportTimesMs = new LongSummaryStatistics();
     FlowMessage.forEach(
         messages,
         message -> {
@@ -262,8 +269,9 @@ public final class IngestServer implements Connection.Handler {
                 "exporter %s is not in the batch's shard %d"
                     .formatted(message.getExporter(), batch.shardIndex()));
           }
+          exportTimesMs.accept(message.getExportTimeMs());
         });
-    return messageCount;
+    return exportTimesMs;
   }
 
   private void handleRoutes(Connection connection, Frame.Routes routes) {
