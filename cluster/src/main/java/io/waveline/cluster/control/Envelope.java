@@ -6,8 +6,8 @@ import io.waveline.common.BinaryWriter;
 /**
  * What the sender of a Raft message adds to it.
  *
- * @param echo from a leader, the latest stamp that it got from the receiver. The message is no
- *     older than that, however long it then waited in a queue.
+ * @param echo from a leader, a time on the receiver's clock. Neither the message nor the leader's
+ *     last contact with a majority is older than that, however long the message waited in a queue.
  * @param slow see {@link ComputeMonitor}
  * @param ready whether the sender is ready; a leader is so only with a majority
  * @param lastIndex the end of the sender's log

@@ -32,6 +32,7 @@ final class FollowerTracker {
   private long silentIdsVersion;
   private long majorityContactMs;
   private long majorityReachedMs = NEVER;
+  private boolean hasNewContacts;
 
   FollowerTracker(
       EventLoop loop,
@@ -96,9 +97,21 @@ final class FollowerTracker {
     return contact == null ? CopyTracker.INCOMPLETE : contact.envelope().completeGroupIndex();
   }
 
-  Envelope.Stamp getLatestStamp(int memberId) {
+  /**
+   * Returns the member's latest stamp, reduced by the time by which it arrived after the last
+   * contact with a majority.
+   */
+  Envelope.Stamp createEcho(int memberId) {
     Contact contact = contacts.get(memberId);
-    return contact == null ? Envelope.Stamp.NONE : contact.envelope().stamp();
+    if (contact == null) {
+      return Envelope.Stamp.NONE;
+    }
+    if (hasNewContacts && contact.timeMs() > majorityContactMs) {
+      refreshMajority();
+    }
+    Envelope.Stamp stamp = contact.envelope().stamp();
+    return new Envelope.Stamp(
+        stamp.incarnation(), stamp.timeMs() - Math.max(0, contact.timeMs() - majorityContactMs));
   }
 
   /**
@@ -113,6 +126,7 @@ final class FollowerTracker {
     }
     boolean wasResponsive = isResponsive(memberId);
     Contact previous = contacts.put(memberId, new Contact(loop.getMonotonicMs(), envelope));
+    hasNewContacts = true;
     disconnectedIds.clear(memberId);
     if (previous == null
         || !wasResponsive
@@ -180,6 +194,7 @@ final class FollowerTracker {
 
   /** Counts a true majority: with an even number of voters, MicroRaft is content with half. */
   private void refreshMajority() {
+    hasNewContacts = false;
     long nowMs = loop.getMonotonicMs();
     long[] contactTimesMs =
         state.votingMembers().stream()

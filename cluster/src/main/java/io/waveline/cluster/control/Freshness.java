@@ -25,7 +25,7 @@ final class Freshness {
 
   void recordApplied(long appliedIndex) {
     if (appliedIndex >= targetIndex) {
-      freshUntilMs = targetTimeMs + maxAgeMs;
+      freshUntilMs = Math.max(freshUntilMs, targetTimeMs + maxAgeMs);
       targetIndex = NO_TARGET;
     }
   }

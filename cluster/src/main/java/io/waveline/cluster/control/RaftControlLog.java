@@ -551,7 +551,7 @@ public final class RaftControlLog<R> implements ControlLog<R> {
               new Envelope.Stamp(incarnation, loop.getMonotonicMs()),
               leadership == null
                   ? Envelope.Stamp.NONE
-                  : leadership.getFollowers().getLatestStamp(receiverId),
+                  : leadership.getFollowers().createEcho(receiverId),
               loop.getComputeThreadCount(),
               analysisVersion,
               computeMonitor.isSlow(),
