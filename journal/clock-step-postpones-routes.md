@@ -24,7 +24,7 @@ Rejected:
 
 ## Cost
 
-One more peer channel. A node's first batch has no samples, so it can still be admitted, and is then taken back by the next correct feed.
+One more peer channel. A node's first batch had no samples and could still be admitted, until tied-clocks.md.
 
 ## Test
 
