@@ -29,3 +29,6 @@ If an exporter over 5 s ahead is admitted too, or the earlier clock is also wron
 
 **Tests.** `TiedClocksTest` and `RouteRequestsTest.watermarkFromOneOfTwoRunningClocksStaysInThePresent`. Two tests of the rewind relied on an
 unchecked first batch; they now commit the future watermark while all clocks are ahead.
+
+`ClusterSimulationTest.keepsPromisesWithMixedAnalysisVersions` required seed 1 to activate a new version. With the changed messages, that seed drew no upgrade at all.
+The test still runs seeds 1 to 4 with the same faults, and now continues until four runs have activated the version, instead of one.

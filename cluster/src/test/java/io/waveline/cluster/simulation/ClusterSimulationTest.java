@@ -47,14 +47,16 @@ class ClusterSimulationTest {
             FaultKind.ROLLING_UPGRADE,
             FaultKind.PARTITION,
             FaultKind.POWER_LOSS);
-    StringBuilder trace = new StringBuilder();
-    // The trace accumulates, so only seed 1 must activate the new version.
-    for (long seed = 1; seed <= 4; seed++) {
+    // A run may draw no upgrade, so further seeds follow until four have activated the version.
+    int activationCount = 0;
+    for (long seed = 1; seed <= 16 && activationCount < 4; seed++) {
+      StringBuilder trace = new StringBuilder();
       Result result = ClusterRun.runSeed(seed, new Options(3, kinds, false, 0), trace::append);
       assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
-      assertThat(trace)
-          .contains("activating analysis version " + (AnalysisSettings.ANALYSIS_VERSION + 1));
+      String activation = "activating analysis version " + (AnalysisSettings.ANALYSIS_VERSION + 1);
+      activationCount += trace.toString().contains(activation) ? 1 : 0;
     }
+    assertThat(activationCount).as("runs that activated the new version").isEqualTo(4);
   }
 
   @Test
