@@ -12,7 +12,7 @@ the second holder had been removed, before the new disk's start or before its re
 retention has reached. Each list states that limit, except on a disk that is being refilled.
 
 **Cost.** Eight trailing bytes in a list, and one more round of lists in a pass that has such a segment. If an origin's crash left a segment with three fragments, a new disk answers 503
-until the absent member returns or is removed, or the segment expires. It votes and analyzes meanwhile. How often that happens was not measured.
+until the absent member returns or is removed, or the segment expires. It votes and analyzes meanwhile. How often that happens was not measured. [A later fix ends this wait if the manifest allows it](partly-stored-segment-keeps-disk-unready.md).
 Peers of an earlier build state no retention limit, so among them a new disk also waits for segments that are partly deleted.
 
 **Tests.** In `CopyRecoveryTest`: `twoNewDisksAreUnreadyUntilTheAbsentHolderReturnsOrIsRemoved`, the three `newDiskWaitsFor` tests and the two `newDiskDoesNotWaitFor` tests.

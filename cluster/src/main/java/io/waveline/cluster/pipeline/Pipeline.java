@@ -114,7 +114,8 @@ public final class Pipeline {
             messenger,
             config.retention(),
             config.erasureCoding(),
-            state::getNextWindowStartMs);
+            state::getNextWindowStartMs,
+            new ManifestSegmentUsage(environment.loop(), state, blobs));
     Pipeline pipeline =
         new Pipeline(
             environment.network(),

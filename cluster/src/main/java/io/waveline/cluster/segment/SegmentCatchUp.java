@@ -11,8 +11,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * One pass that asks the live neighbours for their segments, and fetches those that belong here.
@@ -36,6 +38,7 @@ final class SegmentCatchUp {
   private final SegmentTransport transport;
   private final HolderSelector selector;
   private final SegmentRepair repair;
+  private final SegmentUsage usage;
   private final Consumer<Result> onFinished;
 
   /** For each peer, the start of its consecutive failed listings. It is shared with the retries. */
@@ -63,6 +66,7 @@ final class SegmentCatchUp {
       SegmentTransport transport,
       HolderSelector selector,
       SegmentRepair repair,
+      SegmentUsage usage,
       Map<Integer, Long> failureStartTimesMs,
       Consumer<Result> onFinished) {
     this.failureStartTimesMs = failureStartTimesMs;
@@ -71,6 +75,7 @@ final class SegmentCatchUp {
     this.transport = transport;
     this.selector = selector;
     this.repair = repair;
+    this.usage = usage;
     this.onFinished = onFinished;
   }
 
@@ -106,7 +111,6 @@ final class SegmentCatchUp {
     finishListing();
   }
 
-  /** A segment that a crash left partly stored looks the same, and is waited for too. */
   private void recordAbsentHolders(SegmentId id) {
     BitSet indexes = fragmentIndexes.get(id);
     if (indexes == null) {
@@ -131,7 +135,7 @@ final class SegmentCatchUp {
     Runnable onAnswer =
         () -> {
           if (--openRequestCount == 0) {
-            finishPass();
+            ignoreUnusedSegments();
           }
         };
     for (int peerId : listedIds) {
@@ -150,6 +154,30 @@ final class SegmentCatchUp {
             onAnswer.run();
           });
     }
+  }
+
+  /**
+   * A crash can leave a segment partly stored. This checks one window at a time, and ends at the
+   * first that needs an absent member.
+   */
+  private void ignoreUnusedSegments() {
+    OptionalLong firstWindowMs =
+        absentHolderIds.keySet().stream().mapToLong(SegmentId::windowStartMs).min();
+    if (firstWindowMs.isEmpty()) {
+      finishPass();
+      return;
+    }
+    Predicate<SegmentId> isInWindow = id -> id.windowStartMs() == firstWindowMs.getAsLong();
+    usage.findUnusedSegments(
+        firstWindowMs.getAsLong(),
+        isUnused -> {
+          absentHolderIds.keySet().removeIf(isInWindow.and(isUnused));
+          if (absentHolderIds.keySet().stream().anyMatch(isInWindow)) {
+            finishPass();
+          } else {
+            ignoreUnusedSegments();
+          }
+        });
   }
 
   private void finishPass() {

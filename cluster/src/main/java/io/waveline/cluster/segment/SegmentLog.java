@@ -189,6 +189,10 @@ final class SegmentLog {
 
   /** Returns the time from which no window is known to have lost a segment to retention. */
   long findRetainedFromMs() {
+    if (files.size() == nextFileNumber) {
+      // No file was ever deleted. The oldest window may be just the first since this node joined.
+      return Long.MIN_VALUE;
+    }
     // A restart forgets lastDeletedWindowMs.
     long oldestMs =
         entries.keySet().stream().mapToLong(SegmentId::windowStartMs).min().orElse(Long.MIN_VALUE);

@@ -49,7 +49,8 @@ public final class SegmentStore {
       PeerMessenger messenger,
       Retention retention,
       boolean erasureCoding,
-      LongSupplier nextWindowMs)
+      LongSupplier nextWindowMs,
+      SegmentUsage usage)
       throws IOException {
     this.erasureCoding = erasureCoding;
     this.nextWindowMs = nextWindowMs;
@@ -77,7 +78,14 @@ public final class SegmentStore {
                 onFinished.accept(new SegmentCatchUp.Result(true, Set.of()));
               } else {
                 new SegmentCatchUp(
-                        loop, localId, transport, selector, repair, failureStartTimesMs, onFinished)
+                        loop,
+                        localId,
+                        transport,
+                        selector,
+                        repair,
+                        usage,
+                        failureStartTimesMs,
+                        onFinished)
                     .start();
               }
             });

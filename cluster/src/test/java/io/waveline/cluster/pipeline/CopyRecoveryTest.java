@@ -150,7 +150,7 @@ class CopyRecoveryTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusesToRemoveALiveHolderWhileNewDisksAwaitAnAbsentOne(boolean removesAbsentHolder) {
-    PipelineCluster cluster = startClusterWithTwoAwaitingDisks(7);
+    PipelineCluster cluster = startClusterWithTwoAwaitingDisks();
 
     assertThat(removeMember(cluster, 0, 3).getFirst()).contains("unreachable members {6}");
 
@@ -221,6 +221,31 @@ class CopyRecoveryTest {
     cluster.waitUntil(cluster.getAnalyzer(3)::isReady);
     removeAndStop(cluster, 0, 2);
     assertWindowsVerify(cluster, 0);
+  }
+
+  @Test
+  void doesNotTakeTheOldestWindowOfAnAddedMemberForItsRetentionLimit() {
+    PipelineCluster cluster = new PipelineCluster(6);
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(5).kill();
+    cluster.simulation.runFor(10_000);
+    for (int id : List.of(3, 4)) {
+      Map<String, byte[]> files = cluster.getMachine(id).getDisk().copyFiles();
+      files.keySet().stream()
+          .filter(path -> path.startsWith("segments/"))
+          .forEach(cluster.getMachine(id).getDisk()::delete);
+    }
+    cluster.simulation.runFor(10_000);
+    cluster.addMember();
+    cluster.waitUntil(cluster.getAnalyzer(6)::isReady);
+    cluster.simulation.runFor(10_000);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 2);
+    cluster.waitUntil(sender::isResolved);
+
+    assertThat(removeMember(cluster, 0, 2).getFirst()).contains("unreachable members {5}");
+
+    assertNodesStayUnready(cluster, List.of(3, 4));
   }
 
   @Test
@@ -399,6 +424,35 @@ class CopyRecoveryTest {
     assertWindowsVerify(cluster, 0);
   }
 
+  /** The owner stores three fragments on others, and the next owner stores the messages again. */
+  @Test
+  void newDiskDoesNotWaitForASegmentThatItsFailedOwnerHadPartlyStored() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
+    cluster.waitUntil(sender::isResolved);
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(
+            List.of(PipelineCluster.getHost(6)),
+            Stream.of(3, 4, 5).map(PipelineCluster::getHost).toList());
+    sender.sendWindows(WINDOW_COUNT + 1, WINDOW_COUNT + 2);
+    cluster.simulation.runFor(200);
+    cluster.getMachine(6).kill();
+    cluster.waitUntil(sender::isResolved);
+    cluster.simulation.runFor(10_000);
+
+    replaceDisk(cluster, 5);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(5)::isReady, 40_000)).isTrue();
+    removeAndStop(cluster, 0, 4);
+    assertWindowsVerify(cluster, 0);
+    assertThat(cluster.verifyWindow(0, WINDOW_COUNT + 1).status())
+        .isEqualTo(Verification.Status.MATCH);
+  }
+
   /** A new window gives the new disks segments, which must not be taken for their retention. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -568,13 +622,13 @@ class CopyRecoveryTest {
     cluster.getMachine(id).getDisk().restore(files);
   }
 
-  /** The last member is down, and the new disks of the two before it need its fragments. */
-  private static PipelineCluster startClusterWithTwoAwaitingDisks(int memberCount) {
-    PipelineCluster cluster = new PipelineCluster(memberCount);
+  /** Member 6 is down, and the new disks of 4 and 5 cannot decode the segments without it. */
+  private static PipelineCluster startClusterWithTwoAwaitingDisks() {
+    PipelineCluster cluster = new PipelineCluster(7);
     publishErasureCodedWindows(cluster);
-    cluster.getMachine(memberCount - 1).kill();
+    cluster.getMachine(6).kill();
     cluster.simulation.runFor(10_000);
-    List<Integer> replacedIds = List.of(memberCount - 3, memberCount - 2);
+    List<Integer> replacedIds = List.of(4, 5);
     replacedIds.forEach(id -> replaceDisk(cluster, id));
     assertNodesStayUnready(cluster, replacedIds);
     return cluster;
