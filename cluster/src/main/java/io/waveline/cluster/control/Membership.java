@@ -58,7 +58,7 @@ public interface Membership {
   /** Returns whether this node has yet to complete its {@link CopyStore}s on a new or lost disk. */
   boolean areCopiesMissing();
 
-  /** Reports that files of a {@link CopyStore} have vanished while this node ran. */
+  /** Reports that files of a {@link CopyStore} are missing or corrupt. */
   void reportLostCopies();
 
   /** Adds a listener for changes of leader, readiness, members and live members. */

@@ -44,17 +44,23 @@ final class SegmentCopies implements CopyStore {
     this.indexLog = indexLog;
     this.selector = selector;
     this.catchUp = catchUp;
-    scrubber =
-        new SegmentScrubber(
-            loop, List.of(indexLog, dataLog), scrubDelayMs, () -> hasCorruptCopies = true);
+    scrubber = new SegmentScrubber(loop, List.of(indexLog, dataLog), scrubDelayMs);
     scrubber.start();
+    dataLog.setUnreadableListener(this::handleUnreadableSegment);
+    indexLog.setUnreadableListener(this::handleUnreadableSegment);
+    if (dataLog.wasIncompleteAtStart() || indexLog.wasIncompleteAtStart()) {
+      membership.reportLostCopies();
+    }
   }
 
+  /** The result waits for the scrubber, because unverified files do not count as copies. */
   @Override
   public void fetchMissingCopies(Consumer<Boolean> onFinished) {
-    Runnable fetch = () -> reportLostFiles(() -> runPass(onFinished));
+    Consumer<Boolean> onPassFinished =
+        complete -> scrubber.runAfterFullPass(() -> onFinished.accept(complete));
+    Runnable fetch = () -> reportLostFiles(() -> runPass(onPassFinished));
     if (membership.areCopiesMissing()) {
-      scrubber.runAfterFirstPass(fetch);
+      scrubber.runAfterFullPass(fetch);
     } else {
       fetch.run();
     }
@@ -75,6 +81,12 @@ final class SegmentCopies implements CopyStore {
   }
 
   void runMaintenance() {
+    for (SegmentLog log : List.of(dataLog, indexLog)) {
+      log.syncLengths();
+      if (!membership.areCopiesMissing()) {
+        log.recordRepairedLoss();
+      }
+    }
     reportLostFiles(() -> {});
     if (membership.areCopiesMissing() && awaitsAbsentMembers() && isRetryDue()) {
       nextRetryMs = Long.MAX_VALUE;
@@ -91,6 +103,16 @@ final class SegmentCopies implements CopyStore {
             replacingCorruptCopies = false;
             hasCorruptCopies |= !result.complete();
           });
+    }
+  }
+
+  /** A torn write was never acknowledged, so it is replaced without making the node unready. */
+  private void handleUnreadableSegment(boolean wasSynced) {
+    if (wasSynced) {
+      scrubber.startFullPass();
+      membership.reportLostCopies();
+    } else {
+      hasCorruptCopies = true;
     }
   }
 
@@ -119,13 +141,19 @@ final class SegmentCopies implements CopyStore {
 
   private void reportLostFiles(Runnable onFinished) {
     dataLog.detectLostFiles(
-        dataLost ->
-            indexLog.detectLostFiles(
-                indexesLost -> {
-                  if (dataLost || indexesLost) {
-                    membership.reportLostCopies();
-                  }
-                  onFinished.run();
-                }));
+        dataLost -> {
+          reportLossIf(dataLost);
+          indexLog.detectLostFiles(
+              indexesLost -> {
+                reportLossIf(indexesLost);
+                onFinished.run();
+              });
+        });
+  }
+
+  private void reportLossIf(boolean isLost) {
+    if (isLost) {
+      membership.reportLostCopies();
+    }
   }
 }

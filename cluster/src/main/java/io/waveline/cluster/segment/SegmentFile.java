@@ -29,7 +29,11 @@ record SegmentFile(Disk disk, String directory, long number) {
   private static final String SUFFIX = ".seg";
 
   /** The position of a segment's content in a file. */
-  record Entry(SegmentId id, SegmentFile file, long offset, int length, int fragmentIndex) {}
+  record Entry(SegmentId id, SegmentFile file, long offset, int length, int fragmentIndex) {
+    long getEndOffset() {
+      return offset + length;
+    }
+  }
 
   /** A segment's content: the concatenation of {@code parts}, without its first bytes. */
   record Content(SegmentId id, List<byte[]> parts, int skippedBytes) {
@@ -131,7 +135,7 @@ record SegmentFile(Disk disk, String directory, long number) {
 
   /** Throws if the entry is corrupt, or if its file was deleted or recycled in the meantime. */
   byte[] readContent(Entry entry) throws IOException {
-    if (disk.getSize(getPath()) >= entry.offset() + entry.length()) {
+    if (disk.getSize(getPath()) >= entry.getEndOffset()) {
       try (Disk.File file = disk.open(getPath())) {
         byte[] content = file.read(entry.offset(), entry.length());
         if (entry.id().isIntact(content)) {

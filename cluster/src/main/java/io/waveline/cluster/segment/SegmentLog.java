@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,9 @@ final class SegmentLog {
   /** Each limit spans at least this many files, which bounds the error of enforcing it. */
   private static final int MIN_FILE_COUNT = 16;
 
+  /** An empty file that distinguishes a log without segments from an emptied directory. */
+  private static final String INITIALIZED_NAME = "initialized";
+
   private record Append(Content content, Consumer<Boolean> onDone) {}
 
   private record Written(List<Entry> entries, long freeBytes) {}
@@ -50,9 +54,14 @@ final class SegmentLog {
     long size = SegmentFile.FIRST_ENTRY_OFFSET;
     long lastWindowMs = Long.MIN_VALUE;
     long attemptCountAtWrite;
+    long syncedBytes = SegmentFile.FIRST_ENTRY_OFFSET;
 
     FileState(SegmentFile file) {
       this.file = file;
+    }
+
+    SyncedLength getSyncedLength() {
+      return new SyncedLength(file, syncedBytes);
     }
   }
 
@@ -67,6 +76,12 @@ final class SegmentLog {
   private final Set<SegmentId> unreadableIds = new HashSet<>();
   private final Set<SegmentId> duplicateFragmentIds = new HashSet<>();
   private final Deque<Append> queue = new ArrayDeque<>();
+
+  /** The lengths of lost and shortened files. They stay stored until the loss is repaired. */
+  private final List<SyncedLength> obsoleteLengths = new ArrayList<>();
+
+  private final boolean incompleteAtStart;
+  private Consumer<Boolean> onUnreadable = _ -> {};
   private @Nullable FileState openFile;
   private long attemptCount;
   private long lastDeletedWindowMs = Long.MIN_VALUE;
@@ -77,6 +92,8 @@ final class SegmentLog {
   private long freeBytes;
   private boolean writing;
   private boolean failing;
+  private boolean initialized;
+  private boolean hasUnsyncedNames;
 
   /** Scans the files; blocks. {@code nextWindowMs} is the first uncommitted window. */
   SegmentLog(
@@ -89,7 +106,8 @@ final class SegmentLog {
     this.maxBytes = kind.computeSizeLimit(retention.maxBytes());
     this.nextWindowMs = nextWindowMs;
     this.freeBytes = disk.getFreeBytes();
-    for (SegmentFile file : SegmentFile.listFiles(disk, directory)) {
+    List<SegmentFile> presentFiles = SegmentFile.listFiles(disk, directory);
+    for (SegmentFile file : presentFiles) {
       nextFileNumber = file.number() + 1;
       try {
         List<Entry> scanned = file.scanEntries();
@@ -99,6 +117,52 @@ final class SegmentLog {
       }
     }
     sortFiles();
+    initialized = disk.exists(directory + "/" + INITIALIZED_NAME);
+    incompleteAtStart = loadSyncedLengths() || (!initialized && presentFiles.isEmpty());
+  }
+
+  /** Returns whether the scan lacked synced segments, or found a new or emptied directory. */
+  boolean wasIncompleteAtStart() {
+    return incompleteAtStart;
+  }
+
+  /**
+   * Sets what to call when a segment becomes unreadable. It gets true if the segment was synced,
+   * and false if it may be a torn write.
+   */
+  void setUnreadableListener(Consumer<Boolean> listener) {
+    onUnreadable = listener;
+  }
+
+  /** Records that the lost segments were fetched again, so that a later start reports no loss. */
+  void recordRepairedLoss() {
+    if (initialized && obsoleteLengths.isEmpty()) {
+      return;
+    }
+    List<SyncedLength> lengths = List.copyOf(obsoleteLengths);
+    obsoleteLengths.clear();
+    initialized = true;
+    loop.runIo(
+        () -> {
+          disk.open(directory + "/" + INITIALIZED_NAME).close();
+          for (SyncedLength length : lengths) {
+            disk.delete(length.getPath());
+          }
+          disk.syncDirectory(directory);
+        },
+        () -> {},
+        failure -> LOG.warn("cannot update {}: {}", directory, failure.toString()));
+  }
+
+  /** Makes the synced lengths of the writes since the last call durable. */
+  void syncLengths() {
+    if (hasUnsyncedNames) {
+      hasUnsyncedNames = false;
+      loop.runIo(
+          () -> disk.syncDirectory(directory),
+          () -> {},
+          failure -> LOG.warn("cannot sync {}: {}", directory, failure.toString()));
+    }
   }
 
   /** Passes true to {@code onDone} once the segment is synced, or false if it cannot be stored. */
@@ -130,7 +194,7 @@ final class SegmentLog {
           onResult.accept(content);
         },
         failure -> {
-          if (isCurrent(entry) && unreadableIds.add(id)) {
+          if (isCurrent(entry) && markUnreadable(entry)) {
             LOG.warn(
                 "cannot read a segment of window {}: {}", id.windowStartMs(), failure.toString());
           }
@@ -142,11 +206,8 @@ final class SegmentLog {
     return files.stream().map(state -> state.file).toList();
   }
 
-  /**
-   * Reads the segments of {@code file}, with the effect of {@link #read}. Passes whether one has
-   * become unreadable to {@code onResult}.
-   */
-  void verifyFile(SegmentFile file, Consumer<Boolean> onResult) {
+  /** Reads the segments of {@code file}, with the effect of {@link #read}. */
+  void verifyFile(SegmentFile file, Runnable onFinished) {
     List<Entry> verified =
         files.stream()
             .filter(state -> state.file.equals(file))
@@ -160,16 +221,68 @@ final class SegmentLog {
           for (Entry entry : verified.stream().filter(this::isCurrent).toList()) {
             if (!unreadable.contains(entry)) {
               unreadableIds.remove(entry.id());
-            } else if (unreadableIds.add(entry.id())) {
+            } else if (markUnreadable(entry)) {
               addedCount++;
             }
           }
           if (addedCount > 0) {
             LOG.warn("{} has {} torn, corrupt or unreadable segments", file.getPath(), addedCount);
           }
-          onResult.accept(addedCount > 0);
+          onFinished.run();
         },
-        _ -> onResult.accept(false));
+        _ -> onFinished.run());
+  }
+
+  /** Returns false if {@code entry} was unreadable already. */
+  private boolean markUnreadable(Entry entry) {
+    if (!unreadableIds.add(entry.id())) {
+      return false;
+    }
+    onUnreadable.accept(
+        files.stream()
+            .anyMatch(
+                state ->
+                    state.file.equals(entry.file()) && entry.getEndOffset() <= state.syncedBytes));
+    return true;
+  }
+
+  /** Compares the scanned files with their synced lengths; returns whether a segment is lost. */
+  private boolean loadSyncedLengths() throws IOException {
+    Map<SegmentFile, FileState> statesByFile = new HashMap<>();
+    files.forEach(state -> statesByFile.put(state.file, state));
+    Set<SegmentFile> intactFiles = new HashSet<>();
+    boolean hasLoss = false;
+    for (SyncedLength length : SyncedLength.listLengths(disk, directory)) {
+      nextFileNumber = Math.max(nextFileNumber, length.file().number() + 1);
+      FileState state = statesByFile.get(length.file());
+      long validBytes = state == null ? SegmentFile.FIRST_ENTRY_OFFSET : state.size;
+      if (length.byteCount() > validBytes) {
+        LOG.error(
+            "{} is missing, truncated or corrupt: {} of {} synced bytes are valid; fetching its segments from peers",
+            length.file().getPath(),
+            state == null ? 0 : validBytes,
+            length.byteCount());
+        hasLoss = true;
+        obsoleteLengths.add(length);
+      } else if (state != null && intactFiles.add(state.file)) {
+        state.syncedBytes = length.byteCount();
+      } else {
+        obsoleteLengths.add(length);
+      }
+    }
+    // The other files are shortened, or from a release that stored no lengths.
+    for (FileState state : files) {
+      if (!intactFiles.contains(state.file)) {
+        state.syncedBytes = state.size;
+        hasUnsyncedNames = true;
+        try {
+          state.getSyncedLength().create();
+        } catch (IOException failure) {
+          LOG.warn("cannot create {}: {}", state.getSyncedLength().getPath(), failure.toString());
+        }
+      }
+    }
+    return hasLoss;
   }
 
   private boolean isCurrent(Entry entry) {
@@ -249,8 +362,12 @@ final class SegmentLog {
     for (FileState file = takeExpiredFile(0); file != null; file = takeExpiredFile(0)) {
       freeBytes += file.size;
       String path = file.file.getPath();
+      SyncedLength length = file.getSyncedLength();
       loop.runIo(
-          () -> disk.delete(path),
+          () -> {
+            length.delete();
+            disk.delete(path);
+          },
           () -> {},
           failure -> LOG.warn("cannot delete {}: {}", path, failure.toString()));
     }
@@ -276,6 +393,7 @@ final class SegmentLog {
             LOG.error(
                 "{} files in {} have vanished; fetching them from peers", lost.size(), directory);
             lost.forEach(this::removeFile);
+            lost.forEach(file -> obsoleteLengths.add(file.getSyncedLength()));
             if (lost.contains(openFile)) {
               openFile = null;
             }
@@ -317,19 +435,28 @@ final class SegmentLog {
     List<Append> appends = takeAppends(getFileSizeLimit() - target.size);
     List<Content> contents = appends.stream().map(Append::content).toList();
     long offset = target.size;
+    SyncedLength length = target.getSyncedLength();
     loop.offloadIo(
         () -> {
           if (recycled != null) {
+            recycled.getSyncedLength().delete();
+            length.create();
             target.file.recycle(recycled.file);
           } else if (startsFile) {
+            length.create();
             target.file.create();
           } else if (!disk.exists(target.file.getPath())) {
             throw new NoSuchFileException(target.file.getPath());
           }
-          return new Written(target.file.writeEntries(offset, contents), disk.getFreeBytes());
+          Written written =
+              new Written(target.file.writeEntries(offset, contents), disk.getFreeBytes());
+          length.advanceTo(written.entries().getLast().getEndOffset());
+          return written;
         },
         written -> {
           addEntries(target, written.entries());
+          target.syncedBytes = target.size;
+          hasUnsyncedNames = true;
           freeBytes = written.freeBytes();
           finishWrite(appends, true);
         },

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the segment files, one at a time: all of them after a start, and then slowly in turn.
+ * Verifies the segment files, one at a time: all of them after a start or a loss, which is a full
+ * pass, and otherwise slowly in turn.
  */
 final class SegmentScrubber {
   private static final long FILE_PERIOD_MS = 30_000;
@@ -17,31 +19,44 @@ final class SegmentScrubber {
 
   private final EventLoop loop;
   private final List<SegmentLog> logs;
-  private final LongSupplier firstPassDelayMs;
-  private final Runnable onCorruption;
+  private final LongSupplier fullPassDelayMs;
   private final Queue<QueuedFile> queue = new ArrayDeque<>();
-  private final List<Runnable> firstPassActions = new ArrayList<>();
-  private boolean firstPassEnded;
+  private final List<Runnable> fullPassActions = new ArrayList<>();
+  private boolean fullPassEnded = true;
 
-  SegmentScrubber(
-      EventLoop loop, List<SegmentLog> logs, LongSupplier firstPassDelayMs, Runnable onCorruption) {
+  /** Null while a file is being verified. */
+  private EventLoop.@Nullable Timer timer;
+
+  SegmentScrubber(EventLoop loop, List<SegmentLog> logs, LongSupplier fullPassDelayMs) {
     this.loop = loop;
     this.logs = logs;
-    this.firstPassDelayMs = firstPassDelayMs;
-    this.onCorruption = onCorruption;
+    this.fullPassDelayMs = fullPassDelayMs;
   }
 
   void start() {
-    enqueueFiles();
+    startFullPass();
     scheduleNextFile();
   }
 
-  /** Runs {@code action}, possibly at once, when the files from before the start are verified. */
-  void runAfterFirstPass(Runnable action) {
-    if (firstPassEnded) {
+  /** Does nothing during a full pass. */
+  void startFullPass() {
+    if (fullPassEnded) {
+      fullPassEnded = false;
+      queue.clear();
+      enqueueFiles();
+      if (timer != null) {
+        timer.cancel();
+        scheduleNextFile();
+      }
+    }
+  }
+
+  /** Runs {@code action}, possibly at once, when no full pass is in progress. */
+  void runAfterFullPass(Runnable action) {
+    if (fullPassEnded) {
       action.run();
     } else {
-      firstPassActions.add(action);
+      fullPassActions.add(action);
     }
   }
 
@@ -51,15 +66,17 @@ final class SegmentScrubber {
 
   private void scheduleNextFile() {
     if (queue.isEmpty()) {
-      firstPassEnded = true;
-      firstPassActions.forEach(loop::execute);
-      firstPassActions.clear();
+      fullPassEnded = true;
+      fullPassActions.forEach(loop::execute);
+      fullPassActions.clear();
     }
-    loop.schedule(
-        firstPassEnded ? FILE_PERIOD_MS : firstPassDelayMs.getAsLong(), this::verifyNextFile);
+    timer =
+        loop.schedule(
+            fullPassEnded ? FILE_PERIOD_MS : fullPassDelayMs.getAsLong(), this::verifyNextFile);
   }
 
   private void verifyNextFile() {
+    timer = null;
     if (queue.isEmpty()) {
       enqueueFiles();
     }
@@ -68,14 +85,6 @@ final class SegmentScrubber {
       scheduleNextFile();
       return;
     }
-    next.log()
-        .verifyFile(
-            next.file(),
-            isCorrupt -> {
-              if (isCorrupt) {
-                onCorruption.run();
-              }
-              scheduleNextFile();
-            });
+    next.log().verifyFile(next.file(), this::scheduleNextFile);
   }
 }

@@ -16,11 +16,13 @@ import io.waveline.fabric.TopologyBuilder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyRecoveryTest {
@@ -573,6 +575,65 @@ class CopyRecoveryTest {
     assertWindowsVerify(cluster, 0);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void damagedDisksAreUnreadyUntilTheAbsentHolderReturns(Damage damage) {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    cluster.getMachine(6).kill();
+    cluster.simulation.runFor(10_000);
+    List<Integer> damagedIds = List.of(4, 5);
+
+    damagedIds.forEach(id -> restartWithDamage(cluster, id, damage));
+
+    assertNodesStayUnready(cluster, damagedIds);
+    cluster.getMachine(4).cutPower();
+    cluster.startNode(4);
+    assertNodesStayUnready(cluster, damagedIds);
+    cluster.startNode(6);
+    damagedIds.forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+    List.of(2, 3).forEach(id -> cluster.getMachine(id).kill());
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsSegmentsWhenEachDiskIsDamagedAsSoonAsThePreviousNodeIsReady(Damage damage) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    cluster.simulation.getNetwork().setLatencyMs(100, 100);
+
+    for (int id : List.of(0, 1, 2)) {
+      restartWithDamage(cluster, id, damage);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+
+    assertWindowsVerify(cluster, 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsNoLossAfterARepairAndAPowerLossOfAllNodes(Damage damage) {
+    PipelineCluster cluster = new PipelineCluster(7);
+    publishErasureCodedWindows(cluster);
+    restartWithDamage(cluster, 1, damage);
+    cluster.waitUntil(cluster.getAnalyzer(1)::isReady);
+    cluster.simulation.runFor(3_000);
+    cluster.listRunningIds().forEach(id -> cluster.getMachine(id).cutPower());
+
+    List<Integer> ids = List.of(0, 1, 2, 3);
+    ids.forEach(cluster::startNode);
+
+    assertThat(
+            cluster.simulation.runUntil(
+                () ->
+                    ids.stream()
+                        .anyMatch(id -> cluster.getAnalyzer(id).getControlLog().areCopiesMissing()),
+                20_000))
+        .isFalse();
+    assertThat(ids).allMatch(id -> cluster.getAnalyzer(id).isReady());
+  }
+
   @Test
   void replacesSegmentsThatBecomeCorruptWhileTheirNodeRuns() {
     PipelineCluster cluster = new PipelineCluster(2);
@@ -603,6 +664,38 @@ class CopyRecoveryTest {
     assertThat(cluster.getAnalyzer(0).findUnreadyReason().orElse("ready")).contains(path);
     cluster.startNode(2);
     cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+  }
+
+  private enum Damage {
+    TRUNCATED_FILES,
+    ZEROED_FILES,
+    ZEROED_ENTRIES,
+    CORRUPT_CONTENT,
+    DELETED_FILES,
+    DELETED_DIRECTORY
+  }
+
+  private static void restartWithDamage(PipelineCluster cluster, int id, Damage damage) {
+    cluster.getMachine(id).kill();
+    Map<String, byte[]> files = cluster.getMachine(id).getDisk().copyFiles();
+    for (String path : List.copyOf(files.keySet())) {
+      if (path.startsWith("segments/")
+          && (path.endsWith(".seg") || damage == Damage.DELETED_DIRECTORY)) {
+        byte[] bytes = files.get(path);
+        switch (damage) {
+          case TRUNCATED_FILES -> files.put(path, Arrays.copyOf(bytes, bytes.length / 2));
+          case ZEROED_FILES -> Arrays.fill(bytes, (byte) 0);
+          case ZEROED_ENTRIES -> Arrays.fill(bytes, 1, bytes.length, (byte) 0);
+          case DELETED_FILES, DELETED_DIRECTORY -> files.remove(path);
+          case CORRUPT_CONTENT -> {}
+        }
+      }
+    }
+    cluster.getMachine(id).getDisk().restore(files);
+    if (damage == Damage.CORRUPT_CONTENT) {
+      corruptSegments(cluster, id);
+    }
+    cluster.startNode(id);
   }
 
   /** Flips a bit in the content of each segment, and leaves the headers intact. */

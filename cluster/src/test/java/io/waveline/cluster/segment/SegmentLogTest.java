@@ -9,6 +9,7 @@ import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class SegmentLogTest {
   private static final int SEGMENT_BYTES = 1_000;
+  private static final String FIRST_PATH = "segments/000000000000.seg";
   private static final Retention RETENTION = new Retention(86_400_000, 64_000, 0);
 
   private final Simulation simulation = new Simulation(1);
@@ -39,6 +41,59 @@ class SegmentLogTest {
       }
     }
     assertThat(syncedIds).hasSizeGreaterThan(100);
+  }
+
+  @Test
+  void reportsNoLossAfterPowerLossAtAnyPoint() throws IOException {
+    openLog(RETENTION).recordRepairedLoss();
+    simulation.runFor(1_000);
+    machine.kill();
+    int window = 0;
+    for (int round = 0; round < 600; round++) {
+      SegmentLog log = openLog(RETENTION);
+      assertThat(log.wasIncompleteAtStart()).isFalse();
+      List<Boolean> wereSynced = new ArrayList<>();
+      log.setUnreadableListener(wereSynced::add);
+      log.listFiles().forEach(file -> log.verifyFile(file, () -> {}));
+      simulation.runFor(1_000);
+      assertThat(wereSynced).doesNotContain(true);
+      machine.cutPowerAfterDiskOperations(round % 60);
+      while (machine.isRunning()) {
+        log.deleteExpiredFiles();
+        appendAndCommit(log, window++);
+      }
+    }
+  }
+
+  @Test
+  void reportsATruncatedFileAtEachStartUntilTheLossIsRepaired() throws IOException {
+    SegmentLog log = openLog(RETENTION);
+    appendSegment(log, 0);
+    appendSegment(log, 1);
+    truncateFirstFile();
+
+    assertThat(openLog(RETENTION).wasIncompleteAtStart()).isTrue();
+    machine.kill();
+    log = openLog(RETENTION);
+    assertThat(log.wasIncompleteAtStart()).isTrue();
+    log.recordRepairedLoss();
+    simulation.runFor(1_000);
+    machine.cutPower();
+    assertThat(openLog(RETENTION).wasIncompleteAtStart()).isFalse();
+  }
+
+  @Test
+  void opensFilesWithoutSyncedLengthsAndDetectsTheirLaterTruncation() throws IOException {
+    appendSegment(openLog(RETENTION), 0);
+    machine.kill();
+    machine.getDisk().restore(Map.of(FIRST_PATH, machine.getDisk().readAll(FIRST_PATH)));
+
+    SegmentLog log = openLog(RETENTION);
+
+    assertThat(log.wasIncompleteAtStart()).isFalse();
+    assertThat(log.listSegments()).isEqualTo(syncedIds);
+    truncateFirstFile();
+    assertThat(openLog(RETENTION).wasIncompleteAtStart()).isTrue();
   }
 
   @Test
@@ -124,7 +179,8 @@ class SegmentLogTest {
     appendSegment(openLog(RETENTION), 0);
     machine.kill();
     Map<String, byte[]> files = machine.getDisk().copyFiles();
-    files.values().forEach(file -> file[file.length - 1] ^= 1);
+    byte[] file = files.get(FIRST_PATH);
+    file[file.length - 1] ^= 1;
     machine.getDisk().restore(files);
     SegmentLog log = openLog(RETENTION);
 
@@ -142,6 +198,13 @@ class SegmentLogTest {
     }
 
     assertThat(machine.getDisk().readAll(path)).containsExactly(2, 7);
+  }
+
+  private void truncateFirstFile() {
+    machine.kill();
+    Map<String, byte[]> files = machine.getDisk().copyFiles();
+    files.compute(FIRST_PATH, (_, bytes) -> Arrays.copyOf(bytes, bytes.length - 1));
+    machine.getDisk().restore(files);
   }
 
   private SegmentLog openLog(Retention retention) throws IOException {
