@@ -6,6 +6,8 @@ import io.waveline.client.protocol.FrameCodec;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Network;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ final class NodeSession implements Connection.Handler {
 
   private static final int TUNNEL_PERIOD_TICKS = 2 * RECONNECT_TICKS;
 
+  /** A closed tunnel is retried through this many nodes without waiting for the period. */
+  private static final int MAX_PROMPT_TUNNEL_COUNT = 6;
+
   private static final Status NO_STATUS = new Status(0, Frame.NO_TIME, Frame.NO_TIME, 0);
 
   /** Receives the events of all sessions. */
@@ -44,8 +49,8 @@ final class NodeSession implements Connection.Handler {
 
     void onDisconnected(NodeSession session);
 
-    /** Returns a node that answers on a direct connection, if there is one. */
-    default @Nullable NodeSession selectTunnelNode() {
+    /** Returns a node outside {@code excludedNodes} that answers on a direct connection, if any. */
+    default @Nullable NodeSession selectTunnelNode(Set<Endpoint> excludedNodes) {
       return null;
     }
   }
@@ -55,6 +60,7 @@ final class NodeSession implements Connection.Handler {
   private final Listener listener;
   private final OwnerQueue queue;
   private final PathProbe probe = new PathProbe();
+  private final Set<Endpoint> triedTunnelNodes = new HashSet<>();
   private @Nullable Connection connection;
   private Status status = NO_STATUS;
   private String lastFailure = "no answer yet";
@@ -80,7 +86,7 @@ final class NodeSession implements Connection.Handler {
   void tick() {
     silentTicks++;
     ticksSinceConnecting++;
-    NodeSession tunnelNode = isTunnelDue() ? listener.selectTunnelNode() : null;
+    NodeSession tunnelNode = isTunnelDue() ? selectTunnelNode() : null;
     if (tunnelNode != null) {
       disconnect(lastFailure);
       connect(tunnelNode.endpoint);
@@ -193,6 +199,7 @@ final class NodeSession implements Connection.Handler {
     }
     silentTicks = 0;
     nextTunnelTicks = TUNNEL_TICKS;
+    triedTunnelNodes.clear();
     lastFailure = "no answer";
     if (frame instanceof Status newStatus) {
       status = newStatus;
@@ -202,6 +209,14 @@ final class NodeSession implements Connection.Handler {
 
   @Override
   public void onClosed(Connection source, String reason) {
+    // The other node cannot reach this one either, as when it is in the sender's own zone.
+    if (isTunneled && !hasAnswered && triedTunnelNodes.size() < MAX_PROMPT_TUNNEL_COUNT) {
+      nextTunnelTicks = silentTicks;
+    }
+    resetConnection(reason);
+  }
+
+  private void resetConnection(String reason) {
     stopProbing();
     connection = null;
     isTunneled = false;
@@ -224,6 +239,18 @@ final class NodeSession implements Connection.Handler {
         && !probe.hasAnswer();
   }
 
+  /** Tries each node once; after the last, starts again in the next period. */
+  private @Nullable NodeSession selectTunnelNode() {
+    NodeSession node = listener.selectTunnelNode(triedTunnelNodes);
+    if (node != null) {
+      triedTunnelNodes.add(node.endpoint);
+    } else if (!triedTunnelNodes.isEmpty()) {
+      triedTunnelNodes.clear();
+      nextTunnelTicks = silentTicks + TUNNEL_PERIOD_TICKS;
+    }
+    return node;
+  }
+
   private void connect(Endpoint firstNode) {
     connection = network.connect(firstNode, (int) (RECONNECT_TICKS * TICK_MS), this);
     isTunneled = !firstNode.equals(endpoint);
@@ -243,7 +270,7 @@ final class NodeSession implements Connection.Handler {
   private void disconnect(String reason) {
     if (connection != null) {
       connection.close();
-      onClosed(connection, reason);
+      resetConnection(reason);
     }
   }
 

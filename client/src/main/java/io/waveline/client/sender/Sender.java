@@ -14,6 +14,7 @@ import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.Network;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -524,8 +525,12 @@ public final class Sender {
     }
 
     @Override
-    public @Nullable NodeSession selectTunnelNode() {
-      return sessions.selectSession(session -> session.isResponsive() && !session.isTunneled());
+    public @Nullable NodeSession selectTunnelNode(Set<Endpoint> excludedNodes) {
+      return sessions.selectSession(
+          session ->
+              session.isResponsive()
+                  && !session.isTunneled()
+                  && !excludedNodes.contains(session.getEndpoint()));
     }
 
     @Override

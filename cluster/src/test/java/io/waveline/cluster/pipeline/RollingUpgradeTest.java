@@ -74,6 +74,18 @@ class RollingUpgradeTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void longCutLosesNothingWithAnyLeader(int leaderId) {
+    assertLongCutLosesNothing(leaderId);
+  }
+
+  /** The first node that a relay selects for its tunnel is random, and may be in its own zone. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  void longCutLosesNothingWithAnyFirstTunnelNode(int skippedNumberCount) {
+    var _ = cluster.simulation.getRandom().longs(skippedNumberCount).sum();
+    assertLongCutLosesNothing(2);
+  }
+
+  private void assertLongCutLosesNothing(int leaderId) {
     List.of(0, 1).forEach(id -> restartNode(id, NEW_VERSION));
     while (cluster.getLeaderId() != leaderId) {
       List<String> hosts = List.of(PipelineCluster.getHost(cluster.getLeaderId()));
