@@ -8,6 +8,7 @@ import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.segment.Retention;
 import io.waveline.common.IpAddress;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -632,6 +633,32 @@ class CopyRecoveryTest {
                 20_000))
         .isFalse();
     assertThat(ids).allMatch(id -> cluster.getAnalyzer(id).isReady());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unread-corruption", message = "ready with corrupt content")
+  void isUnreadyBeforeItHasReadItsCorruptSegments() {
+    PipelineCluster cluster =
+        new PipelineCluster(3, 64 << 20, new Retention(3_600_000, 56 << 10, 0));
+    publishWindows(cluster);
+    cluster.getMachine(1).kill();
+    Map<String, byte[]> files = cluster.getMachine(1).getDisk().copyFiles();
+    byte[] lastFile =
+        files.get(
+            files.keySet().stream()
+                .filter(path -> path.matches("segments/.*\\.seg"))
+                .toList()
+                .getLast());
+    lastFile[50] ^= 1;
+    cluster.getMachine(1).getDisk().restore(files);
+    cluster.getMachine(1).setDiskLatencyMs(300, 300);
+
+    cluster.startNode(1);
+
+    cluster.waitUntil(cluster.getAnalyzer(1)::isReady);
+    assertThat(cluster.simulation.runUntil(() -> !cluster.getAnalyzer(1).isReady(), 20_000))
+        .as("ready with corrupt content")
+        .isFalse();
   }
 
   @Test
