@@ -693,7 +693,7 @@ class CopyRecoveryTest {
     cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
   }
 
-  private enum Damage {
+  enum Damage {
     TRUNCATED_FILES,
     ZEROED_FILES,
     ZEROED_ENTRIES,
