@@ -284,6 +284,32 @@ class AdmissionTest {
     assertThat(sink.records).hasSize(expectedCount);
   }
 
+  /** The template is specialized, so that its sets are sampled, before the second switch starts. */
+  @ParameterizedTest
+  @CsvSource({"0, 100", "100, 0"})
+  void restoredTemplateDecodesTheUsualDefectOfASwitchThatSentFewSets(
+      int otherImpossibleCount, int otherPossibleCount) {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    byte[] template = buildIpfixTemplate(256, 1, 4, 2, 4);
+    for (int index = 0; index < 21; index++) {
+      previous.accept(
+          createMessage(0, 0, template, buildCounterSet(otherImpossibleCount, otherPossibleCount))
+              .setSource(IpAddress.ofIpv4(1), PORT));
+    }
+    previous.accept(createMessage(0, 0, template, buildCounterSet(20, 0), buildCounterSet(20, 0)));
+    for (int index = 0; index < 100; index++) {
+      previous.accept(
+          createMessage(0, 0, template, buildCounterSet(0, 4))
+              .setSource(IpAddress.ofIpv4(2), PORT));
+    }
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(createMessage(0, 0, buildCounterSet(40, 0)));
+    admission.finish();
+
+    assertThat(sink.records).hasSize(40);
+  }
+
   @Test
   void restoresTheUsualDefectsOfVersion3() {
     Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());

@@ -16,12 +16,15 @@ final class UsualDefects {
 
   private static final int MAX_SOURCE_COUNT = SessionTable.MAX_SESSIONS;
 
-  /** After a template's first records, one data set in this many is inspected. */
+  /** After a template's and an exporter's first records, one data set in this many is inspected. */
   private static final int SAMPLING_INTERVAL = 61;
+
+  private static final int FIRST_RECORD_COUNT = 256;
 
   private final Int2IntOpenHashMap defectsByTemplateHash = new Int2IntOpenHashMap();
   private final Int2IntOpenHashMap provisionalDefects = new Int2IntOpenHashMap();
   private final Long2IntOpenHashMap impossibleExcesses = new Long2IntOpenHashMap();
+  private final Long2IntOpenHashMap firstRecordCounts = new Long2IntOpenHashMap();
   private final Long2ObjectOpenHashMap<SourceDefects> defectsBySource =
       new Long2ObjectOpenHashMap<>();
   private int setCount;
@@ -55,7 +58,11 @@ final class UsualDefects {
    */
   boolean learnDefects(long sourceKey, Template template, FlowLayout layout, DataSet set) {
     setCount = (setCount + 1) % SAMPLING_INTERVAL;
-    if ((setCount > 0 && template.isSpecialized() && !impossibleExcesses.containsKey(sourceKey))
+    boolean isNewSource = countFirstRecords(sourceKey, set.recordCount);
+    if ((setCount > 0
+            && template.isSpecialized()
+            && !isNewSource
+            && !impossibleExcesses.containsKey(sourceKey))
         || Math.max(defectsByTemplateHash.size(), provisionalDefects.size()) == MAX_ENTRY_COUNT) {
       return false;
     }
@@ -68,8 +75,21 @@ final class UsualDefects {
     if (usual != previous) {
       defectsByTemplateHash.put(hash, usual);
     }
-    boolean hasSourceChanged = learnSourceDefects(sourceKey, layout, set, defects & ~usual);
+    // Includes the definition's defects, which a set of another exporter can still remove.
+    boolean hasSourceChanged = learnSourceDefects(sourceKey, layout, set, defects);
     return hasSourceChanged || usual != previous;
+  }
+
+  /** Returns whether the source had sent fewer than {@link #FIRST_RECORD_COUNT} records. */
+  private boolean countFirstRecords(long sourceKey, int recordCount) {
+    if (firstRecordCounts.get(sourceKey) >= FIRST_RECORD_COUNT) {
+      return false;
+    }
+    if (firstRecordCounts.size() == MAX_SOURCE_COUNT) {
+      firstRecordCounts.clear();
+    }
+    firstRecordCounts.addTo(sourceKey, recordCount);
+    return true;
   }
 
   private boolean learnSourceDefects(long sourceKey, FlowLayout layout, DataSet set, int defects) {
