@@ -19,10 +19,12 @@ import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -30,6 +32,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -307,6 +311,35 @@ final class RouteDerivationTest {
               new LinkEvent(25_000, leafSpine.findLink("t2-s2"), false),
               new LinkEvent(80_000, link, true));
     }
+  }
+
+  @Test
+  void futureEventAfterABackdatedOneDoesNotWaitForAPauseOfTheInput() throws IOException {
+    String watermark = "{\"time_ms\":29000,\"watermark\":true}\n";
+    InputStream watermarks =
+        new FilterInputStream(InputStream.nullInputStream()) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) {
+            new CompletableFuture<>().completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
+            return new ByteArrayInputStream(watermark.getBytes(UTF_8)).read(buffer, offset, length);
+          }
+        };
+    String lines =
+        FUTURE_AND_PRESENT_EVENTS + DOWN_EVENT.replace("5000", "3660000").replace("down", "up");
+    LinkEventReader events =
+        new LinkEventReader(
+            "events",
+            new SequenceInputStream(new ByteArrayInputStream(lines.getBytes(UTF_8)), watermarks),
+            leafSpine);
+    events.acceptLateLines(InstantSource.fixed(Instant.ofEpochMilli(90_000)), warnings::add);
+
+    LinkEvent expected = new LinkEvent(80_000, leafSpine.findLink("t1-s2"), true);
+    List<LinkEvent> returned = new ArrayList<>();
+    while (returned.size() < 50 && !returned.contains(expected)) {
+      returned.add(events.readEvent());
+    }
+
+    assertThat(returned).contains(expected);
   }
 
   private LinkEventReader openLiveEvents(PipedOutputStream pipe, AtomicLong nowMs)

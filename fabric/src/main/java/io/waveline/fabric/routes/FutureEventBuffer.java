@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ final class FutureEventBuffer {
   private @Nullable FutureTask<@Nullable LinkEventLine> nextLine;
   private long latestHeldTimeMs;
   private boolean hasWrongTimes;
+
+  /**
+   * The time spent waiting for input since the oldest held line, which a backlog barely adds to.
+   */
+  private long waitedNanos;
 
   /** {@code input} returns null at its end. */
   FutureEventBuffer(Callable<@Nullable LinkEventLine> input, InstantSource clock) {
@@ -51,10 +57,10 @@ final class FutureEventBuffer {
         }
         addLine(line);
       } catch (TimeoutException _) {
-        if (hasWrongTimes) {
-          releaseLines(getEarliestPresentMs());
-        }
         releaseDueLines();
+      }
+      if (hasWrongTimes && waitedNanos >= TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MS)) {
+        releaseLines(getEarliestPresentMs());
       }
     }
     return releasedLines.poll();
@@ -103,6 +109,7 @@ final class FutureEventBuffer {
       nextLine = new FutureTask<>(input);
       Thread.ofVirtual().start(nextLine);
     }
+    long startNanos = System.nanoTime();
     try {
       LinkEventLine line = LinkEventReader.awaitRead(nextLine, POLL_INTERVAL_MS);
       if (line != null) {
@@ -112,6 +119,8 @@ final class FutureEventBuffer {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while reading link events");
+    } finally {
+      waitedNanos = heldLines.isEmpty() ? 0 : waitedNanos + System.nanoTime() - startNanos;
     }
   }
 }
