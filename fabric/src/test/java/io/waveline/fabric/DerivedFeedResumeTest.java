@@ -73,6 +73,64 @@ final class DerivedFeedResumeTest {
   }
 
   @Test
+  void restartWithdrawsThePrefixesOfALateEventThatWasRevertedInTheDowntime() throws Exception {
+    String pastLines = new String(openEvents(280).readAllBytes(), UTF_8);
+    String downLine = formatEvent(END_MS - 30_000, "1-0", "down");
+    RoutingHistory history = new RoutingHistory();
+    history.apply(followLines(pastLines, null).readRequest(_ -> {}));
+    history.advanceWatermark(END_MS - 2_000);
+    history.apply(followLines(pastLines + downLine, null).readRequest(_ -> {}));
+    history.advanceWatermark(END_MS - 1_000);
+
+    RouteBatch resumed =
+        followLines(pastLines + downLine + formatEvent(END_MS - 25_000, "1-0", "up"), history)
+            .readRequest(_ -> {});
+
+    assertThat(resumed.getUpdates()).allMatch(update -> update.statedTimeMs() >= 2_800_000);
+    history.apply(RouteBatch.of(resumed.getUpdates(), END_MS));
+    assertThat(history.getView(TOPOLOGY, END_MS, END_MS).getDigest())
+        .isEqualTo(history.getView(TOPOLOGY, 2_800_000, 2_800_000).getDigest());
+  }
+
+  /** All events of link 1-0 are out of order. The faster feed ends before the last. */
+  @Test
+  void slowerFeedAppliesAnEventThatReturnsToAnEarlierRoute() throws Exception {
+    String firstLines = formatEvent(10_000, "2-0", "down") + formatEvent(4_000, "1-0", "down");
+    String upLine = formatEvent(6_000, "1-0", "up");
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    InputStream lateInput =
+        new FilterInputStream(new ByteArrayInputStream(upLine.getBytes(UTF_8))) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            while (!output.toString(UTF_8).contains("{\"time_ms\":13000,\"watermark\":true}")) {
+              new CompletableFuture<>().completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
+            }
+            return super.read(buffer, offset, length);
+          }
+        };
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(firstLines.getBytes(UTF_8)), lateInput);
+    new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {})
+        .followEvents(
+            new LinkEventReader("events", input, TOPOLOGY),
+            InstantSource.fixed(Instant.ofEpochMilli(14_000)),
+            1_000);
+    RoutingHistory history = new RoutingHistory();
+    applyBatches(history, parseFeed(output));
+    history.advanceWatermark(14_000);
+    String allLines = firstLines + upLine + formatEvent(9_000, "1-0", "down");
+
+    applyBatches(history, followLines(allLines, null));
+
+    history.advanceWatermark(15_000);
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(
+        RouteBatch.of(followLines(firstLines, null).readRequest(_ -> {}).getUpdates(), 15_000));
+    assertThat(history.getView(TOPOLOGY, 15_000, 15_000).getDigest())
+        .isEqualTo(expected.getView(TOPOLOGY, 15_000, 15_000).getDigest());
+  }
+
+  @Test
   void derivesAllEventsForAClusterWithOtherRoutes() throws Exception {
     RoutingHistory committed = new RoutingHistory();
     committed.advanceWatermark(END_MS);

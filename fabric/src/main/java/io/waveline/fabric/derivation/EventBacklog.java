@@ -70,7 +70,8 @@ final class EventBacklog {
         earliestMs + distanceMs <= committed.getWatermarkMs();
         distanceMs *= 4) {
       long timeMs = committed.getWatermarkMs() - distanceMs;
-      if (hasEqualRoutes(committed, timeMs)) {
+      // Full tables would not withdraw the prefixes of an event that took effect after timeMs.
+      if (!committed.hasLateRouteAt(timeMs) && hasEqualRoutes(committed, timeMs)) {
         return Math.max(startMs, findLastEventMs(timeMs));
       }
     }

@@ -310,6 +310,20 @@ public final class RoutingHistory {
     return slot == null ? NextHops.WITHDRAWN : slot.routes.latestSegment.findLatestNextHops(prefix);
   }
 
+  /** Returns whether a route in force was stated up to {@code timeMs}, but changed after it. */
+  public boolean hasLateRouteAt(long timeMs) {
+    for (RouteSlot slot : slots) {
+      DeviceRoutes routes = slot.routes.sliceRoutes(timeMs, Long.MAX_VALUE);
+      for (int row = 0; row < routes.size(); row++) {
+        if (routes.timesMs[row] > timeMs
+            && slot.updateTimes.isStatedThrough(routes.prefixes[row], timeMs)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Returns the earliest {@code fromMs} of a view. */
   public long getRetainedFromMs() {
     return retainedFromMs;

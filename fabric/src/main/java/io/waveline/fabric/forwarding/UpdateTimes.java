@@ -87,6 +87,12 @@ final class UpdateTimes {
     return prefixes.length;
   }
 
+  /** Returns whether the latest update of {@code prefix} has a stated time up to {@code timeMs}. */
+  boolean isStatedThrough(Prefix prefix, long timeMs) {
+    int index = Arrays.binarySearch(prefixes, prefix);
+    return index >= 0 && timesMs[index] > RESTORED_TIME_MS + 1 && timesMs[index] <= timeMs;
+  }
+
   void removeAfter(long timeMs) {
     retainEntries(index -> timesMs[index] <= timeMs);
     equalTimeChanges.removeAfter(timeMs);
