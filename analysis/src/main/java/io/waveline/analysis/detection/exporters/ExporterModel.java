@@ -106,7 +106,9 @@ final class ExporterModel {
     windowCount = windowCount * RETENTION + 1;
     for (int column = 0; column < sums.length; column++) {
       float retention =
-          column >= ExporterCounts.LONG_RECORDS && column != ExporterCounts.SHARED_END_RECORDS
+          column >= ExporterCounts.LONG_RECORDS
+                  && column != ExporterCounts.SHARED_END_RECORDS
+                  && column != ExporterCounts.OUTBOUND_SIZE_BUCKETS
               ? LONG_RECORD_RETENTION
               : RETENTION;
       sums[column] =
@@ -188,6 +190,15 @@ final class ExporterModel {
         sums[ExporterCounts.LATER_RECORDS] + sumDirectionClasses(ExporterCounts.OTHER_SOURCE);
     return otherCount >= MIN_RECORD_COUNT
         && sums[ExporterCounts.OUTBOUND_RECORDS] < MIN_OUTBOUND_SHARE * otherCount;
+  }
+
+  /**
+   * Returns false in the first window after a checkpoint before version 5, whose {@link
+   * #intervalFactor} may have started without a limit on the octets.
+   */
+  boolean hasEarlierSizes() {
+    return sums[ExporterCounts.OUTBOUND_SIZE_BUCKETS]
+        > (float) counts[ExporterCounts.OUTBOUND_SIZE_BUCKETS];
   }
 
   boolean scalesCounters() {

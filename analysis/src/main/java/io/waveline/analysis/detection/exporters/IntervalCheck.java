@@ -1,12 +1,14 @@
 package io.waveline.analysis.detection.exporters;
 
 import io.waveline.analysis.detection.rounds.ExporterCounts;
+import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -37,8 +39,12 @@ final class IntervalCheck {
 
   private static final int MIN_PEER_COUNT = 3;
 
-  /** What a rack sends in a window at the stated interval, for each byte of its capacity. */
-  private record Traffic(double flowRate, double utilization) {}
+  /**
+   * What a rack sends in a window at the stated interval, for each byte of its capacity.
+   *
+   * @param recordOctets the size of {@link RecordSizes#findTypicalBucket}, not scaled
+   */
+  private record Traffic(double flowRate, double utilization, double recordOctets) {}
 
   /** With {@code samplesPackets}, a flow rate is between the rates of flows and of packets. */
   private record Rack(
@@ -52,8 +58,13 @@ final class IntervalCheck {
     }
   }
 
-  /** A rack's interval, flow rate and utilization, each divided by the median of its peers. */
-  private record Ratios(double interval, double flows, double octets, boolean peersSamplePackets) {}
+  /** A rack's interval and {@link Traffic}, each divided by the median of its peers. */
+  private record Ratios(
+      double interval,
+      double flows,
+      double octets,
+      double recordSize,
+      boolean peersSamplePackets) {}
 
   private IntervalCheck() {}
 
@@ -107,6 +118,7 @@ final class IntervalCheck {
         intervalRatio,
         traffic.flowRate / median.flowRate,
         traffic.utilization / median.utilization,
+        traffic.recordOctets / median.recordOctets,
         peersSamplePackets);
   }
 
@@ -134,12 +146,18 @@ final class IntervalCheck {
         model,
         layout.testPacketSampling(device) == 1,
         interval,
-        new Traffic(
-            scale * model.counts[ExporterCounts.OUTBOUND_RECORDS],
-            scale * model.counts[ExporterCounts.OUTBOUND_OCTETS]),
-        new Traffic(
-            scale * model.sums[ExporterCounts.OUTBOUND_RECORDS] / model.windowCount,
-            scale * model.sums[ExporterCounts.OUTBOUND_OCTETS] / model.windowCount));
+        measureTraffic(column -> (double) model.counts[column], scale, 1),
+        measureTraffic(column -> model.sums[column], scale, model.windowCount));
+  }
+
+  private static Traffic measureTraffic(
+      IntToDoubleFunction getSum, double scale, double windowCount) {
+    double recordCount = getSum.applyAsDouble(ExporterCounts.OUTBOUND_RECORDS);
+    return new Traffic(
+        scale * recordCount / windowCount,
+        scale * getSum.applyAsDouble(ExporterCounts.OUTBOUND_OCTETS) / windowCount,
+        RecordSizes.convertToOctets(
+            getSum.applyAsDouble(ExporterCounts.OUTBOUND_SIZE_BUCKETS) / recordCount));
   }
 
   /**
@@ -178,7 +196,7 @@ final class IntervalCheck {
     return ratios.interval <= MAX_UNDERSTATED_INTERVAL_RATIO
         && ratios.flows <= margin * maxFlowRatio
         && (isExemptFromOctetLimit(rack, ratios)
-            || ratios.octets <= margin * computeMaxOctetRatio(rack, ratios));
+            || excludeElephants(rack, ratios) <= margin * computeMaxOctetRatio(rack, ratios));
   }
 
   /**
@@ -190,6 +208,28 @@ final class IntervalCheck {
     return factor > 1
         && (!ratios.peersSamplePackets
             || (rack.samplesPackets && factor * rack.usual.utilization <= MAX_UTILIZATION));
+  }
+
+  /**
+   * Returns the octet ratio without elephant flows, if the corrected load is possible with them.
+   */
+  private static double excludeElephants(Rack rack, Ratios ratios) {
+    double typicalOctets = ratios.flows * ratios.recordSize;
+    return rack.usual.utilization / ratios.interval <= MAX_UTILIZATION
+            && isRecordSizeComparable(rack, ratios, typicalOctets)
+        ? Math.min(ratios.octets, typicalOctets)
+        : ratios.octets;
+  }
+
+  /**
+   * Peers that sample packets miss most small flows, so a correct rack that samples more often can
+   * have their typical record and more octets. Beside them, the typical record keeps a correction,
+   * and starts one only for a rack that samples packets and has most of its octets in elephants.
+   */
+  private static boolean isRecordSizeComparable(Rack rack, Ratios ratios, double typicalOctets) {
+    return !ratios.peersSamplePackets
+        || (rack.model.intervalFactor > 1 && rack.model.hasEarlierSizes())
+        || (rack.samplesPackets && ratios.octets > MAX_RECORD_SIZE_RATIO * typicalOctets);
   }
 
   /**
@@ -209,7 +249,8 @@ final class IntervalCheck {
       List<Rack> racks, Function<Rack, Traffic> getTraffic) {
     return new Traffic(
         computeMedian(racks, rack -> getTraffic.apply(rack).flowRate),
-        computeMedian(racks, rack -> getTraffic.apply(rack).utilization));
+        computeMedian(racks, rack -> getTraffic.apply(rack).utilization),
+        computeMedian(racks, rack -> getTraffic.apply(rack).recordOctets));
   }
 
   private static double computeMedian(List<Rack> racks, ToDoubleFunction<Rack> getValue) {

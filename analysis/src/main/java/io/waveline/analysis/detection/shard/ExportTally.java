@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.shard;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.ExporterCounts;
+import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.rounds.SliceSample;
 import io.waveline.analysis.detection.rounds.Statistic;
 import io.waveline.fabric.tracing.TraceStatus;
@@ -38,11 +39,14 @@ final class ExportTally {
   /** The columns of {@link ExporterCounts}, or null for a switch without records. */
   private final long[] @Nullable [] exporterRows;
 
+  private final @Nullable RecordSizes[] outboundSizes;
+
   ExportTally(int switchCount, Int2ObjectMap<ExporterCorrection> corrections) {
     this.corrections = corrections;
     checkedCounts = new int[switchCount + 1];
     contradictedCounts = new int[switchCount + 1];
     exporterRows = new long[switchCount + 1][];
+    outboundSizes = new RecordSizes[switchCount + 1];
   }
 
   void addStatus(TraceStatus status, int weight) {
@@ -115,6 +119,16 @@ final class ExportTally {
     return row;
   }
 
+  /** Returns the mutable histogram of the {@link ExporterCounts#OUTBOUND_RECORDS} of a switch. */
+  RecordSizes getOutboundSizes(int device) {
+    RecordSizes sizes = outboundSizes[device + 1];
+    if (sizes == null) {
+      sizes = new RecordSizes();
+      outboundSizes[device + 1] = sizes;
+    }
+    return sizes;
+  }
+
   void addMeteredSample(int sender) {
     statistics.add(Statistic.METERED_SAMPLES.getKey(sender), 1);
   }
@@ -148,6 +162,10 @@ final class ExportTally {
     long[] row = exporterRows[device + 1];
     if (row == null) {
       return;
+    }
+    if (row[ExporterCounts.OUTBOUND_RECORDS] > 0) {
+      row[ExporterCounts.OUTBOUND_SIZE_BUCKETS] =
+          row[ExporterCounts.OUTBOUND_RECORDS] * getOutboundSizes(device).findTypicalBucket();
     }
     float factor = corrections.get(device).intervalFactor();
     if (factor != 1 && row[ExporterCounts.OUTBOUND_RECORDS] > 0) {

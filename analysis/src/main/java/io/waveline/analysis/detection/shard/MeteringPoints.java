@@ -7,6 +7,7 @@ import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.ExporterCounts;
+import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.analysis.detection.scoring.HostProfile;
 import io.waveline.fabric.Topology;
@@ -69,7 +70,9 @@ final class MeteringPoints {
     countLaterRows(tally);
     for (int firstRow = 0; firstRow < rowCount; ) {
       long[] counts = tally.getExporterRow(exporters[firstRow]);
-      int endRow = countExporterRows(firstRow, rowCount, counts);
+      int endRow =
+          countExporterRows(
+              firstRow, rowCount, counts, tally.getOutboundSizes(exporters[firstRow]));
       if ((exporterFlags[exporters[firstRow] + 1] & ExporterCorrection.MAY_REPEAT_OWN_FLOWS) != 0) {
         sketchOwnFlows(firstRow, endRow, counts);
       }
@@ -150,7 +153,7 @@ final class MeteringPoints {
   }
 
   /** Counts the rows from {@code firstRow} on that have its exporter, and returns their end. */
-  private int countExporterRows(int firstRow, int rowCount, long[] counts) {
+  private int countExporterRows(int firstRow, int rowCount, long[] counts, RecordSizes sizes) {
     int descendingCount = 0;
     int recordCount = 0;
     long octets = 0;
@@ -160,6 +163,7 @@ final class MeteringPoints {
       descendingCount += testDescending(row);
       recordCount += outboundCounts[row];
       octets += columns.octets[row] & -outboundCounts[row] & MAX_OCTETS;
+      sizes.addRecords(columns.octets[row], outboundCounts[row]);
       intervals += traits.samplingIntervals[row] & -outboundCounts[row];
     }
     counts[0] += row - firstRow - descendingCount;

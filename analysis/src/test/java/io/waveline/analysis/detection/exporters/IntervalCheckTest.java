@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.exporters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.rounds.ExporterCounts;
+import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.IpAddress;
 import io.waveline.common.testing.ExpectedFailure;
@@ -27,11 +28,31 @@ class IntervalCheckTest {
   private static final int FLOW_COUNT = 20_000;
   private static final int FLOW_PACKETS = 600;
 
-  /** A rack whose flows in a window have {@code flowPackets} packets each. */
+  /** It has the usual load in flows of two packets, and states 1 instead of 1,000. */
+  private static final Rack SMALL_FLOW_RACK =
+      new Rack(SamplingMode.FLOW, 1000, 1, FLOW_COUNT * FLOW_PACKETS / 2, 2);
+
+  /**
+   * A rack whose flows in a window have {@code flowPackets} packets each. Elephant flows in 1% of
+   * its records multiply its octets by {@code octetFactor}.
+   */
   private record Rack(
-      SamplingMode mode, int trueInterval, int statedInterval, int flowCount, int flowPackets) {
+      SamplingMode mode,
+      int trueInterval,
+      int statedInterval,
+      int flowCount,
+      int flowPackets,
+      int octetFactor) {
+    Rack(SamplingMode mode, int trueInterval, int statedInterval, int flowCount, int flowPackets) {
+      this(mode, trueInterval, statedInterval, flowCount, flowPackets, 1);
+    }
+
     Rack(SamplingMode mode, int trueInterval, int statedInterval) {
       this(mode, trueInterval, statedInterval, FLOW_COUNT, FLOW_PACKETS);
+    }
+
+    Rack addElephants(int factor) {
+      return new Rack(mode, trueInterval, statedInterval, flowCount, flowPackets, factor);
     }
 
     /** A flow has a record if it is sampled, or with packet sampling if any of its packets is. */
@@ -40,7 +61,12 @@ class IntervalCheckTest {
       long recordCount = Math.round(flowCount * (1 - Math.pow(1 - 1.0 / trueInterval, trialCount)));
       long[] counts = new long[ExporterCounts.COLUMN_COUNT];
       counts[ExporterCounts.OUTBOUND_RECORDS] = recordCount;
-      counts[ExporterCounts.OUTBOUND_OCTETS] = 1500L * flowCount * flowPackets / trueInterval;
+      long octets = 1500L * flowCount * flowPackets / trueInterval;
+      counts[ExporterCounts.OUTBOUND_OCTETS] = octets * octetFactor;
+      RecordSizes sizes = new RecordSizes();
+      sizes.addRecords(octets / recordCount, 99);
+      sizes.addRecords(octets / recordCount * (1 + 100L * (octetFactor - 1)), 1);
+      counts[ExporterCounts.OUTBOUND_SIZE_BUCKETS] = recordCount * sizes.findTypicalBucket();
       counts[ExporterCounts.OUTBOUND_INTERVALS] = recordCount * statedInterval;
       return counts;
     }
@@ -140,13 +166,76 @@ class IntervalCheckTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"FLOW, 16, 1", "FLOW, 100, 10", "PACKET, 1000, 100", "PACKET, 1000, 1"})
+  void correctsARackThatIsCongestedFromTheFirstWindow(
+      SamplingMode mode, int trueInterval, int statedInterval) {
+    Rack congested = new Rack(mode, trueInterval, statedInterval).addElephants(13);
+    assertThat(computeFactors(1, congested, new Rack(mode, trueInterval, trueInterval)).getFirst())
+        .isEqualTo((float) trueInterval / statedInterval);
+  }
+
+  /** The rack has as many records and octets as a congested one that states 1 instead of 16. */
+  @Test
+  void acceptsAnUnsampledRackWhoseFlowsAreAllLarger() {
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS * 13);
+    assertThat(computeFactors(1, unsampled, new Rack(SamplingMode.FLOW, 16, 16))).containsOnly(1f);
+  }
+
+  @Test
+  void acceptsALessLoadedPacketSamplingRackWithAHeavierTail() {
+    Rack rack = new Rack(SamplingMode.PACKET, 100, 100, FLOW_COUNT / 12, FLOW_PACKETS / 3);
+    assertThat(
+            computeFactors(
+                1,
+                rack.addElephants(3),
+                new Rack(SamplingMode.PACKET, 1000, 1000, FLOW_COUNT / 8, 1_000)))
+        .containsOnly(1f);
+  }
+
+  @Test
+  void acceptsElephantsWhoseCorrectedLoadIsImpossible() {
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS);
+    assertThat(computeFactors(1, unsampled.addElephants(50), new Rack(SamplingMode.FLOW, 16, 16)))
+        .containsOnly(1f);
+  }
+
+  @Test
+  void keepsTheCorrectionOfAFlowSamplingRackBesidePacketSamplingDuringCongestion() {
+    Rack peer = new Rack(SamplingMode.PACKET, 1000, 1000);
+    computeFactors(1, SMALL_FLOW_RACK, peer);
+    for (int window = 0; window < 30; window++) {
+      assertThat(computeFactors(1, SMALL_FLOW_RACK.addElephants(13), peer).getFirst())
+          .isEqualTo(1000f);
+    }
+  }
+
+  @Test
+  void revertsAWrongFactorOfALessLoadedRackBesidePacketSampling() {
+    Rack sampled = new Rack(SamplingMode.PACKET, 1024, 1024);
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 200, FLOW_PACKETS);
+    computeFactors(3, sampled, unsampled);
+    models.values().stream().skip(3).forEach(model -> model.intervalFactor = 1024);
+    assertThat(computeFactors(3, sampled, unsampled)).containsOnly(1f);
+  }
+
+  @Test
+  void revertsAFactorBesidePacketSamplingFromACheckpointWithoutRecordSizes() {
+    Rack peer = new Rack(SamplingMode.PACKET, 1000, 1000);
+    Rack heavyTailed = new Rack(SamplingMode.FLOW, 1, 1, 6_000, 2).addElephants(13);
+    computeFactors(3, peer, heavyTailed);
+    models.values().stream().skip(3).forEach(model -> model.intervalFactor = 1000);
+    models.values().forEach(model -> model.sums[ExporterCounts.OUTBOUND_SIZE_BUCKETS] = 0);
+    assertThat(computeFactors(3, peer, heavyTailed)).containsOnly(1f);
+  }
+
   @Test
   @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
-  void correctsARackThatIsCongestedFromTheFirstWindow() {
-    Rack congested = new Rack(SamplingMode.FLOW, 16, 1, FLOW_COUNT, FLOW_PACKETS * 13);
-    assertThat(computeFactors(1, congested, new Rack(SamplingMode.FLOW, 16, 16)).getFirst())
+  void correctsAFlowSamplingRackBesidePacketSamplingThatIsCongestedFromTheFirstWindow() {
+    Rack peer = new Rack(SamplingMode.PACKET, 1000, 1000);
+    assertThat(computeFactors(1, SMALL_FLOW_RACK.addElephants(13), peer).getFirst())
         .as("interval factor")
-        .isEqualTo(16f);
+        .isEqualTo(1000f);
   }
 
   /**
