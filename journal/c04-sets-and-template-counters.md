@@ -17,4 +17,4 @@ A first version took numbers that count records for sets, where many sets had on
 **Cost.** Version 4 of the section `streams`. With several counters, more of a real loss lies after a counter's last message: at 20% loss coverage was 2.3 points too high, and about 3.5 before.
 
 **Tests.** `SequenceVariantsTest.followsNumbersThatCountSets` and `followsOneCounterForEachTemplate`; `ExporterVariantsTest.statesTheSetCountAsIncrementOnlyIfTheNumbersFollowIt`.
-`Netflow9CoverageTest` follows datagrams through the decoder and the step. With two counters and 10% loss on 50 exporters, one of its windows is 2.5 points too high, which is an expected failure. No fix was tried.
+`Netflow9CoverageTest` follows datagrams through the decoder and the step. With two counters and 10% loss on 50 exporters, one of its windows is 2.5 points too high, which [a later fix](c04-loss-with-template-counters.md) corrects.

@@ -324,6 +324,10 @@ final class ActivityModel {
     setVolumes(computeNextRecent(volume), computeNextLongTerm(volume));
   }
 
+  boolean isUnobserved(ExporterObservation observation) {
+    return isSilent() || observation.messageCount == 0;
+  }
+
   double computeNextRecent(double volume) {
     return computeNextMean(recordsPerActiveSecond, volume, VOLUME_WEIGHT);
   }

@@ -100,6 +100,8 @@ public final class CoverageEstimator {
     for (int index = 0; index < exporters.size(); index++) {
       ExporterObservation observation = observations.get(index);
       observation.expectedVolume = forecast.predictVolume(exporters.get(index), observation);
+      observation.peerLevelVolume =
+          forecast.predictPeerLevelVolume(exporters.get(index), observation);
       observation.profile = forecast.getGroup(observation).profile;
     }
     idleRacks.correctForecasts(sourcesByAddress, remoteRecords.volumes);

@@ -17,6 +17,9 @@ final class ExporterObservation {
   /** Records in an active second, as predicted from its history and its peers. */
   double expectedVolume;
 
+  /** The records in an active second without a surge of its own. */
+  double peerLevelVolume;
+
   /** The result of {@link RackSurge}, which is not learned. */
   double surgeFactor = 1;
 
@@ -85,6 +88,9 @@ final class ExporterObservation {
 
   /** Records missing before the exporter's last message, other than {@link #outageRecords}. */
   double missingRecords;
+
+  /** The records of one message for each of the {@link ParallelCounters} that sent any. */
+  double otherCounterRecords;
 
   /** Messages missing in short gaps. */
   double lostMessages;

@@ -30,6 +30,10 @@ final class ParallelCounters {
     positions.add(position);
   }
 
+  void removePosition(Position position) {
+    positions.remove(position);
+  }
+
   /**
    * Returns the position that {@code run} continues: {@code current}, unless another one precedes
    * the run more closely, and by at most {@code maxGap}.
@@ -44,13 +48,22 @@ final class ParallelCounters {
         nearest = other;
       }
     }
-    positions.remove(nearest);
-    if (!nearest.equals(current)
+    // Two counters can have equal positions, of which the run continues only one.
+    if ((!nearest.equals(current) && positions.remove(nearest))
         || run.startSequence() - current.nextSequence < 0
         || run.firstSecond() < current.second) {
       addPosition(current);
     }
     return nearest;
+  }
+
+  /** Returns the number of positions whose last message is from {@code second} or later. */
+  int countPositionsSince(int second) {
+    int count = 0;
+    for (Position position : positions) {
+      count += position.second >= second ? 1 : 0;
+    }
+    return count;
   }
 
   /** Moves the time origin to the next window's start. */

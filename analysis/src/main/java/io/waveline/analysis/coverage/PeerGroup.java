@@ -2,6 +2,7 @@ package io.waveline.analysis.coverage;
 
 import static io.waveline.analysis.coverage.ActivityModel.WINDOW_SECONDS;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,12 @@ final class PeerGroup {
 
   double longTermGrowth = 1;
 
+  /** The median ratio of a peer's present volume to its {@link ActivityModel#baseVolume}. */
+  double baseRatio = 1;
+
+  /** The median difference of the two. */
+  double baseExcess;
+
   /** {@code defaultProfile} applies if too few peers delivered up to the window's last second. */
   void fitVolumes(double[] defaultProfile) {
     List<ExporterObservation> complete =
@@ -40,15 +47,25 @@ final class PeerGroup {
     double nextRecent = 0;
     double longTerm = 0;
     double nextLongTerm = 0;
+    DoubleArrayList ratios = new DoubleArrayList();
+    DoubleArrayList excesses = new DoubleArrayList();
     for (Peer peer : peers) {
       double volume = peer.observation.getVolume() / getMeanProfile(peer.observation);
       regression.addPeer(peer.model, volume);
+      if (peer.model.baseVolume > 0) {
+        ratios.add(volume / peer.model.baseVolume);
+        excesses.add(volume - peer.model.baseVolume);
+      }
       recent += peer.model.recordsPerActiveSecond;
       nextRecent += peer.model.computeNextRecent(volume);
       longTerm += peer.model.longTermRecords;
       nextLongTerm += peer.model.computeNextLongTerm(volume);
       recentGrowth = nextRecent / recent;
       longTermGrowth = nextLongTerm / longTerm;
+    }
+    if (ratios.size() >= MIN_PEER_COUNT) {
+      baseRatio = HiddenLoss.findMedian(ratios.doubleStream());
+      baseExcess = HiddenLoss.findMedian(excesses.doubleStream());
     }
   }
 

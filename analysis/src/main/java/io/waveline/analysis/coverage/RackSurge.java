@@ -35,7 +35,7 @@ final class RackSurge {
     if (active.isEmpty()) {
       return;
     }
-    if (active.stream().allMatch(RackSurge::isUnobserved)) {
+    if (active.stream().allMatch(source -> source.model().isUnobserved(source.observation()))) {
       double factor = computeFactor(active, volume, volumes.getTotalCount());
       active.forEach(source -> source.observation().surgeFactor = factor);
     } else if (active.stream().allMatch(source -> source.observation().hasKnownVolume())) {
@@ -71,10 +71,6 @@ final class RackSurge {
     return MIN_DEVIATION_COUNT * Math.sqrt((double) volume.variance());
   }
 
-  private static boolean isUnobserved(Peer source) {
-    return source.model().isSilent() || source.observation().messageCount == 0;
-  }
-
   /**
    * The remote volume must differ both from the forecast's and from the rack's usual share, since
    * the loss of other exporters changes only the former, and another rack's surge only the latter.
@@ -87,16 +83,18 @@ final class RackSurge {
     double count = (double) volume.recordCount();
     double countByForecast = forecast * remoteRecords / ownRecords;
     double countByShare = (double) totalCount * remoteRecords / totalRemoteRecords;
-    double minFactor =
-        Math.min(1, sumRecords(sources, source -> source.model().baseVolume) / forecast);
     if (mirroredWindowCount > 0 && isSurge(volume, totalCount)) {
+      double minFactor =
+          Math.min(1, sumRecords(sources, source -> source.model().baseVolume) / forecast);
       // A rack with a longer sampling interval has far fewer records than the other ends.
       double slope = Math.min(1, ActivityModel.SURGE_FACTOR * ownRecords / remoteRecords);
       return Math.max(minFactor, 1 + slope * (count - countByForecast) / forecast);
     }
     if (ActivityModel.SURGE_FACTOR * (count + computeMargin(volume))
         < Math.min(countByForecast, countByShare)) {
-      return Math.max(minFactor, count / countByForecast);
+      // The senders of an incast have few remote records, so a rise of its peers still applies.
+      double peerLevel = sumRecords(sources, source -> source.observation().peerLevelVolume);
+      return Math.max(Math.min(1, peerLevel / forecast), count / countByForecast);
     }
     return 1;
   }

@@ -9,6 +9,7 @@ import io.waveline.common.BinaryWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What the checkpoint remembers of one stream, and the loss that its sequence gaps prove. */
 final class StreamModel {
@@ -19,7 +20,7 @@ final class StreamModel {
   private static final double MAX_RATE_FACTOR = 50;
 
   /** A gap of more messages than this is an outage and does not enter the datagram loss rate. */
-  private static final double MAX_RANDOM_GAP_MESSAGES = 16;
+  static final double MAX_RANDOM_GAP_MESSAGES = 16;
 
   private static final int MAX_REORDER_SECONDS = 5;
 
@@ -115,12 +116,15 @@ final class StreamModel {
     double partialSecond =
         0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
 
+    // In a stream's first window, a jump among overlapping counters may be to an unknown one.
     boolean countsGaps =
-        !isIrregular || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage);
+        (unitsPerSecond > 0 || !hasOverlap(runs, tally.unit))
+            && (!isIrregular || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage));
     double missingUnits = 0;
     double randomMissingUnits = 0;
     boolean hasPredecessor = unitsPerSecond > 0;
     int nextSequence = rule.getEnd(lastSequence, lastSize);
+    boolean hasOtherCounters = counters.countPositionsSince(-WINDOW_SECONDS) > 0;
     MessageRun latestRun = null;
     for (int index = 0; index < runs.size(); index++) {
       SequenceRun run = runs.get(index);
@@ -164,7 +168,8 @@ final class StreamModel {
                 ? 1
                 : (run.firstSecond() + partialSecond) / (elapsedSeconds - 1 + 2 * partialSecond);
         if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
-          randomMissingUnits += gap * shareInWindow;
+          // With several counters, the earlier part stands for the loss after their last messages.
+          randomMissingUnits += hasOtherCounters ? gap : gap * shareInWindow;
           missingUnits += gap * shareInWindow;
         } else if (lastSecond < 0) {
           observation.outageRecords += gap * recordsPerUnit;
@@ -187,6 +192,8 @@ final class StreamModel {
       lastSequence = latestRun.lastSequence();
       lastSize = latestRun.lastSize();
       if (nextSequence - rule.getEnd(lastSequence, lastSize) > 0) {
+        counters.removePosition(
+            new Position(rule.getEnd(lastSequence, lastSize), latestRun.lastSecond()));
         counters.addPosition(new Position(nextSequence, lastSecond));
       }
       lastSecond = latestRun.lastSecond();
@@ -203,6 +210,7 @@ final class StreamModel {
     }
 
     observation.isReporting = true;
+    observation.otherCounterRecords += counters.countPositionsSince(0) * recordsPerMessage;
     observation.messageCount += tally.activeMessageCount;
     observation.droppedSampleCount += tally.droppedSampleCount;
     observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
@@ -225,6 +233,13 @@ final class StreamModel {
     if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
       latestRuns = runs;
     }
+  }
+
+  private static boolean hasOverlap(List<SequenceRun> runs, SequenceUnit unit) {
+    return unit == SequenceUnit.DATAGRAMS
+        && IntStream.range(1, runs.size())
+            .anyMatch(
+                index -> runs.get(index).startSequence() - runs.get(index - 1).endSequence() < 0);
   }
 
   private static boolean hasSmallGaps(List<SequenceRun> runs, double maxMeanGap) {

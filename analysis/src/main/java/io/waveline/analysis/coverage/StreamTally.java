@@ -144,6 +144,10 @@ public final class StreamTally {
           getSize(index),
           matchCounts);
     }
+    if (unit == SequenceUnit.DATAGRAMS && sortOverlapsByTime()) {
+      // The equal numbers are those of different counters.
+      matchCounts[SequenceRule.CONSTANT.code] = 0;
+    }
     SequenceRule rule = selectRule();
     // One port of a stream behind a proxy has steps that can equal the sizes by chance.
     if (unit == SequenceUnit.DATAGRAMS && rule != SequenceRule.CONSTANT) {
@@ -167,6 +171,35 @@ public final class StreamTally {
     }
     messages.clear();
     messages.trim();
+  }
+
+  /**
+   * Sorts a range of near numbers by time if one of them repeats and a higher one was sent earlier.
+   * The range then has several counters, and in sequence order the messages of one would fill the
+   * gaps of another. Returns whether there was such a range.
+   */
+  private boolean sortOverlapsByTime() {
+    boolean hasOverlap = false;
+    int first = 0;
+    boolean hasRepetition = false;
+    boolean hasInversion = false;
+    for (int end = 1; end <= messages.size(); end++) {
+      int step = end < messages.size() ? getSequence(end) - getSequence(end - 1) : -1;
+      if (step >= 0 && step <= StreamModel.MAX_RANDOM_GAP_MESSAGES) {
+        hasRepetition |= step == 0;
+        hasInversion |= step > 0 && getSecond(end) < getSecond(end - 1);
+        continue;
+      }
+      if (hasRepetition && hasInversion) {
+        // The sort is stable, so each second stays in sequence order.
+        messages.subList(first, end).sort((long left, long right) -> (byte) left - (byte) right);
+        hasOverlap = true;
+      }
+      first = end;
+      hasRepetition = false;
+      hasInversion = false;
+    }
+    return hasOverlap;
   }
 
   private boolean isLastMessageSmallest() {

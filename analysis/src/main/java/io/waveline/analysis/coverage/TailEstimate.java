@@ -29,6 +29,10 @@ final class TailEstimate {
   private final double partialSecondRecords;
 
   private final double trailingLossRecords;
+
+  /** Each further sequence counter has a last message too, after which a loss leaves no gap. */
+  private final double otherCounterLossRecords;
+
   private final double[] noArrivalProbability = new double[WINDOW_SECONDS];
   private final double[] expectedRecords = new double[WINDOW_SECONDS];
   private final double[] expectedLostRecords = new double[WINDOW_SECONDS];
@@ -58,6 +62,7 @@ final class TailEstimate {
             : Math.min(
                 volume * secondRemainder / 2,
                 secondRemainder * lossRate / (1 - lossRate) * volume / messageRate);
+    otherCounterLossRecords = observation.otherCounterRecords * lossRate / (1 - lossRate);
     if (tailSecond == WINDOW_SECONDS) {
       return;
     }
@@ -150,6 +155,6 @@ final class TailEstimate {
       silence += onsetProbability[second];
       missing += silence * expectedRecords[second] + (1 - silence) * expectedLostRecords[second];
     }
-    return missing;
+    return missing + otherCounterLossRecords;
   }
 }

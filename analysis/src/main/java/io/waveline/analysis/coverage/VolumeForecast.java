@@ -56,9 +56,30 @@ final class VolumeForecast {
       return scaledVolume;
     }
     double share = getRepresentedShare(exporter, group);
-    return (1 - share) * scaledVolume
-        + group.regression.predictVolume(
-            share * exporter.recordsPerActiveSecond, share * exporter.longTermRecords);
+    double volume =
+        (1 - share) * scaledVolume
+            + group.regression.predictVolume(
+                share * exporter.recordsPerActiveSecond, share * exporter.longTermRecords);
+    if (!exporter.isUnobserved(observation)) {
+      return volume;
+    }
+    // The end of the peers' surge takes nothing from a source that had no part in it.
+    double usualVolume =
+        Math.min(
+            exporter.baseVolume,
+            Math.min(exporter.recordsPerActiveSecond, exporter.longTermRecords));
+    return Math.max(volume, usualVolume * Math.min(1, group.baseRatio));
+  }
+
+  /**
+   * Returns the base volume of {@code exporter} with the rise of its median peer, which a surge
+   * multiplies and an incast adds.
+   */
+  double predictPeerLevelVolume(ActivityModel exporter, ExporterObservation observation) {
+    PeerGroup group = getGroup(observation);
+    PeerGroup peers = group.peers.size() < MIN_PEER_COUNT ? fabric : group;
+    return Math.max(
+        exporter.baseVolume * peers.baseRatio, exporter.baseVolume + Math.max(0, peers.baseExcess));
   }
 
   /** Advances the volumes of {@code exporter} by this window. */

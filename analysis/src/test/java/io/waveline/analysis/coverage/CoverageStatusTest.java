@@ -358,6 +358,29 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(400);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsALostRackThatSendsAnIncastLikeItsPeers(boolean exportsReverseFlows) {
+    ExportGenerator generator = createFabric(12, 0, 60);
+    generator.exportsReverseFlows = exportsReverseFlows;
+    generator.streams.forEach(stream -> stream.scaleRate(120, 200, 5));
+    generator.streams.getLast().addLoss(100, 1e9, 1);
+    generator.runUntil(120);
+    generator.maxPeerCount = 2;
+    generator.assertStatusIsRight(200);
+  }
+
+  @Test
+  void countsALostRackAfterAnIncastThatOnlyItsPeersSent() {
+    ExportGenerator generator = new ExportGenerator(1, 12, 0);
+    for (int exporter = 0; exporter < 11; exporter++) {
+      int rate = 30 + 5 * exporter;
+      generator.addStream(exporter, 0, second -> rate + (second >= 100 && second < 150 ? 250 : 0));
+    }
+    generator.addStream(11, 0, _ -> 100).addLoss(140, 1e9, 1);
+    generator.assertStatusIsRight(250, second -> second >= 150);
+  }
+
   @Test
   void countsLostRacksAfterTheirFlowsToOtherRacksEnd() {
     ExportGenerator generator = createFabric(30, 10, 20);

@@ -7,7 +7,6 @@ import io.waveline.analysis.StarFabric;
 import io.waveline.analysis.offline.WindowAnalyzer;
 import io.waveline.analysis.step.WindowResult;
 import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.decoding.DatagramDecoder;
 import io.waveline.flow.decoding.MalformedDatagramException;
@@ -15,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,7 +47,8 @@ class Netflow9CoverageTest {
     "SETS, 0",
     "SETS, 0.01",
     "SETS, 0.1",
-    "DATAGRAMS_OF_EACH_TEMPLATE, 0"
+    "DATAGRAMS_OF_EACH_TEMPLATE, 0",
+    "DATAGRAMS_OF_EACH_TEMPLATE, 0.1"
   })
   void reportsTheDeliveredShareOfRecords(Numbering numbering, double lossRate)
       throws MalformedDatagramException {
@@ -70,14 +69,6 @@ class Netflow9CoverageTest {
                 messages.size() / (5.0 * DATAGRAMS_PER_SECOND * EXPORTER_COUNT), within(0.02));
       }
     }
-  }
-
-  /** A loss after a counter's last datagram leaves no gap in its window. */
-  @Test
-  @ExpectedFailure(bug = "detector C4", message = "coverage of window")
-  void reportsTheDeliveredShareOfRecordsUnderLossWithOneCounterForEachTemplate()
-      throws MalformedDatagramException {
-    reportsTheDeliveredShareOfRecords(Numbering.DATAGRAMS_OF_EACH_TEMPLATE, 0.1);
   }
 
   private List<byte[]> decodeWindow(int windowIndex, Numbering numbering, double lossRate)

@@ -10,6 +10,7 @@ import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -241,7 +242,11 @@ class SequenceVariantsTest {
     "2, 0.05, 4, 0",
     "3, 0.5, 2, 0",
     "4, 1, 1, 0",
-    "2, 0.3, 4, 0.1"
+    "2, 0.3, 4, 0.1",
+    "4, 1, 4, 0",
+    "4, 1, 4, 0.1",
+    "2, 1, 4, 0.2",
+    "4, 1, 20, 0.2"
   })
   void followsOneCounterForEachTemplate(
       int templateCount, double share, int messagesPerSecond, double lossRate) {
@@ -271,6 +276,13 @@ class SequenceVariantsTest {
           .isCloseTo(
               coverage.recordCount() / (100.0 * messagesPerSecond * EXPORTER_COUNT), within(0.02));
     }
+  }
+
+  /** Much of the loss then follows a counter's last message, and its expected size is uncertain. */
+  @Test
+  @ExpectedFailure(bug = "detector C4", message = "to be close to")
+  void followsSeveralCountersOfAboutOneMessageInAWindow() {
+    followsOneCounterForEachTemplate(4, 1, 1, 0.1);
   }
 
   @Test
