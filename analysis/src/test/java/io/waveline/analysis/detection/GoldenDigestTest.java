@@ -27,7 +27,7 @@ class GoldenDigestTest {
           6,
           "b31d78bb03cfad65620f0091b495b584",
           7,
-          "89e9a9902223f853a470780c83801253");
+          "f7049b1e771cb3e3bde61e3c5ad8e294");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
