@@ -20,6 +20,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,26 +98,8 @@ final class DerivedFeedResumeTest {
   void slowerFeedAppliesAnEventThatReturnsToAnEarlierRoute() throws Exception {
     String firstLines = formatEvent(10_000, "2-0", "down") + formatEvent(4_000, "1-0", "down");
     String upLine = formatEvent(6_000, "1-0", "up");
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    InputStream lateInput =
-        new FilterInputStream(new ByteArrayInputStream(upLine.getBytes(UTF_8))) {
-          @Override
-          public int read(byte[] buffer, int offset, int length) throws IOException {
-            while (!output.toString(UTF_8).contains("{\"time_ms\":13000,\"watermark\":true}")) {
-              new CompletableFuture<>().completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
-            }
-            return super.read(buffer, offset, length);
-          }
-        };
-    InputStream input =
-        new SequenceInputStream(new ByteArrayInputStream(firstLines.getBytes(UTF_8)), lateInput);
-    new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {})
-        .followEvents(
-            new LinkEventReader("events", input, TOPOLOGY),
-            InstantSource.fixed(Instant.ofEpochMilli(14_000)),
-            1_000);
     RoutingHistory history = new RoutingHistory();
-    applyBatches(history, parseFeed(output));
+    applyBatches(history, followLateLine(firstLines, upLine));
     history.advanceWatermark(14_000);
     String allLines = firstLines + upLine + formatEvent(9_000, "1-0", "down");
 
@@ -128,6 +111,44 @@ final class DerivedFeedResumeTest {
         RouteBatch.of(followLines(firstLines, null).readRequest(_ -> {}).getUpdates(), 15_000));
     assertThat(history.getView(TOPOLOGY, 15_000, 15_000).getDigest())
         .isEqualTo(expected.getView(TOPOLOGY, 15_000, 15_000).getDigest());
+  }
+
+  @Test
+  void restartReplacesATiedRouteThatWaitsForAnotherRegion() throws Exception {
+    assertReplacesPendingTiedRoute(new RoutingHistory());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "pending-tied-route", message = "routes after two tied events")
+  void slowerFeedReplacesATiedRouteThatWaitsForAnotherRegion() throws Exception {
+    assertReplacesPendingTiedRoute(null);
+  }
+
+  /** The first feed ends between two tied events, while the cluster's watermark is before them. */
+  private static void assertReplacesPendingTiedRoute(RoutingHistory committed) throws Exception {
+    String firstLine = formatEvent(10_000, "2-0", "down");
+    String lateLine = formatEvent(4_000, "1-0", "down");
+    String allLines =
+        firstLine
+            + lateLine
+            + formatEvent(6_000, "1-1", "down")
+            + formatEvent(11_500, "edge3", "down")
+            + formatEvent(END_MS + 5_000, "edge3", "up");
+    RoutingHistory history = new RoutingHistory();
+    for (RouteFeedReader feed :
+        List.of(followLateLine(firstLine, lateLine), followLines(allLines, committed))) {
+      for (RouteBatch batch; (batch = feed.readBatch()) != null; ) {
+        history.addUpdates(batch);
+      }
+    }
+
+    long endMs = END_MS + 5_000;
+    history.advanceWatermark(endMs);
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(followLines(allLines, null).readRequest(_ -> {}));
+    assertThat(history.getView(TOPOLOGY, endMs, endMs).getDigest())
+        .as("routes after two tied events")
+        .isEqualTo(expected.getView(TOPOLOGY, endMs, endMs).getDigest());
   }
 
   @Test
@@ -197,7 +218,7 @@ final class DerivedFeedResumeTest {
         .allMatch(update -> update.timeMs() == update.statedTimeMs());
   }
 
-  /** The last event of link 1-0 shares its time with two that the previous run has written. */
+  /** The last event of link 1-0 is out of order, like two that the previous run has written. */
   @ParameterizedTest
   @ValueSource(longs = {16_000, 30_000})
   void restartAppliesAnEventThatReturnsToARouteOfTheSameTime(long timeMs) throws Exception {
@@ -289,6 +310,30 @@ final class DerivedFeedResumeTest {
   private static RouteBatch followEvents(
       InputStream input, InstantSource clock, RoutingHistory committed) throws Exception {
     return parseFeed(writeFeed(input, clock, committed)).readRequest(_ -> {});
+  }
+
+  /** Reads {@code lateLine} after the watermark 13,000. */
+  private static RouteFeedReader followLateLine(String firstLines, String lateLine)
+      throws Exception {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    InputStream lateInput =
+        new FilterInputStream(new ByteArrayInputStream(lateLine.getBytes(UTF_8))) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            while (!output.toString(UTF_8).contains("{\"time_ms\":13000,\"watermark\":true}")) {
+              new CompletableFuture<>().completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
+            }
+            return super.read(buffer, offset, length);
+          }
+        };
+    InputStream input =
+        new SequenceInputStream(new ByteArrayInputStream(firstLines.getBytes(UTF_8)), lateInput);
+    new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {})
+        .followEvents(
+            new LinkEventReader("events", input, TOPOLOGY),
+            InstantSource.fixed(Instant.ofEpochMilli(14_000)),
+            1_000);
+    return parseFeed(output);
   }
 
   private static RouteFeedReader followLines(String lines, RoutingHistory committed)

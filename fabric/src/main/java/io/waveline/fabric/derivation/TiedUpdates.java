@@ -2,6 +2,7 @@ package io.waveline.fabric.derivation;
 
 import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteUpdate;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,7 +41,8 @@ final class TiedUpdates {
   /**
    * Returns the updates for the batch between two watermarks: all if it reaches the cluster's
    * watermark, and all for the last time if it reaches {@code previousRunEndMs}, since a region's
-   * watermark can be ahead of the cluster's.
+   * watermark can be ahead of the cluster's. Copies dated {@code previousRunEndMs} then follow,
+   * because the earlier run's late lines may still wait for another region's watermark.
    */
   List<RouteUpdate> takeDueUpdates(
       long previousMs, long nextMs, LongSupplier committedWatermarkMs, long previousRunEndMs) {
@@ -48,7 +50,10 @@ final class TiedUpdates {
       return List.of();
     }
     if (nextMs >= previousRunEndMs) {
-      List<RouteUpdate> updates = List.copyOf(updatesByRoute.values());
+      List<RouteUpdate> updates = new ArrayList<>(updatesByRoute.values());
+      for (RouteUpdate update : updatesByRoute.values()) {
+        updates.add(update.withTimeMs(Math.max(update.timeMs(), previousRunEndMs)));
+      }
       updatesByRoute.clear();
       return updates;
     }
