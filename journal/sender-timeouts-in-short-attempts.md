@@ -16,7 +16,7 @@ Analysis versions were not the cause.
 A sender whose registration is not logged yet is omitted from the delays, because the next attempt would take it as expired.
 
 **Cost.** A relay that holds back a window for 14 s of short attempts is now expired, and its messages for published windows are `late`.
-The timeouts still start again if a restarted leader also replaces the localizer, and each relay that dies later has its own 10 s.
+Each relay that dies later has its own 10 s. [A later fix](restarted-leader-resets-sender-timeouts.md) covers a restarted leader that also replaces the localizer.
 
 **Tests.** `SenderTimeoutTest.expiresSenderDuringARollingRestart` and `expiresDeadSenderWhileEveryLeaderIsANewProcess`, and
 `SenderTrackerTest.expiresSenderAfterFourteenAttemptsOfOneSecond`. With the fix applied to `245aea60`, the seed passes and that window waits 30 s.

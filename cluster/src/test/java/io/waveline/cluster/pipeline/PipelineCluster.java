@@ -84,6 +84,13 @@ final class PipelineCluster {
     simulation.runFor(2_000);
   }
 
+  static PipelineCluster startWithSeed(long seed, int nodeCount) {
+    PipelineCluster cluster =
+        new PipelineCluster(new Simulation(seed), nodeCount, 3, 64 << 20, RETENTION);
+    cluster.commitRoutes(ROUTES.getWatermarkMs());
+    return cluster;
+  }
+
   void commitRoutes(long watermarkMs) {
     RouteBatch routes =
         RouteBatch.of(

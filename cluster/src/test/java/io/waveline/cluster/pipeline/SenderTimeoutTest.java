@@ -3,12 +3,14 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SenderTimeoutTest {
   @Test
@@ -38,6 +40,41 @@ class SenderTimeoutTest {
     cluster.waitUntilAllOwnShards();
     cluster.simulation.runFor(6_000);
     cluster.simulation.getMachine("delayed").resume();
+    cluster.waitUntil(delayed::isResolved);
+
+    assertThat(delayed.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  @Test
+  void restartedLeaderResetsTheLoggedDelayOfASenderThatHasRecovered() {
+    PipelineCluster cluster = new PipelineCluster(3);
+    TestSender live = cluster.startSender("live", 0, 32);
+    TestSender delayed = cluster.startSender("delayed", 32, 64);
+    delayed.sendWindows(0, 1);
+    live.sendWindows(0, 1);
+    cluster.waitUntil(delayed::isResolved);
+    live.sendWindows(1, 2);
+    cluster.simulation.runFor(7_000);
+    restartNode(cluster, cluster.findPlainOwnerId());
+    cluster.simulation.runFor(4_000);
+    delayed.sendWindows(1, 2);
+    cluster.waitUntil(delayed::isResolved);
+    cluster.simulation.runFor(3_000);
+
+    // The pause keeps the remaining process from winning the election.
+    int remainingId = cluster.findPlainOwnerId();
+    cluster.getMachine(remainingId).pause();
+    List<Integer> restartedIds =
+        cluster.listRunningIds().stream().filter(id -> id != remainingId).toList();
+    restartedIds.forEach(id -> restartNode(cluster, id));
+    live.sendWindows(2, 3);
+    cluster.waitUntil(
+        () ->
+            restartedIds.stream()
+                .anyMatch(id -> cluster.getAnalyzer(id).getControlLog().isLeader()));
+    cluster.getMachine(remainingId).resume();
+    cluster.simulation.runFor(9_000);
+    delayed.sendWindows(2, 3);
     cluster.waitUntil(delayed::isResolved);
 
     assertThat(delayed.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
@@ -87,6 +124,38 @@ class SenderTimeoutTest {
     }
 
     assertThat(live.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void expiresDeadSenderWhileThreeNodesRestartBackToBack(int seed) {
+    assertExpiryDuringBackToBackRestarts(seed, /* downtimeMs= */ 1_500);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "continual-restarts", message = "outcomes after 60 s")
+  void expiresDeadSenderWhileThreeNodesRestartBackToBackInHalfASecond() {
+    assertExpiryDuringBackToBackRestarts(1, /* downtimeMs= */ 500);
+  }
+
+  private static void assertExpiryDuringBackToBackRestarts(int seed, long downtimeMs) {
+    PipelineCluster cluster = PipelineCluster.startWithSeed(seed, 3);
+    TestSender live = startLiveAndStalledSenders(cluster);
+    cluster.simulation.getMachine("stalled").kill();
+
+    long deadlineMs = cluster.simulation.getNowMs() + 60_000;
+    for (int id = 0;
+        cluster.simulation.getNowMs() < deadlineMs && !live.isResolved();
+        id = (id + 1) % 3) {
+      cluster.getMachine(id).kill();
+      cluster.simulation.runFor(downtimeMs);
+      cluster.startNode(id);
+      cluster.waitUntil(cluster.getAnalyzer(id)::isReady);
+    }
+
+    assertThat(live.getOutcomeCounts())
+        .as("outcomes after 60 s")
+        .isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
   }
 
   /** Returns a sender whose windows 1 and 2 wait for the sender on the machine "stalled". */

@@ -14,8 +14,10 @@ import io.waveline.cluster.pipeline.protocol.StepFailure;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +94,10 @@ public final class AttemptLeader {
   private List<ShardLoad> plannedLoads = List.of();
   private List<SenderDelay> senderDelays = List.of();
   private long senderDelaysWindowMs;
+
+  /** Whether {@link #senderDelays} are from an assignment that may precede this process. */
+  private boolean isDelayAgeUnknown;
+
   private StepFailures stepFailures = StepFailures.NONE;
   private boolean proposing;
   private boolean stepRunning;
@@ -114,17 +120,13 @@ public final class AttemptLeader {
   public void setAssignment(Assignment newAssignment) {
     assignment = newAssignment;
     senderDelaysWindowMs = state.getNextWindowStartMs();
-    // An assignment from before this process started can be of any age.
-    boolean isCurrent =
+    senderDelays = newAssignment.senderDelays();
+    isDelayAgeUnknown =
         newAssignment.nodes().stream()
-            .anyMatch(
+            .noneMatch(
                 node ->
                     node.id() == services.localId()
                         && node.incarnation() == services.membership().getLocalIncarnation());
-    senderDelays =
-        newAssignment.senderDelays().stream()
-            .map(delay -> isCurrent ? delay : delay.resetTimeouts())
-            .toList();
     stepFailures = newAssignment.stepFailures();
     shardLoads = List.of();
     countRoundMs = 0;
@@ -135,8 +137,7 @@ public final class AttemptLeader {
    * Keeps what this node needs if it becomes the leader. {@code newLoads} is empty if unchanged.
    */
   public void acceptProbe(List<SenderDelay> newDelays, List<ShardLoad> newLoads) {
-    senderDelays = newDelays;
-    senderDelaysWindowMs = state.getNextWindowStartMs();
+    setSenderDelays(newDelays);
     if (!newLoads.isEmpty()) {
       shardLoads = newLoads;
     }
@@ -167,8 +168,7 @@ public final class AttemptLeader {
     stepRunning = report.frozenWindowCount() > 0;
     hasBacklog = report.frozenWindowCount() > 1;
     countRoundMs = report.countRoundMs();
-    senderDelays = report.senderDelays();
-    senderDelaysWindowMs = state.getNextWindowStartMs();
+    setSenderDelays(report.senderDelays());
     if (report.nextWindowMs() >= expectedNextWindowMs
         && report.routingWatermarkMs() >= expectedRoutingWatermarkMs) {
       localizerLagMs = 0;
@@ -405,15 +405,33 @@ public final class AttemptLeader {
         .stateLog()
         .propose(
             new Command.StartAttempt(
-                next.attempt(), next.withHistory(listSenderDelays(), stepFailures).encode()),
+                next.attempt(), next.withHistory(listSenderDelays(next), stepFailures).encode()),
             _ -> proposing = false);
   }
 
+  private void setSenderDelays(List<SenderDelay> newDelays) {
+    senderDelays = newDelays;
+    senderDelaysWindowMs = state.getNextWindowStartMs();
+    isDelayAgeUnknown = false;
+  }
+
   /** A node without a role gets no probes, so later commits show that its delays are outdated. */
-  private List<SenderDelay> listSenderDelays() {
-    return state.getNextWindowStartMs() > senderDelaysWindowMs + 2 * Windows.LENGTH_MS
+  private List<SenderDelay> listSenderDelays(Assignment next) {
+    boolean isOutdated =
+        isDelayAgeUnknown
+            ? !continuesAttemptWithoutCommit(next)
+            : state.getNextWindowStartMs() > senderDelaysWindowMs + 2 * Windows.LENGTH_MS;
+    return isOutdated
         ? senderDelays.stream().map(SenderDelay::resetTimeouts).toList()
         : senderDelays;
+  }
+
+  /** Returns whether the logged attempt has committed nothing and has a process in {@code next}. */
+  private boolean continuesAttemptWithoutCommit(Assignment next) {
+    CommittedWindow lastWindow = state.getLastWindow();
+    return assignment != null
+        && (lastWindow == null || lastWindow.attempt() < assignment.attempt())
+        && !Collections.disjoint(new HashSet<>(assignment.nodes()), next.nodes());
   }
 
   /** Returns null until the topology of the next window is loaded. */
