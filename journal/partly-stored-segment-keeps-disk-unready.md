@@ -10,8 +10,10 @@ Yet a new disk answered 503 until the owner returned or was removed, or the segm
 **Fix.** Before it waits, a pass reads the window's manifest, and ignores the segments that it does not list.
 
 **Limit.** If a segment was still being copied at the commit, its owner may have finished and acknowledged it afterwards, and nothing records that. The pass then waits for every
-segment of that window, as it does if the window is uncommitted or its manifest cannot be read. It checks again every five minutes.
+segment of that window, as it does if the window is uncommitted or its manifest cannot be read. It checks again every five minutes, and [when the window commits](new-disk-waits-after-the-commit.md).
+Each of these waits is required while the segment may be the only copy of acknowledged messages. The first can last until the segment expires, and is open as `partly-stored-segment`:
+ending it needs a record of the copies that finish after a commit, which was not built.
 
 **Cost.** One manifest for each window with such a segment, up to the first that needs an absent member.
 
-**Test.** `CopyRecoveryTest.newDiskDoesNotWaitForASegmentThatItsFailedOwnerHadPartlyStored`.
+**Test.** `CopyRecoveryTest.newDiskDoesNotWaitForASegmentThatItsFailedOwnerHadPartlyStored`, and the expected failure `newDiskDoesNotWaitForAPartlyStoredSegmentIfCopiesFinishedAfterTheCommit`.

@@ -30,8 +30,9 @@ final class SegmentCatchUp {
    * The result of a pass.
    *
    * @param awaitedIds the absent members without which a retained segment has too few fragments
+   * @param firstAwaitedWindowMs the oldest window with such a segment, or {@code Long.MAX_VALUE}
    */
-  record Result(boolean complete, Set<Integer> awaitedIds) {}
+  record Result(boolean complete, Set<Integer> awaitedIds, long firstAwaitedWindowMs) {}
 
   private final EventLoop loop;
   private final int localId;
@@ -161,8 +162,7 @@ final class SegmentCatchUp {
    * first that needs an absent member.
    */
   private void ignoreUnusedSegments() {
-    OptionalLong firstWindowMs =
-        absentHolderIds.keySet().stream().mapToLong(SegmentId::windowStartMs).min();
+    OptionalLong firstWindowMs = findFirstAwaitedWindowMs();
     if (firstWindowMs.isEmpty()) {
       finishPass();
       return;
@@ -180,13 +180,18 @@ final class SegmentCatchUp {
         });
   }
 
+  private OptionalLong findFirstAwaitedWindowMs() {
+    return absentHolderIds.keySet().stream().mapToLong(SegmentId::windowStartMs).min();
+  }
+
   private void finishPass() {
     Set<Integer> awaitedIds = new HashSet<>();
     absentHolderIds.values().forEach(awaitedIds::addAll);
     if (complete) {
       failureStartTimesMs.clear();
     }
-    onFinished.accept(new Result(complete, awaitedIds));
+    onFinished.accept(
+        new Result(complete, awaitedIds, findFirstAwaitedWindowMs().orElse(Long.MAX_VALUE)));
   }
 
   private void addSource(int peerId, ListedCopy copy) {

@@ -22,10 +22,15 @@ final class SegmentCopies implements CopyStore {
   private final SegmentLog dataLog;
   private final SegmentLog indexLog;
   private final HolderSelector selector;
+  private final LongSupplier nextWindowMs;
   private final Consumer<Consumer<SegmentCatchUp.Result>> catchUp;
   private final SegmentScrubber scrubber;
   private Set<Integer> awaitedIds = Set.of();
   private long nextRetryMs;
+
+  /** An awaited window whose commit can show that its segment is unused, or the maximum value. */
+  private long uncommittedWindowMs = Long.MAX_VALUE;
+
   private boolean hasCorruptCopies;
   private boolean replacingCorruptCopies;
 
@@ -36,6 +41,7 @@ final class SegmentCopies implements CopyStore {
       SegmentLog dataLog,
       SegmentLog indexLog,
       HolderSelector selector,
+      LongSupplier nextWindowMs,
       LongSupplier scrubDelayMs,
       Consumer<Consumer<SegmentCatchUp.Result>> catchUp) {
     this.loop = loop;
@@ -43,6 +49,7 @@ final class SegmentCopies implements CopyStore {
     this.dataLog = dataLog;
     this.indexLog = indexLog;
     this.selector = selector;
+    this.nextWindowMs = nextWindowMs;
     this.catchUp = catchUp;
     scrubber = new SegmentScrubber(loop, List.of(indexLog, dataLog), scrubDelayMs);
     scrubber.start();
@@ -118,10 +125,13 @@ final class SegmentCopies implements CopyStore {
 
   private void runPass(Consumer<Boolean> onFinished) {
     nextRetryMs = Long.MAX_VALUE;
+    long firstUncommittedMs = nextWindowMs.getAsLong();
     catchUp.accept(
         result -> {
           if (result.complete()) {
             awaitedIds = result.awaitedIds();
+            long windowMs = result.firstAwaitedWindowMs();
+            uncommittedWindowMs = windowMs >= firstUncommittedMs ? windowMs : Long.MAX_VALUE;
             nextRetryMs = loop.getMonotonicMs() + ABSENT_HOLDER_RETRY_MS;
             if (membership.areCopiesMissing() && awaitsAbsentMembers()) {
               LOGGER.warn(
@@ -136,6 +146,7 @@ final class SegmentCopies implements CopyStore {
   private boolean isRetryDue() {
     return nextRetryMs != Long.MAX_VALUE
         && (loop.getMonotonicMs() >= nextRetryMs
+            || nextWindowMs.getAsLong() > uncommittedWindowMs
             || !selector.listAbsentIds().containsAll(awaitedIds));
   }
 

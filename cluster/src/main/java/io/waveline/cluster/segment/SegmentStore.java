@@ -72,10 +72,11 @@ public final class SegmentStore {
             dataLog,
             indexLog,
             selector,
+            nextWindowMs,
             repair::getCatchUpDelayMs,
             onFinished -> {
               if (nextWindowMs.getAsLong() == Long.MIN_VALUE) {
-                onFinished.accept(new SegmentCatchUp.Result(true, Set.of()));
+                onFinished.accept(new SegmentCatchUp.Result(true, Set.of(), Long.MAX_VALUE));
               } else {
                 new SegmentCatchUp(
                         loop,

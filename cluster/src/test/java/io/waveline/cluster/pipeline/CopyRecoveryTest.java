@@ -427,23 +427,44 @@ class CopyRecoveryTest {
     assertWindowsVerify(cluster, 0);
   }
 
-  /** The owner stores three fragments on others, and the next owner stores the messages again. */
+  @Test
+  void newDiskStopsWaitingForAPartlyStoredSegmentWhenItsWindowCommits() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    TestSender sender = killOwnerOfPartlyStoredSegment(cluster);
+    cluster.simulation.getMachine("sender1").pause();
+    cluster.simulation.runFor(10_000);
+    replaceDisk(cluster, 5);
+    assertNodesStayUnready(cluster, List.of(5));
+
+    cluster.simulation.getMachine("sender1").resume();
+    cluster.waitUntil(sender::isResolved);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(5)::isReady, 40_000))
+        .as("readiness after the commit")
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "partly-stored-segment", message = "readiness of the new disk")
+  void newDiskDoesNotWaitForAPartlyStoredSegmentIfCopiesFinishedAfterTheCommit() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    TestSender sender = killOwnerOfPartlyStoredSegment(cluster);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).setDiskLatencyMs(1_000, 1_000));
+    cluster.waitUntil(sender::isResolved);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).setDiskLatencyMs(1, 1));
+    cluster.simulation.runFor(10_000);
+
+    replaceDisk(cluster, 5);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(5)::isReady, 60_000))
+        .as("readiness of the new disk")
+        .isTrue();
+  }
+
   @Test
   void newDiskDoesNotWaitForASegmentThatItsFailedOwnerHadPartlyStored() {
     PipelineCluster cluster = new PipelineCluster(7);
-    publishErasureCodedWindows(cluster);
-    TestSender sender = cluster.startSender();
-    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
-    cluster.waitUntil(sender::isResolved);
-    cluster
-        .simulation
-        .getNetwork()
-        .partition(
-            List.of(PipelineCluster.getHost(6)),
-            Stream.of(3, 4, 5).map(PipelineCluster::getHost).toList());
-    sender.sendWindows(WINDOW_COUNT + 1, WINDOW_COUNT + 2);
-    cluster.simulation.runFor(200);
-    cluster.getMachine(6).kill();
+    TestSender sender = killOwnerOfPartlyStoredSegment(cluster);
     cluster.waitUntil(sender::isResolved);
     cluster.simulation.runFor(10_000);
 
@@ -740,6 +761,24 @@ class CopyRecoveryTest {
           }
         });
     cluster.getMachine(id).getDisk().restore(files);
+  }
+
+  /** Member 6 stores three fragments on others, and the next owner stores the messages again. */
+  private static TestSender killOwnerOfPartlyStoredSegment(PipelineCluster cluster) {
+    publishErasureCodedWindows(cluster);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
+    cluster.waitUntil(sender::isResolved);
+    cluster
+        .simulation
+        .getNetwork()
+        .partition(
+            List.of(PipelineCluster.getHost(6)),
+            Stream.of(3, 4, 5).map(PipelineCluster::getHost).toList());
+    sender.sendWindows(WINDOW_COUNT + 1, WINDOW_COUNT + 2);
+    cluster.simulation.runFor(200);
+    cluster.getMachine(6).kill();
+    return sender;
   }
 
   /** Member 6 is down, and the new disks of 4 and 5 cannot decode the segments without it. */
