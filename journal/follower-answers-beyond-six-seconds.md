@@ -18,5 +18,7 @@ In 600 simulated power losses of a leader of 3, 5 or 9, a follower was briefly u
 **Cost.** The leader sorts its contact times before a message, if a response has arrived since.
 
 **Limit.** A contact counts from when the leader reads the response. One that was delayed across the cut extends the 6 s by that delay.
+This is open as `delayed-majority-contact`, with the expected failure `followerIsUnreadyAfterSixSecondsAlthoughTheLeaderReadsResponsesLate`, in which the leader is paused.
+Followers could echo the leader's stamp to date a contact by its request. That was not built: it takes a round trip from every follower's 6 s, which an election already needs.
 
 **Test.** `FollowerReadinessTest`.

@@ -22,6 +22,10 @@ The counter belongs to the machine, so an OOM kill of another process makes a si
 Publication waits for the 32 kills: 89 s with three simulated analyzers that restart in 1 s, while the test of d35e9d7 allowed 60 s. This is open as
 `unexplained-step-kills`. The release's limit of four kills met that test, and [caused W14](w14-kills-during-a-step.md).
 
+A lower limit was tried. From the sending of five windows to their last outcome, the simulation took 95 s with a limit of 32, 62 s with 16, 48 s with 12 and 36 s with 8.
+A limit of 12 would meet the 60 s, but would discard the records of a sound window after about 16 kills from outside. Up to the last kill, both cases leave the same files.
+The limit stays, because a delay is better than lost records.
+
 ## Test
 
 `StepFailureTest.skipsWindowInWhichEveryProcessIsKilled`, `KernelOomKillsTest`, and the expected failure `skipsWithinAMinuteAWindowInWhichEveryProcessIsKilled`.

@@ -26,6 +26,8 @@ analyzers of two or three, the latest window's end was 4.1 to 4.2 s old at each 
 
 **Limits.** In a tie with a clock that is behind, watermarks are reduced until flow messages refute it (reduced-last-watermark.md).
 If an exporter over 5 s ahead is admitted too, or the earlier clock is also wrong, the later clock wins the tie as before.
+This is open as `tied-clocks`, with the expected failure `watermarkIsReducedAlthoughTheExportersAreAheadToo`. The nodes then observe the same clocks, export times and
+watermarks as when the other clock is behind, so either choice is wrong in one of the two cases.
 
 **Tests.** `TiedClocksTest` and `RouteRequestsTest.watermarkFromOneOfTwoRunningClocksStaysInThePresent`. Two tests of the rewind relied on an
 unchecked first batch; they now commit the future watermark while all clocks are ahead.

@@ -2,7 +2,10 @@ package io.waveline.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +29,30 @@ class FollowerReadinessTest {
       cluster.simulation.runFor(2_010);
 
       assertThat(follower.isReady()).as("readiness after 6 s, seed %d", seed).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "delayed-majority-contact", message = "readiness after 6 s")
+  void followerIsUnreadyAfterSixSecondsAlthoughTheLeaderReadsResponsesLate() {
+    for (int phaseMs = 0; phaseMs < 1_000; phaseMs += 100) {
+      ControlCluster cluster = ControlCluster.startReady(1, 5);
+      int leaderId = cluster.getLeaderId();
+      int followerId = (leaderId + 1) % 5;
+      cluster.simulation.getNetwork().setLatencyMs(100, 100);
+      cluster.simulation.runFor(3_000 + phaseMs);
+      cluster.getMachine(leaderId).pause();
+      cluster.simulation.runFor(250);
+
+      // A simulated cut would also withhold the responses that have reached the paused leader.
+      IntStream.range(2, 5).forEach(offset -> cluster.getMachine((leaderId + offset) % 5).pause());
+      cluster.simulation.runFor(1_000);
+      cluster.getMachine(leaderId).resume();
+      cluster.simulation.runFor(5_010);
+
+      assertThat(cluster.getNode(followerId).log().isReady())
+          .as("readiness after 6 s, phase %d ms", phaseMs)
+          .isFalse();
     }
   }
 

@@ -4,11 +4,15 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.routes.RouteBatch;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Route watermarks on node 0 while the correct clocks are no majority of the members. */
 class TiedClocksTest {
@@ -23,6 +27,19 @@ class TiedClocksTest {
     long nowMs = getTimeMs();
 
     assertThat(submitWatermark(nowMs + 30_000)).isBetween(nowMs - 100, nowMs + 100);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tied-clocks", message = "committed watermark")
+  void watermarkIsReducedAlthoughTheExportersAreAheadToo() {
+    startCluster(3, 1);
+    cluster.getMachine(0).jumpWallClock(30_000);
+    sendMessages(/* leadMs= */ 30_000);
+    long nowMs = getTimeMs();
+
+    assertThat(submitWatermark(nowMs + 30_000))
+        .as("committed watermark")
+        .isBetween(nowMs - 100, nowMs + 100);
   }
 
   @ParameterizedTest
@@ -52,6 +69,38 @@ class TiedClocksTest {
     long nowMs = getTimeMs();
 
     assertThat(submitWatermark(nowMs + 30_000)).isBetween(nowMs - 100, nowMs + 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20_000})
+  void exportTimesOfABacklogRefuteAClockThatIsBehind(int offsetMs) {
+    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 60_000, offsetMs);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tied-clocks-backlog", message = "result of the route batch")
+  void exportTimesOfALongBacklogRefuteAClockThatIsBehind() {
+    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 300_000, /* offsetMs= */ 110_000);
+  }
+
+  private void assertUpdatesAreAcceptedAfterOutage(long outageMs, long offsetMs) {
+    startCluster(3, 1);
+    cluster.commitRoutes(getWindowStartMs(2));
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+    List.of(0, 1).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(outageMs);
+    List.of(0, 1).forEach(cluster::startNode);
+    cluster.getMachine(1).jumpWallClock(-offsetMs);
+    sender.sendWindows(1, (int) (cluster.simulation.getNowMs() / Windows.LENGTH_MS));
+    cluster.simulation.runFor(20_000);
+
+    RouteBatch batch = RouteBatch.of(TestFabric.createRoutes(getTimeMs()), getTimeMs());
+
+    assertThat(new ClusterWrites(cluster).submitRoutes(0, batch, /* isFutureDataset= */ false))
+        .as("result of the route batch")
+        .isEqualTo(CommandResult.ACCEPTED);
   }
 
   private void startCluster(int nodeCount, int downCount) {
