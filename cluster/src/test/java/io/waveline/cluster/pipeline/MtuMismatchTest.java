@@ -3,8 +3,11 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,6 +22,32 @@ class MtuMismatchTest {
   @ValueSource(ints = {0, 1, 2})
   void treatsANodeWhoseLargestJumboFramesAreDroppedAsDown(int faultyId) {
     assertOneShortPause(faultyId, 4_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "jumbo-mtu-leader", message = "time between publications")
+  void publishesEveryTwentySecondsWhileTheLeadersJumboFramesAreDropped() {
+    for (int phaseMs = 0; phaseMs < 8_000; phaseMs += 1_000) {
+      PipelineCluster cluster = new PipelineCluster(3);
+      TestSender sender = cluster.startSender();
+      cluster.simulation.runFor(phaseMs);
+      sender.sendWindows(0, 1);
+      cluster.waitUntil(sender::isResolved);
+      long publicationMs = cluster.simulation.getNowMs();
+      cluster.simulation.runFor(Windows.LENGTH_MS);
+
+      cluster
+          .simulation
+          .getNetwork()
+          .limitFrameSize(PipelineCluster.getHost(cluster.getLeaderId()), 2_200);
+      IntStream.range(0, TestFabric.RACK_COUNT).forEach(rack -> sender.addMessage(rack, 1, 20));
+      sender.advanceWatermark(2);
+      cluster.waitUntil(sender::isResolved);
+
+      assertThat(cluster.simulation.getNowMs() - publicationMs)
+          .as("time between publications, phase %d ms", phaseMs)
+          .isLessThan(20_000);
+    }
   }
 
   private static void assertOneShortPause(int faultyId, int maxFrameBytes) {
