@@ -9,7 +9,7 @@
 **Fix.** The limit does not apply to an existing correction, unless the peers sample packets and either the rack samples flows or its corrected load exceeds 150%.
 In 8 simulated runs with understated intervals and 8 with correct ones, all findings equal those of 245aea60, without an alarm or advisory.
 
-The limit still prevented the start of a correction during congestion, and ended that of a rack that samples flows beside peers that sample packets: see [the next fix](understated-busy-rack.md).
+The limit still prevents the start of a correction during congestion. [The next fix](understated-busy-rack.md) keeps that of a rack that samples flows beside peers that sample packets.
 
 **Cost.** Outside the two exceptions, a wrong factor ends only when the flows contradict it, as in 245aea60. Speed: not measured.
 

@@ -1,30 +1,27 @@
-# Congestion prevented the correction of an understated sampling interval
+# Congestion prevents the correction of an understated sampling interval
 
 **Found by** an independent model testing the [fix for mixed sampling modes](mixed-sampling-modes.md), which caused it. No release has it.
 
-**Symptom.** If elephant flows filled an uplink from the first window on, a rack that stated 1 instead of 16 was never corrected, and the full link seemed idle.
+**Symptom.** If elephant flows fill an uplink from the first window on, a rack that states 1 instead of 16 is never corrected, and the full link seems idle.
 Congestion also ended the correction of a rack that samples flows beside peers that sample packets.
 
-**Cause.** A rack had to lack octets. In its sums of records and octets, a congested understated rack equals a correct one with fewer and larger flows.
+**Cause.** A rack has to lack octets. In its sums of records and octets, a congested understated rack equals a correct one with fewer and larger flows.
 
-**Fix.** The two differ in the distribution of their record sizes. The count round now reports the 90th percentile of each rack's outbound records (`RecordSizes`).
-If the corrected load is possible, the flow ratio times the ratio of that size replaces the octet ratio.
+**Fix of the second symptom.** The count round reports the 90th percentile of each rack's outbound records (`RecordSizes`).
+For a rack that has a correction and a possible corrected load, the flow ratio times the ratio of that size replaces the octet ratio.
 
-**Result.** `analyze` on simulated captures that begin 20 s into the congestion of three understated racks corrects all three under flow sampling (1 for 16) and two under packet sampling (100 for 1,000),
-from the first window on. Before, it corrected none. These captures raised no alarm with either build.
+**Failed attempt at the first.** The same rule also started corrections. On simulated captures that begin 20 s into the congestion it corrected five of six understated racks instead of none, but these raised no alarm with either build.
+An independent model testing it then found a missed fault: a correct unsampled rack with 1/16 of its peers' flows, 5% of them elephants, was multiplied by 16.
+Its uplinks, at 7.5% load, seemed full, and a ceiling on one got no alarm or advisory in 200 s. That part is undone.
 
-**Rejected.**
-
-| Option | Result |
+| Other option | Result |
 | --- | --- |
 | Only requiring a possible corrected load | Not run. It accepts every correct rack with fewer and larger flows below 1.5 / N of its capacity |
 | The 95th percentile | Corrected 1 of the 6 racks: 8 elephants were over 5% of their 60 to 190 records |
 | The 75th percentile | Corrected all 6, but accepts a rack of which a quarter of the flows are larger |
-| No further condition beside packet sampling | In 6 fabrics with 8 correct racks at 1/100 and 60% of the load of those at 1/1,000, 5 racks were corrected instead of 2 (`lightly-loaded-racks`). With the condition that elephants have three quarters of the octets it is 2 again |
 
-**Still open** (`understated-busy-rack`). Elephants in over a tenth of the records, as on the third packet-sampling rack. Beside peers that sample packets, a rack that samples flows starts no correction during congestion,
-and one that samples packets only with about 4 times its usual octets: a correct rack with a heavy tail has the same records.
+**Still open** (`understated-busy-rack`). No correction starts during congestion: a correct rack with elephants exports the same record counts and sizes, so no rule on these separates the two.
 
-**Cost.** Version 5 of the section `export_profile`, and a histogram of 320 bytes for each exporter during a window. A lightly loaded correct rack no longer escapes `lightly-loaded-racks` by having a few elephants. Speed: not measured.
+**Cost.** Version 5 of the section `export_profile`, and a histogram of 320 bytes for each exporter during a window. Beside packet sampling, elephants no longer end a wrong correction (`lightly-loaded-racks`). Speed: not measured.
 
-**Tests.** `IntervalCheckTest`. The former expected failure has the same records and octets, and now states that 1% of the records have the excess; `acceptsAnUnsampledRackWhoseFlowsAreAllLarger` has the other distribution.
+**Tests.** `IntervalCheckTest.keepsTheCorrectionOfAFlowSamplingRackBesidePacketSamplingDuringCongestion` and `acceptsAnUnsampledRackWithFewerFlowsAndElephants`, and the expected failures of that class.

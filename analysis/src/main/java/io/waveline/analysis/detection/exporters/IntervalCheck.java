@@ -211,25 +211,15 @@ final class IntervalCheck {
   }
 
   /**
-   * Returns the octet ratio without elephant flows, if the corrected load is possible with them.
+   * Returns the octet ratio without elephant flows for a rack that has a correction and a possible
+   * corrected load. A correct rack can have the same elephants, so this never starts a correction.
    */
   private static double excludeElephants(Rack rack, Ratios ratios) {
-    double typicalOctets = ratios.flows * ratios.recordSize;
-    return rack.usual.utilization / ratios.interval <= MAX_UTILIZATION
-            && isRecordSizeComparable(rack, ratios, typicalOctets)
-        ? Math.min(ratios.octets, typicalOctets)
+    return rack.model.intervalFactor > 1
+            && rack.model.hasEarlierSizes()
+            && rack.usual.utilization / ratios.interval <= MAX_UTILIZATION
+        ? Math.min(ratios.octets, ratios.flows * ratios.recordSize)
         : ratios.octets;
-  }
-
-  /**
-   * Peers that sample packets miss most small flows, so a correct rack that samples more often can
-   * have their typical record and more octets. Beside them, the typical record keeps a correction,
-   * and starts one only for a rack that samples packets and has most of its octets in elephants.
-   */
-  private static boolean isRecordSizeComparable(Rack rack, Ratios ratios, double typicalOctets) {
-    return !ratios.peersSamplePackets
-        || (rack.model.intervalFactor > 1 && rack.model.hasEarlierSizes())
-        || (rack.samplesPackets && ratios.octets > MAX_RECORD_SIZE_RATIO * typicalOctets);
   }
 
   /**

@@ -166,12 +166,34 @@ class IntervalCheckTest {
     }
   }
 
+  @Test
+  void correctsASampledRackBesideFlowSamplingThatIsCongestedFromTheFirstWindow() {
+    assertElephantsAllowCorrection(SamplingMode.FLOW, 100, 10);
+  }
+
+  /** Its records equal those of {@link #acceptsAnUnsampledRackWhoseFlowsAreAllLarger}. */
+  @Test
+  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
+  void correctsARackThatIsCongestedFromTheFirstWindow() {
+    Rack congested = new Rack(SamplingMode.FLOW, 16, 1, FLOW_COUNT, FLOW_PACKETS * 13);
+    assertThat(computeFactors(1, congested, new Rack(SamplingMode.FLOW, 16, 16)).getFirst())
+        .as("interval factor")
+        .isEqualTo(16f);
+  }
+
   @ParameterizedTest
-  @CsvSource({"FLOW, 16, 1", "FLOW, 100, 10", "PACKET, 1000, 100", "PACKET, 1000, 1"})
-  void correctsARackThatIsCongestedFromTheFirstWindow(
+  @CsvSource({"FLOW, 16, 1", "PACKET, 1000, 100", "PACKET, 1000, 1"})
+  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
+  void correctsARackWithElephantsFromTheFirstWindow(
+      SamplingMode mode, int trueInterval, int statedInterval) {
+    assertElephantsAllowCorrection(mode, trueInterval, statedInterval);
+  }
+
+  private void assertElephantsAllowCorrection(
       SamplingMode mode, int trueInterval, int statedInterval) {
     Rack congested = new Rack(mode, trueInterval, statedInterval).addElephants(13);
     assertThat(computeFactors(1, congested, new Rack(mode, trueInterval, trueInterval)).getFirst())
+        .as("interval factor")
         .isEqualTo((float) trueInterval / statedInterval);
   }
 
@@ -180,6 +202,16 @@ class IntervalCheckTest {
   void acceptsAnUnsampledRackWhoseFlowsAreAllLarger() {
     Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS * 13);
     assertThat(computeFactors(1, unsampled, new Rack(SamplingMode.FLOW, 16, 16))).containsOnly(1f);
+  }
+
+  /** A factor of 16 would make its load of 9% seem to be 144%, which explains any fault. */
+  @Test
+  void acceptsAnUnsampledRackWithFewerFlowsAndElephants() {
+    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS);
+    for (int window = 0; window < 30; window++) {
+      assertThat(computeFactors(1, unsampled.addElephants(20), new Rack(SamplingMode.FLOW, 16, 16)))
+          .containsOnly(1f);
+    }
   }
 
   @Test
