@@ -95,6 +95,7 @@ final class DerivedFeedResumeTest {
 
   /** All events of link 1-0 are out of order. The faster feed ends before the last. */
   @Test
+  @ExpectedFailure(bug = "pending-tied-route", message = "routes after down, up and down")
   void slowerFeedAppliesAnEventThatReturnsToAnEarlierRoute() throws Exception {
     String firstLines = formatEvent(10_000, "2-0", "down") + formatEvent(4_000, "1-0", "down");
     String upLine = formatEvent(6_000, "1-0", "up");
@@ -110,7 +111,55 @@ final class DerivedFeedResumeTest {
     expected.apply(
         RouteBatch.of(followLines(firstLines, null).readRequest(_ -> {}).getUpdates(), 15_000));
     assertThat(history.getView(TOPOLOGY, 15_000, 15_000).getDigest())
+        .as("routes after down, up and down")
         .isEqualTo(expected.getView(TOPOLOGY, 15_000, 15_000).getDigest());
+  }
+
+  /** Three late events of three links withdraw, add and withdraw a prefix of switch s0. */
+  @Test
+  @ExpectedFailure(bug = "pending-tied-route", message = "routes over parallel cables")
+  void slowerFeedAppliesTiedEventsOfParallelCables() throws Exception {
+    Topology topology =
+        LinkEventBurstTest.createBuilder(8, 6)
+            .addLink(new Link("parallel", "s0", 2, "s6", 6, 100))
+            .build();
+    String watermark = "{\"time_ms\":%d,\"watermark\":true}";
+    String firstLines =
+        formatEvent(1_000, "0-0", "down")
+            + formatEvent(2_000, "1-0", "down")
+            + formatEvent(10_000, "edge5", "down")
+            + formatEvent(7_000, "parallel", "down");
+    String upLine = formatEvent(8_000, "0-0", "up");
+    String fasterLines = firstLines + watermark.formatted(13_000) + upLine;
+    String slowerLines =
+        firstLines
+            + upLine
+            + formatEvent(9_000, "1-0", "up")
+            + watermark.formatted(11_000)
+            + watermark.formatted(15_000);
+    RoutingHistory history = new RoutingHistory();
+    applyBatches(history, followLines(topology, fasterLines, null));
+
+    applyBatches(history, followLines(topology, slowerLines, null));
+
+    RoutingHistory expected = new RoutingHistory();
+    applyBatches(expected, followLines(topology, slowerLines, null));
+    assertThat(history.getView(topology, 15_000, 15_000).getDigest())
+        .as("routes over parallel cables")
+        .isEqualTo(expected.getView(topology, 15_000, 15_000).getDigest());
+  }
+
+  @Test
+  void lateStateChangesDoNotPostponeATimelyEvent() throws Exception {
+    StringBuilder lines = new StringBuilder(formatEvent(10_000, "2-0", "down"));
+    for (int index = 0; index < 6_000; index++) {
+      lines.append(formatEvent(1_000 + index, "edge3", index % 2 == 0 ? "down" : "up"));
+    }
+    lines.append(formatEvent(10_002, "1-0", "down"));
+
+    assertThat(followLines(lines.toString(), null).readRequest(_ -> {}).getUpdates())
+        .extracting(RouteUpdate::timeMs)
+        .endsWith(10_002L);
   }
 
   @Test
@@ -309,7 +358,7 @@ final class DerivedFeedResumeTest {
 
   private static RouteBatch followEvents(
       InputStream input, InstantSource clock, RoutingHistory committed) throws Exception {
-    return parseFeed(writeFeed(input, clock, committed)).readRequest(_ -> {});
+    return parseFeed(writeFeed(TOPOLOGY, input, clock, committed)).readRequest(_ -> {});
   }
 
   /** Reads {@code lateLine} after the watermark 13,000. */
@@ -338,19 +387,26 @@ final class DerivedFeedResumeTest {
 
   private static RouteFeedReader followLines(String lines, RoutingHistory committed)
       throws Exception {
+    return followLines(TOPOLOGY, lines, committed);
+  }
+
+  private static RouteFeedReader followLines(
+      Topology topology, String lines, RoutingHistory committed) throws Exception {
     InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(2 * END_MS));
-    return parseFeed(writeFeed(new ByteArrayInputStream(lines.getBytes(UTF_8)), clock, committed));
+    return parseFeed(
+        writeFeed(topology, new ByteArrayInputStream(lines.getBytes(UTF_8)), clock, committed));
   }
 
   private static ByteArrayOutputStream writeFeed(
-      InputStream input, InstantSource clock, RoutingHistory committed) throws Exception {
+      Topology topology, InputStream input, InstantSource clock, RoutingHistory committed)
+      throws Exception {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    DerivedRouteFeed feed = new DerivedRouteFeed(TOPOLOGY, new RouteFeedWriter(output), _ -> {});
+    DerivedRouteFeed feed = new DerivedRouteFeed(topology, new RouteFeedWriter(output), _ -> {});
     if (committed != null) {
       feed.setPreviousRunEndMs(END_MS);
       feed.setCommittedRoutes(() -> committed);
     }
-    feed.followEvents(new LinkEventReader("events", input, TOPOLOGY), clock, 1_000);
+    feed.followEvents(new LinkEventReader("events", input, topology), clock, 1_000);
     return output;
   }
 

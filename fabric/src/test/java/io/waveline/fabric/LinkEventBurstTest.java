@@ -221,8 +221,12 @@ final class LinkEventBurstTest {
     return createTopology(switchCount, RACK_COUNT);
   }
 
-  /** The switches after the racks and two spines have no links. */
   private static Topology createTopology(int switchCount, int rackCount) {
+    return createBuilder(switchCount, rackCount).build();
+  }
+
+  /** The switches after the racks and two spines have no links. */
+  static TopologyBuilder createBuilder(int switchCount, int rackCount) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int index = 0; index < switchCount; index++) {
       builder.addDevice(
@@ -237,6 +241,6 @@ final class LinkEventBurstTest {
             new Link(rack + "-" + spine, "s" + rack, spine, "s" + (rackCount + spine), rack, 100));
       }
     }
-    return builder.build();
+    return builder;
   }
 }

@@ -25,7 +25,6 @@ public final class LinkEventReader implements Closeable {
   private final TimedJsonLines lines;
   private final Topology topology;
   private final Map<Integer, LinkEventLine> latestByLink = new HashMap<>();
-  private final Map<Integer, LinkEvent> returnedByLink = new HashMap<>();
   private long newestTimeMs;
   private long previousTimeMs;
   private @Nullable String linkId;
@@ -71,9 +70,7 @@ public final class LinkEventReader implements Closeable {
 
   /**
    * Returns null at the end of the input. An event that is older than an earlier one is dated 1 ms
-   * after the newest, and does not change the state that a newer event gave its link. Two states of
-   * one link never share a time, because a cluster can take a return to earlier routes of the same
-   * time for a repeat.
+   * after the newest, and does not change the state that a newer event gave its link.
    */
   public @Nullable LinkEvent readEvent() throws IOException {
     LinkEventLine line = futureEvents == null ? readLine() : futureEvents.readLine();
@@ -157,14 +154,7 @@ public final class LinkEventReader implements Closeable {
     long timeMs = line.timeMs();
     newestTimeMs = Math.max(newestTimeMs, timeMs);
     previousTimeMs = Math.max(previousTimeMs, timeMs < newestTimeMs ? newestTimeMs + 1 : timeMs);
-    boolean isUp = latest.stated().isUp();
-    if (new LinkEvent(previousTimeMs, stated.link(), !isUp)
-        .equals(returnedByLink.get(stated.link()))) {
-      previousTimeMs++;
-    }
-    LinkEvent event = new LinkEvent(previousTimeMs, stated.link(), isUp);
-    returnedByLink.put(stated.link(), event);
-    return event;
+    return new LinkEvent(previousTimeMs, stated.link(), latest.stated().isUp());
   }
 
   private void reportDisorder(LinkEventLine line) {
