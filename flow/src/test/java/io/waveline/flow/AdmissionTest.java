@@ -310,6 +310,98 @@ class AdmissionTest {
     assertThat(sink.records).hasSize(40);
   }
 
+  /** After 105 sets the template is specialized, so that its sets are sampled. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "105, false", "105, true"})
+  void possibleRecordsEndAUsualDefect(int impossibleSetCount, boolean restartsDuringDefect) {
+    Admission previous = createAdmissionWithCounterTemplate();
+    sendSets(previous, impossibleSetCount, buildCounterSet(20, 0));
+    if (restartsDuringDefect) {
+      byte[] saved = previous.saveTemplates();
+      previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+      previous.restoreTemplates(saved);
+    }
+    sendSets(previous, 5, buildCounterSet(0, 20));
+    long revision = previous.getTemplateRevision();
+    sendSets(previous, 10, buildCounterSet(0, 20));
+
+    assertThat(countRecordsAfterRestart(previous, buildCounterSet(4, 0))).isZero();
+    assertThat(previous.getTemplateRevision()).isGreaterThan(revision);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100, 0", "40, 200, 40"})
+  void usualDefectPersistsOnlyIfItRecursOften(
+      int impossibleCount, int possibleCount, int expectedCount) {
+    Admission previous = createAdmissionWithCounterTemplate();
+    sendSets(previous, 1, buildCounterSet(40, 0));
+    for (int index = 0; index < 20; index++) {
+      sendSets(previous, 1, buildCounterSet(impossibleCount, 0));
+      sendSets(previous, 1, buildCounterSet(0, possibleCount));
+    }
+
+    assertThat(countRecordsAfterRestart(previous, buildCounterSet(40, 0))).isEqualTo(expectedCount);
+  }
+
+  /** Every record lacks its packets, and the first 40 also their protocol. */
+  @ParameterizedTest
+  @CsvSource({"6, 4", "0, 0"})
+  void transientDefectEndsWhileAnotherStaysUsual(int protocol, int expectedCount) {
+    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    sendSets(previous, 1, buildIpfixTemplate(256, 1, 4, 2, 4, 4, 4));
+    sendSets(previous, 40, buildSet(256, encode(4, 1000, 0, 0)));
+    sendSets(previous, 300, buildSet(256, encode(4, 1000, 0, 6)));
+    byte[] record = encode(4, 1000, 0, protocol);
+
+    assertThat(countRecordsAfterRestart(previous, buildSet(256, record, record, record, record)))
+        .isEqualTo(expectedCount);
+  }
+
+  @Test
+  void restoredDefectOfADefinitionOutlastsThePossibleRecordsOfAnotherSwitch() {
+    Admission previous = createAdmissionWithCounterTemplate();
+    sendSets(previous, 1, buildCounterSet(1, 0));
+    admission.restoreTemplates(previous.saveTemplates());
+
+    admission.accept(
+        createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4), buildCounterSet(0, 300))
+            .setSource(IpAddress.ofIpv4(1), PORT));
+    sendSets(admission, 1, buildCounterSet(40, 0));
+
+    assertThat(sink.records).hasSize(340);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "W6", message = "records decoded after an old short run")
+  void possibleRecordsEndTheToleranceOfAShortRun() {
+    Admission previous = createAdmissionWithCounterTemplate();
+    sendSets(previous, 1, buildCounterSet(20, 0));
+    sendSets(previous, 150, buildCounterSet(0, 20));
+
+    assertThat(countRecordsAfterRestart(previous, buildCounterSet(4, 0)))
+        .as("records decoded after an old short run")
+        .isZero();
+  }
+
+  private Admission createAdmissionWithCounterTemplate() {
+    Admission created = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
+    sendSets(created, 1, buildIpfixTemplate(256, 1, 4, 2, 4));
+    return created;
+  }
+
+  private void sendSets(Admission receiver, int setCount, byte[] set) {
+    for (int index = 0; index < setCount; index++) {
+      receiver.accept(createMessage(0, 0, set));
+    }
+  }
+
+  private int countRecordsAfterRestart(Admission previous, byte[] set) {
+    admission.restoreTemplates(previous.saveTemplates());
+    sendSets(admission, 1, set);
+    admission.finish();
+    return sink.records.size();
+  }
+
   @Test
   void restoresTheUsualDefectsOfVersion3() {
     Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());

@@ -3,13 +3,14 @@ package io.waveline.flow.decoding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /**
- * The {@link RecordDefects} that all of a definition's data has had, or most of it at one exporter,
- * and each exporter's longest run of others. They are the exporter's own, so they do not show that
- * a restored template is out of date.
+ * The {@link RecordDefects} that all of a definition's data has had, or much of the recent data at
+ * one exporter, and each exporter's longest run of others. They are the exporter's own, so they do
+ * not show that a restored template is out of date.
  */
 final class UsualDefects {
   private static final int MAX_ENTRY_COUNT = 1 << 16;
@@ -21,8 +22,22 @@ final class UsualDefects {
 
   private static final int FIRST_RECORD_COUNT = 256;
 
+  /** This many records without an exporter's usual defect remove it. */
+  private static final int EXPIRY_RECORD_COUNT = 256;
+
+  /** A record with the defect offsets this many without it, so a decisive run offsets all. */
+  private static final int RECURRENCE_WEIGHT =
+      EXPIRY_RECORD_COUNT / TemplateValidity.DECISIVE_RECORD_COUNT;
+
   private final Int2IntOpenHashMap defectsByTemplateHash = new Int2IntOpenHashMap();
-  private final Int2IntOpenHashMap provisionalDefects = new Int2IntOpenHashMap();
+  private final IntOpenHashSet inspectedTemplateHashes = new IntOpenHashSet();
+
+  /** Valid for the whole process, since an exporter may send its first set at any time. */
+  private final Int2IntOpenHashMap restoredDefectsByTemplateHash = new Int2IntOpenHashMap();
+
+  /** Keyed by the sum of a source key and the bit of one of its usual defects. */
+  private final Long2IntOpenHashMap absenceCounts = new Long2IntOpenHashMap();
+
   private final Long2IntOpenHashMap impossibleExcesses = new Long2IntOpenHashMap();
   private final Long2IntOpenHashMap firstRecordCounts = new Long2IntOpenHashMap();
   private final Long2ObjectOpenHashMap<SourceDefects> defectsBySource =
@@ -52,7 +67,8 @@ final class UsualDefects {
 
   /**
    * Returns whether {@code set} has changed what is saved. A defect is usual for the definition
-   * while every inspected set has had it, and for one exporter after a decisive excess of records.
+   * while every set that this process has inspected has had it, and for one exporter from a
+   * decisive excess of records until it expires.
    *
    * @param sourceKey identifies the exporter, the domain and {@code template}
    */
@@ -62,22 +78,51 @@ final class UsualDefects {
     if ((setCount > 0
             && template.isSpecialized()
             && !isNewSource
+            && getSourceDefects(sourceKey).usualDefects() == 0
             && !impossibleExcesses.containsKey(sourceKey))
-        || Math.max(defectsByTemplateHash.size(), provisionalDefects.size()) == MAX_ENTRY_COUNT) {
+        || Math.max(defectsByTemplateHash.size(), inspectedTemplateHashes.size())
+            == MAX_ENTRY_COUNT) {
       return false;
     }
     int hash = template.hashCode();
     int previous = defectsByTemplateHash.get(hash);
     int defects = RecordDefects.findCommonDefects(layout, set);
-    int provisional = provisionalDefects.getOrDefault(hash, defects & ~previous);
-    provisionalDefects.put(hash, provisional & defects);
-    int usual = (previous & ~provisional) | (provisional & defects);
+    int usual = inspectedTemplateHashes.add(hash) ? defects : previous & defects;
     if (usual != previous) {
       defectsByTemplateHash.put(hash, usual);
     }
+    boolean hasExpired = removeExpiredDefects(sourceKey, defects, set.recordCount);
     // Includes the definition's defects, which a set of another exporter can still remove.
     boolean hasSourceChanged = learnSourceDefects(sourceKey, layout, set, defects);
-    return hasSourceChanged || usual != previous;
+    return hasExpired || hasSourceChanged || usual != previous;
+  }
+
+  /** Returns whether a set with {@code defects} has removed one of the source's usual defects. */
+  private boolean removeExpiredDefects(long sourceKey, int defects, int recordCount) {
+    int usual = getSourceDefects(sourceKey).usualDefects();
+    int expired = 0;
+    for (int remaining = usual; remaining != 0; remaining &= remaining - 1) {
+      int defect = Integer.lowestOneBit(remaining);
+      int absenceCount =
+          absenceCounts.remove(sourceKey + defect)
+              + ((defects & defect) == 0 ? recordCount : -RECURRENCE_WEIGHT * recordCount);
+      if (absenceCount >= EXPIRY_RECORD_COUNT) {
+        expired |= defect;
+      } else if (absenceCount > 0) {
+        absenceCounts.put(sourceKey + defect, absenceCount);
+      }
+    }
+    if (expired == 0) {
+      return false;
+    }
+    // The run that made the defect usual has also raised maxExcess.
+    if (expired == usual) {
+      defectsBySource.remove(sourceKey);
+    } else {
+      defectsBySource.put(
+          sourceKey, new SourceDefects(usual & ~expired, SourceDefects.NONE.maxExcess()));
+    }
+    return true;
   }
 
   /** Returns whether the source had sent fewer than {@link #FIRST_RECORD_COUNT} records. */
@@ -110,6 +155,7 @@ final class UsualDefects {
     }
     if (defectsBySource.size() >= MAX_SOURCE_COUNT) {
       defectsBySource.clear();
+      absenceCounts.clear();
     }
     defectsBySource.put(sourceKey, learned);
     return true;
@@ -129,7 +175,9 @@ final class UsualDefects {
 
   boolean hasUnusualDefects(long sourceKey, Template template, FlowLayout layout, DataSet set) {
     int usual =
-        defectsByTemplateHash.get(template.hashCode()) | getSourceDefects(sourceKey).usualDefects();
+        defectsByTemplateHash.get(template.hashCode())
+            | restoredDefectsByTemplateHash.get(template.hashCode())
+            | getSourceDefects(sourceKey).usualDefects();
     return !isIncomplete && (RecordDefects.findCommonDefects(layout, set) & ~usual) != 0;
   }
 
@@ -166,5 +214,6 @@ final class UsualDefects {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       defectsByTemplateHash.put(reader.readInt(), reader.readByte());
     }
+    restoredDefectsByTemplateHash.putAll(defectsByTemplateHash);
   }
 }
