@@ -383,6 +383,20 @@ class AdmissionTest {
         .isZero();
   }
 
+  @Test
+  @ExpectedFailure(bug = "W6", message = "records of a switch with a constant defect")
+  void restoredTemplateDecodesTheConstantDefectOfASwitchThatSentUnder32Records() {
+    Admission previous = createAdmissionWithCounterTemplate();
+    sendSets(previous, 1, buildCounterSet(20, 0));
+    previous.accept(
+        createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4), buildCounterSet(0, 1))
+            .setSource(IpAddress.ofIpv4(1), PORT));
+
+    assertThat(countRecordsAfterRestart(previous, buildCounterSet(40, 0)))
+        .as("records of a switch with a constant defect")
+        .isEqualTo(40);
+  }
+
   private Admission createAdmissionWithCounterTemplate() {
     Admission created = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
     sendSets(created, 1, buildIpfixTemplate(256, 1, 4, 2, 4));
