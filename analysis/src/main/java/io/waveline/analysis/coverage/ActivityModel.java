@@ -163,6 +163,34 @@ final class ActivityModel {
         : (double) activity[Math.floorMod(epochSecond, CYCLE_SECONDS)] / FULL_ACTIVITY;
   }
 
+  /** Like {@link #getActivity}, but an unsampled phase follows the other half of the cycle. */
+  double getAssumedActivity(long epochSecond) {
+    boolean isSampled = sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)] > 0;
+    return getActivity(isSampled ? epochSecond : epochSecond + WINDOW_SECONDS);
+  }
+
+  /**
+   * Returns the records that a source without a message lacks in phases that have no sample yet.
+   * They count only if a pause between flushes is unlikely, and never enter {@link
+   * #silenceProbability}, so that such a pause is still learned.
+   *
+   * @param isWindowEmpty whether no source delivered a record
+   */
+  double estimateUnsampledRecords(
+      ExporterObservation observation, long windowSecond, boolean isWindowEmpty) {
+    if (observation.messageCount > 0) {
+      return 0;
+    }
+    double activeSeconds = 0;
+    double records = 0;
+    for (int second = 0; second < WINDOW_SECONDS; second++) {
+      double share = getAssumedActivity(windowSecond + second) - getActivity(windowSecond + second);
+      activeSeconds += share;
+      records += share * observation.getExpectedVolume(second);
+    }
+    return isWindowEmpty || isSilent() || activeSeconds >= WINDOW_SECONDS ? records : 0;
+  }
+
   /**
    * Returns the probability that the working exporter sends nothing in {@code epochSecond}.
    *
@@ -183,8 +211,12 @@ final class ActivityModel {
     return Math.min(1, pooled + 0.8 / (sampleCount * sampleCount * sampleCount));
   }
 
+  /** Unsampled phases count as idle, unless a whole window had several messages a second. */
   private boolean hasIdleSamples() {
-    return Arrays.stream(activity).anyMatch(share -> share < FULL_ACTIVITY);
+    long fullCount = Arrays.stream(activity).filter(share -> share == FULL_ACTIVITY).count();
+    long sampledCount = Arrays.stream(sampleCounts).filter(count -> count > 0).count();
+    return fullCount
+        < (hasDivisibleSeconds() ? Math.max(WINDOW_SECONDS, sampledCount) : CYCLE_SECONDS);
   }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */
@@ -196,6 +228,18 @@ final class ActivityModel {
       pooledSamples += model.countPooledSamples();
     }
     return idleSamples / pooledSamples;
+  }
+
+  /**
+   * Returns the share of its own seconds without a message, in the phases that were ever active.
+   */
+  double getIdleShare() {
+    return countIdleSamples() / (countPooledSamples() + 1);
+  }
+
+  /** Returns whether a second has several messages, so that a part of it can be lost. */
+  boolean hasDivisibleSeconds() {
+    return messagesPerActiveSecond >= 2;
   }
 
   /** One phase has too few samples for a likelihood, so all that were ever active are pooled. */
@@ -220,7 +264,7 @@ final class ActivityModel {
    * signed, so that its noise cancels over exporters.
    */
   double estimateShortfall(ExporterObservation observation, int second) {
-    return isIdle() || messagesPerActiveSecond < 2
+    return isIdle() || !hasDivisibleSeconds()
         ? 0
         : observation.getExpectedVolume(second) - observation.recordsBySecond[second];
   }
@@ -243,16 +287,8 @@ final class ActivityModel {
       // Most of the gap lies in this window, so it is more exact than a forecast.
       return Math.max(0, observation.outageRecords - unseenRecords);
     }
-    double records = estimateShortfall(observation, observation.resumeSecond);
-    for (int second = 0; second < observation.resumeSecond; second++) {
-      records += observation.getExpectedVolume(second) * getActivity(windowSecond + second);
-    }
-    // Before its first message, the exporter may have been working but idle.
-    records -=
-        Math.clamp(
-            records,
-            0,
-            observation.expectedVolume * countIdleSamples() / (countPooledSamples() + 1));
+    double records =
+        isIdle() ? 0 : new OutageEstimate(this, observation, windowSecond).getRecords();
     return Math.min(
         observation.outageRecords,
         records * (observation.resumedRecordCount + 1.0) / (observation.recordCount + 1.0));

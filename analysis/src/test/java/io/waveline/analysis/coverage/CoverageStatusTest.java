@@ -43,6 +43,71 @@ class CoverageStatusTest {
     assertErrorIsSmall(generator);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "40, 70, 70.6",
+    "40, 70, 71",
+    "40, 70, 72",
+    "40, 70, 74",
+    "40, 70, 74.5",
+    "40, 72, 71",
+    "70, 77, 70",
+    "72, 77, 70",
+    "72, 77, 71",
+    "73, 77, 72",
+    "65, 90, 70"
+  })
+  void countsTheEndOfAnOutageWhileOnlyOtherRacksSurge(
+      int surgeSecond, int surgeEndSecond, double resumeSecond) {
+    ExportGenerator generator = createFabric(32, 0, 100);
+    generator.streams.subList(0, 20).forEach(stream -> stream.addLoss(59, resumeSecond, 1));
+    generator
+        .streams
+        .subList(20, 32)
+        .forEach(stream -> stream.scaleRate(surgeSecond, surgeEndSecond, 6));
+    generator.assertStatusIsRight(90, second -> second >= 70);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40, 70, 70", "40, 71, 72", "69, 72, 73", "70, 90, 74.9", "71, 90, 70", "72, 90, 73"})
+  void countsTheEndOfAnOutageWhileAllRacksSurge(
+      int surgeSecond, int surgeEndSecond, double resumeSecond) {
+    ExportGenerator generator = createFabric(16, 0, 100);
+    generator.streams.subList(0, 3).forEach(stream -> stream.addLoss(30, resumeSecond, 1));
+    generator.streams.forEach(stream -> stream.scaleRate(surgeSecond, surgeEndSecond, 10));
+    generator.assertStatusIsRight(90);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 5, 46", "16, 5, 48", "16, 3, 50", "4, 5, 48"})
+  void countsAnOutageAfterOneWindowOfHistory(int lostCount, int lossSecond, int resumeSecond) {
+    ExportGenerator generator = createFabric(16, 0, 100);
+    generator
+        .streams
+        .subList(0, lostCount)
+        .forEach(stream -> stream.addLoss(lossSecond, resumeSecond, 1));
+    generator.assertStatusIsRight(60, second -> second >= 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {70.6, 71, 72, 74, 74.5})
+  void countsTheEndOfAnOutageWhileOnlyOtherRacksFallBelowTheirBase(double resumeSecond) {
+    ExportGenerator generator = createFabric(32, 0, 100);
+    generator.streams.subList(0, 20).forEach(stream -> stream.addLoss(59, resumeSecond, 1));
+    generator.streams.subList(20, 32).forEach(stream -> stream.scaleRate(70, 90, 0.15));
+    generator.assertStatusIsRight(90);
+  }
+
+  @Test
+  void learnsThePausesOfFlushesThatFillAlternateWindows() {
+    ExportGenerator generator = createFabric(16, 0, 0);
+    for (int exporter = 0; exporter < 16; exporter++) {
+      int parity = exporter % 2;
+      generator.streams.get(exporter).recordRate = second -> second / 5 % 2 == parity ? 100 : 0;
+    }
+    generator.assertStatusIsRight(200, second -> second >= 15);
+  }
+
   @Test
   void learnsThatAPacedFlushEndsInTheLastSecond() {
     ExportGenerator generator = createFabric(16, 0, 0);
