@@ -99,6 +99,23 @@ class CoverageStatusTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "sparse-new-exporters", message = "windows with a wrong status")
+  void countsAPartialOutageAfterOneWindowOfSingleMessages() {
+    ExportGenerator generator = createFabric(16, 0, 10);
+    generator.streams.subList(0, 4).forEach(stream -> stream.addLoss(5, 1e9, 1));
+    generator.assertStatusIsRight(60);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unshared-traffic-change", message = "windows with a wrong status")
+  void countsLostRacksWhileOnlyOtherRacksFallBelowTheirBase() {
+    ExportGenerator generator = createFabric(32, 0, 100);
+    generator.streams.subList(0, 1).forEach(stream -> stream.addLoss(59, 1e9, 1));
+    generator.streams.subList(1, 32).forEach(stream -> stream.scaleRate(70, 90, 0.15));
+    generator.assertStatusIsRight(90);
+  }
+
+  @Test
   void learnsThePausesOfFlushesThatFillAlternateWindows() {
     ExportGenerator generator = createFabric(16, 0, 0);
     for (int exporter = 0; exporter < 16; exporter++) {
