@@ -108,7 +108,8 @@ public final class FrameCodec {
               reader.readLong(),
               decodeEnum(SenderState.values(), reader.readByte()),
               reader.readList(BinaryReader::readInt),
-              reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt());
+              reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt(),
+              reader.getRemaining() == 0 ? Frame.NO_TIME : reader.readLong());
       case ROUTES, REGIONAL_ROUTES ->
           new Routes(
               reader.readLong(),
@@ -181,7 +182,9 @@ public final class FrameCodec {
             .writeByte(encodeEnum(heartbeat.state()))
             .writeList(
                 heartbeat.unreachableNodeIndexes(), (index, writer) -> writer.writeInt(index));
-        if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
+        if (heartbeat.latestExportMs() != Frame.NO_TIME) {
+          header.writeInt(heartbeat.nearestNodeIndex()).writeLong(heartbeat.latestExportMs());
+        } else if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
           header.writeInt(heartbeat.nearestNodeIndex());
         }
       }

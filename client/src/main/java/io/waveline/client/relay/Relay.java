@@ -316,6 +316,9 @@ public final class Relay implements Closeable {
             BlockingSender.getDefaultBufferBytes(),
             new OutcomeRecorder());
     runtime.getLoop().execute(sender.getSender()::subscribeToExporters);
+    runtime
+        .getLoop()
+        .execute(() -> sender.getSender().setExportTimeSource(intake::getLatestExportMs));
     locator.directSender(runtime.getLoop(), sender.getSender(), placement);
     return sender;
   }

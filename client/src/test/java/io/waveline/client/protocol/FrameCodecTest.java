@@ -52,6 +52,9 @@ class FrameCodecTest {
             new Frame.Heartbeat(7, 1, Frame.NO_TIME, 7, Frame.SenderState.DRAINED, List.of(3)),
             "0104" + SEVEN + ONE + "0000000000000080" + SEVEN + "010103000000"),
         arguments(
+            new Frame.Heartbeat(7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), Frame.NO_NODE, 9),
+            "0104" + SEVEN + ONE + "0000000000000000" + SEVEN + "0000ffffffff0900000000000000"),
+        arguments(
             new Frame.Routes(1, List.of(), Frame.RouteEncoding.JSON_LINES, new byte[] {9}),
             "0105" + ONE + "0009"),
         arguments(

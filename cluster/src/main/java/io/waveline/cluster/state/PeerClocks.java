@@ -79,12 +79,11 @@ public final class PeerClocks {
           Channel.CLOCK,
           SAMPLE_PERIOD_MS,
           response -> {
-            BinaryReader reader = response.createReader();
-            samplesByPeer.put(
-                id,
-                new Sample(
-                    new Reading(nowMs, reader.readLong()), new Reading(nowMs, reader.readLong())));
-            finishRequest();
+            try {
+              samplesByPeer.put(id, readSample(response.createReader(), nowMs));
+            } finally {
+              finishRequest();
+            }
           },
           this::finishRequest);
     }
@@ -146,6 +145,11 @@ public final class PeerClocks {
   boolean isMajorityBefore(long timeMs, long maxAgeMs) {
     return 2 * streamTimesMs(maxAgeMs).filter(clockMs -> clockMs < timeMs).count()
         > peerIds.size() + 1;
+  }
+
+  private static Sample readSample(BinaryReader reader, long requestedMs) {
+    return new Sample(
+        new Reading(requestedMs, reader.readLong()), new Reading(requestedMs, reader.readLong()));
   }
 
   private void finishRequest() {

@@ -3,6 +3,7 @@ package io.waveline.cluster.pipeline;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
@@ -74,19 +75,47 @@ class TiedClocksTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 20_000})
   void exportTimesOfABacklogRefuteAClockThatIsBehind(int offsetMs) {
-    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 60_000, offsetMs);
+    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 60_000, offsetMs, /* reportsTime= */ false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {45_000, 110_000})
+  void exportTimeInAHeartbeatRefutesAClockThatIsBehind(int offsetMs) {
+    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 300_000, offsetMs, /* reportsTime= */ true);
   }
 
   @Test
   @ExpectedFailure(bug = "tied-clocks-backlog", message = "result of the route batch")
   void exportTimesOfALongBacklogRefuteAClockThatIsBehind() {
-    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 300_000, /* offsetMs= */ 110_000);
+    assertUpdatesAreAcceptedAfterOutage(
+        /* outageMs= */ 300_000, /* offsetMs= */ 110_000, /* reportsTime= */ false);
   }
 
-  private void assertUpdatesAreAcceptedAfterOutage(long outageMs, long offsetMs) {
+  @ParameterizedTest
+  @ValueSource(ints = {0, Long.BYTES})
+  void truncatedClockResponseDoesNotBlockRouteBatches(int responseBytes) {
+    startCluster(2, 0);
+    cluster
+        .getAnalyzer(1)
+        .getMessenger()
+        .setHandler(Channel.CLOCK, request -> request.respond(new byte[responseBytes]));
+
+    for (int batchIndex = 0; batchIndex < 2; batchIndex++) {
+      cluster.simulation.runFor(2_000);
+      long nowMs = getTimeMs();
+      assertThat(submitWatermark(nowMs)).isEqualTo(nowMs);
+    }
+  }
+
+  /** With {@code reportsTime}, the sender's heartbeats have the present export time. */
+  private void assertUpdatesAreAcceptedAfterOutage(
+      long outageMs, long offsetMs, boolean reportsTime) {
     startCluster(3, 1);
     cluster.commitRoutes(getWindowStartMs(2));
     TestSender sender = cluster.startSender();
+    if (reportsTime) {
+      sender.sender.setExportTimeSource(this::getTimeMs);
+    }
     sender.sendWindows(0, 1);
     cluster.waitUntil(sender::isResolved);
     List.of(0, 1).forEach(id -> cluster.getMachine(id).kill());

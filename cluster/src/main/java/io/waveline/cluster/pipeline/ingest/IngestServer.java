@@ -129,6 +129,10 @@ public final class IngestServer implements Connection.Handler {
               connection,
               attempt == null ? createStatus() : new Frame.PlacementReply(attempt.placement()));
       case Frame.Heartbeat heartbeat -> {
+        // The batches of a long backlog show only the export times of the accepted windows.
+        if (heartbeat.latestExportMs() != Frame.NO_TIME) {
+          services.stateLog().getClocks().recordExportTime(heartbeat.latestExportMs());
+        }
         onHeartbeat.accept(heartbeat, data);
         FrameCodec.send(connection, createStatus());
       }
