@@ -14,6 +14,6 @@ Separately, when an incast ended, the regression subtracted the peers' excess fr
 In 12 calibration runs of the case (`--first-seed 500`) they fell from 28 to 14 of 1,152, with the same single false alarm. In 14 runs of `coverage`, `partial-data` and the scenarios with
 silent exporters, the results of all 22 faults and the numbers of incomplete windows are unchanged, without a false alarm.
 
-**Cost.** If a silent rack has no part in an incast that most peers send, coverage is too low. No format changes. Speed: not measured.
+**Cost.** If a silent rack has no part in an incast that most peers send, coverage is too low, [which can hide a fault](silent-rack-beside-incast.md). No format changes. Speed: not measured.
 
 **Tests.** `CoverageStatusTest.countsALostRackThatSendsAnIncastLikeItsPeers` and `countsALostRackAfterAnIncastThatOnlyItsPeersSent`.

@@ -10,7 +10,7 @@ import java.util.List;
  * counters, such as one for each template, a later jump to such a position is no loss.
  */
 final class ParallelCounters {
-  private static final int MAX_COUNTER_COUNT = 8;
+  private static final int MAX_COUNTER_COUNT = 32;
   private static final int TIMEOUT_SECONDS = 3600;
 
   /**

@@ -452,6 +452,18 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(200);
   }
 
+  /** Lost racks that also send the incast give the same input, with a true coverage of 91%. */
+  @Test
+  @ExpectedFailure(bug = "silent-rack-beside-incast", message = "windows with a wrong status")
+  void doesNotCountAnIncastThatOnlyThePeersOfLostRacksSend() {
+    ExportGenerator generator = createFabric(32, 0, 20);
+    generator.streams.subList(0, 29).forEach(stream -> stream.scaleRate(120, 200, 6));
+    generator.streams.subList(29, 32).forEach(stream -> stream.addLoss(100, 1e9, 1));
+    generator.runUntil(120);
+    generator.maxPeerCount = 2;
+    generator.assertStatusIsRight(200);
+  }
+
   @Test
   void countsALostRackAfterAnIncastThatOnlyItsPeersSent() {
     ExportGenerator generator = new ExportGenerator(1, 12, 0);

@@ -246,7 +246,9 @@ class SequenceVariantsTest {
     "4, 1, 4, 0",
     "4, 1, 4, 0.1",
     "2, 1, 4, 0.2",
-    "4, 1, 20, 0.2"
+    "4, 1, 20, 0.2",
+    "12, 1, 12, 0",
+    "24, 1, 12, 0"
   })
   void followsOneCounterForEachTemplate(
       int templateCount, double share, int messagesPerSecond, double lossRate) {
@@ -283,6 +285,12 @@ class SequenceVariantsTest {
   @ExpectedFailure(bug = "detector C4", message = "to be close to")
   void followsSeveralCountersOfAboutOneMessageInAWindow() {
     followsOneCounterForEachTemplate(4, 1, 1, 0.1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "many-template-counters", message = "to be close to")
+  void followsMoreCountersThanAStreamRetains() {
+    followsOneCounterForEachTemplate(48, 1, 12, 0);
   }
 
   @Test
