@@ -170,28 +170,6 @@ final class ActivityModel {
   }
 
   /**
-   * Returns the records that a source without a message lacks in phases that have no sample yet.
-   * They count only if a pause between flushes is unlikely, and never enter {@link
-   * #silenceProbability}, so that such a pause is still learned.
-   *
-   * @param isWindowEmpty whether no source delivered a record
-   */
-  double estimateUnsampledRecords(
-      ExporterObservation observation, long windowSecond, boolean isWindowEmpty) {
-    if (observation.messageCount > 0) {
-      return 0;
-    }
-    double activeSeconds = 0;
-    double records = 0;
-    for (int second = 0; second < WINDOW_SECONDS; second++) {
-      double share = getAssumedActivity(windowSecond + second) - getActivity(windowSecond + second);
-      activeSeconds += share;
-      records += share * observation.getExpectedVolume(second);
-    }
-    return isWindowEmpty || isSilent() || activeSeconds >= WINDOW_SECONDS ? records : 0;
-  }
-
-  /**
    * Returns the probability that the working exporter sends nothing in {@code epochSecond}.
    *
    * @param priorIdleShare the result of {@link #estimateIdleShare} over all exporters
@@ -211,12 +189,8 @@ final class ActivityModel {
     return Math.min(1, pooled + 0.8 / (sampleCount * sampleCount * sampleCount));
   }
 
-  /** Unsampled phases count as idle, unless a whole window had several messages a second. */
   private boolean hasIdleSamples() {
-    long fullCount = Arrays.stream(activity).filter(share -> share == FULL_ACTIVITY).count();
-    long sampledCount = Arrays.stream(sampleCounts).filter(count -> count > 0).count();
-    return fullCount
-        < (hasDivisibleSeconds() ? Math.max(WINDOW_SECONDS, sampledCount) : CYCLE_SECONDS);
+    return Arrays.stream(activity).anyMatch(share -> share < FULL_ACTIVITY);
   }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */

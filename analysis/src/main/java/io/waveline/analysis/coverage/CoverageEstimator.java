@@ -109,7 +109,6 @@ public final class CoverageEstimator {
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
 
-    boolean isWindowEmpty = observations.stream().allMatch(source -> source.recordCount == 0);
     CoverageBuilder builder = new CoverageBuilder(context.topology());
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
@@ -118,7 +117,6 @@ public final class CoverageEstimator {
           observation.missingRecords
               + observation.hiddenLossRecords
               + exporter.estimateOutageRecords(observation, windowSecond)
-              + exporter.estimateUnsampledRecords(observation, windowSecond, isWindowEmpty)
               + (observation.hiddenLossRecords > 0
                   ? tails.get(index).getExpectedRecords()
                   : tails.get(index).getMissingRecords());

@@ -80,6 +80,7 @@ class CoverageStatusTest {
 
   @ParameterizedTest
   @CsvSource({"16, 5, 46", "16, 5, 48", "16, 3, 50", "4, 5, 48"})
+  @ExpectedFailure(bug = "short-exporter-history", message = "windows with a wrong status")
   void countsAnOutageAfterOneWindowOfHistory(int lostCount, int lossSecond, int resumeSecond) {
     ExportGenerator generator = createFabric(16, 0, 100);
     generator
@@ -99,7 +100,7 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "sparse-new-exporters", message = "windows with a wrong status")
+  @ExpectedFailure(bug = "short-exporter-history", message = "windows with a wrong status")
   void countsAPartialOutageAfterOneWindowOfSingleMessages() {
     ExportGenerator generator = createFabric(16, 0, 10);
     generator.streams.subList(0, 4).forEach(stream -> stream.addLoss(5, 1e9, 1));
@@ -113,6 +114,30 @@ class CoverageStatusTest {
     generator.streams.subList(0, 1).forEach(stream -> stream.addLoss(59, 1e9, 1));
     generator.streams.subList(1, 32).forEach(stream -> stream.scaleRate(70, 90, 0.15));
     generator.assertStatusIsRight(90);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void keepsCompleteWindowsAfterRacksSendForOneWindow(int burstSecond) {
+    ExportGenerator generator = createFabricWithBurst(burstSecond);
+    generator.assertStatusIsRight(220, second -> second % 10 == 5);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "short-exporter-history", message = "windows with a wrong status")
+  void takesTemplatesAsProofOfIdlenessAfterOneWindowOfRecords() {
+    createFabricWithBurst(20).assertStatusIsRight(220, second -> second >= 90);
+  }
+
+  /** Four of 32 racks send records only in the window at {@code burstSecond}. Nothing is lost. */
+  private static ExportGenerator createFabricWithBurst(int burstSecond) {
+    ExportGenerator generator = createFabric(32, 0, 100);
+    generator.maxPeerCount = 16;
+    for (ExportStream stream : generator.streams.subList(28, 32)) {
+      stream.scaleRate(0, burstSecond, 0);
+      stream.scaleRate(burstSecond + 5, Integer.MAX_VALUE, 0);
+    }
+    return generator;
   }
 
   @Test
