@@ -11,7 +11,7 @@ Conversely, a window with all its records had coverage 0.79 if the others' surge
 **Fix.** `OutageEstimate` takes the median of the forecast, the gap's mean volume and the source's volume after the outage, and at least the lower of the last two.
 
 **Result.** With `analyze`, those four windows have 0.825, 0.632, 0.260 and 0.995. In 6 paired runs of `evaluate coverage --seeds 2 --first-seed 700`, with the
-[fix for short histories](gap-after-one-window.md), the counts of incomplete windows, the worst errors and the 0 false alarms are unchanged. The mean error of `collector-crash` rose from 0.12 to 0.13 points.
+[since undone change for short histories](gap-after-one-window.md), the counts of incomplete windows, the worst errors and the 0 false alarms are unchanged. The mean error of `collector-crash` rose from 0.12 to 0.13 points.
 
 **Open** (`unshared-traffic-change`). Before the export resumes, no sequence number shows the loss, and the forecast still follows the peers. Not attempted: without the peers,
 a fall of all traffic would make whole windows incomplete. A source that delivers only in the resume second cannot refute a forecast that is too high.
