@@ -34,3 +34,5 @@ unchecked first batch; they now commit the future watermark while all clocks are
 
 `ClusterSimulationTest.keepsPromisesWithMixedAnalysisVersions` required seed 1 to activate a new version. With the changed messages, that seed drew no upgrade at all.
 The test still runs seeds 1 to 4 with the same faults, and now continues until four runs have activated the version, instead of one.
+
+**Also open.** An independent model testing heartbeats put a second relay and its exporter an hour ahead for 10 s. Their export time kept the later clock winning after that relay stopped, and the watermark led by 29 s in 2 of 2 runs. No fix was tried, and this variant has no test of its own.
