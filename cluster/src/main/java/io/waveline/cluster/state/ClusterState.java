@@ -36,7 +36,7 @@ public final class ClusterState {
   private static final int MAX_WINDOW_PAGE_COUNT = 90 * 72;
 
   private static final int RETAINED_CHECKPOINT_COUNT = 3;
-  private static final int SNAPSHOT_FORMAT_VERSION = 3;
+  private static final int SNAPSHOT_FORMAT_VERSION = 4;
 
   /** Applies until the first {@link Command.ActivateAnalysis}; its release logged no version. */
   private static final int INITIAL_ANALYSIS_VERSION = 2;
@@ -62,6 +62,7 @@ public final class ClusterState {
   private final AdvisoryLog advisories = new AdvisoryLog();
   private final WindowGaps gaps = new WindowGaps();
   private final CommandFragments fragments = new CommandFragments();
+  private final List<SnapshotPart> parts = List.of();
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -384,6 +385,7 @@ public final class ClusterState {
     alarms.getOffsets().writeTo(writer);
     advisories.getOffsets().writeTo(writer);
     writer.writeVarLong(restoreMs).writeVarLong(changeCount).writeVarLong(largeRouteBytes);
+    SnapshotPart.writeParts(parts, writer);
     return new BinaryWriter()
         .writeByte(SNAPSHOT_FORMAT_VERSION)
         .writeBytes(Compression.compress(writer.toByteArray()))
@@ -424,6 +426,10 @@ public final class ClusterState {
     }
     changeCount = version > 2 ? reader.readVarLong() : 0;
     largeRouteBytes = reader.getRemaining() > 0 ? reader.readVarLong() : 0;
+    parts.forEach(SnapshotPart::clear);
+    if (version > 3) {
+      SnapshotPart.restoreParts(parts, reader);
+    }
   }
 
   long getWindowStartMs(long windowIndex) {
