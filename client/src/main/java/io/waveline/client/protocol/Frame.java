@@ -99,7 +99,6 @@ public sealed interface Frame {
    * @param watermarkMs every message of this sender with an earlier export time has a receipt that
    *     is valid in {@code attempt}, or is in a committed window; {@link #NO_TIME} before any input
    * @param nearestNodeIndex a node in the sender's site, or {@link #NO_NODE}
-   * @param latestExportMs a recent export time by an exporter's clock, or {@link #NO_TIME}
    */
   record Heartbeat(
       long senderId,
@@ -108,8 +107,7 @@ public sealed interface Frame {
       long watermarkMs,
       SenderState state,
       List<Integer> unreachableNodeIndexes,
-      int nearestNodeIndex,
-      long latestExportMs)
+      int nearestNodeIndex)
       implements Frame {
     public Heartbeat(
         long senderId,
@@ -118,15 +116,7 @@ public sealed interface Frame {
         long watermarkMs,
         SenderState state,
         List<Integer> unreachableNodeIndexes) {
-      this(
-          senderId,
-          attempt,
-          firstWindowMs,
-          watermarkMs,
-          state,
-          unreachableNodeIndexes,
-          NO_NODE,
-          NO_TIME);
+      this(senderId, attempt, firstWindowMs, watermarkMs, state, unreachableNodeIndexes, NO_NODE);
     }
   }
 

@@ -108,8 +108,7 @@ public final class FrameCodec {
               reader.readLong(),
               decodeEnum(SenderState.values(), reader.readByte()),
               reader.readList(BinaryReader::readInt),
-              reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt(),
-              reader.getRemaining() == 0 ? Frame.NO_TIME : reader.readLong());
+              reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt());
       case ROUTES, REGIONAL_ROUTES ->
           new Routes(
               reader.readLong(),
@@ -182,9 +181,7 @@ public final class FrameCodec {
             .writeByte(encodeEnum(heartbeat.state()))
             .writeList(
                 heartbeat.unreachableNodeIndexes(), (index, writer) -> writer.writeInt(index));
-        if (heartbeat.latestExportMs() != Frame.NO_TIME) {
-          header.writeInt(heartbeat.nearestNodeIndex()).writeLong(heartbeat.latestExportMs());
-        } else if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
+        if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
           header.writeInt(heartbeat.nearestNodeIndex());
         }
       }

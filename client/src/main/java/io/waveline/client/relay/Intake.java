@@ -54,7 +54,6 @@ final class Intake implements AdmissionSink {
   private volatile long publishedDatagramCount;
   private volatile long clockErrorUs;
   private volatile long clockOffsetUs;
-  private volatile long latestExportMs = Frame.NO_TIME;
   private volatile long committedMs = Frame.NO_TIME;
   private volatile long knownWindowEndMs = Frame.NO_TIME;
 
@@ -87,7 +86,6 @@ final class Intake implements AdmissionSink {
     if (clock.update(block.getEndUs(), systemOffsetUs, committedMs)) {
       LOGGER.warn("following a step of the system clock by {} ms", clock.getErrorUs() / 1000);
       restartAdmission();
-      latestExportMs = Frame.NO_TIME;
       clockOffsetUs = clock.getOffsetUs();
       if (clock.getErrorUs() < 0) {
         knownWindowEndMs = Frame.NO_TIME;
@@ -185,14 +183,6 @@ final class Intake implements AdmissionSink {
     return !clock.isConfirmed() && watermarkMs >= knownWindowEndMs;
   }
 
-  /**
-   * Returns the last export time of the most recently spooled messages, or {@link Frame#NO_TIME}
-   * while no exporter's clock confirms this relay's. Any thread may call it.
-   */
-  long getLatestExportMs() {
-    return latestExportMs;
-  }
-
   long getDatagramCount() {
     return publishedDatagramCount;
   }
@@ -256,9 +246,6 @@ final class Intake implements AdmissionSink {
     long watermarkMs =
         Math.min(
             admission.getWatermarkMs(), clock.isConfirmed() ? Long.MAX_VALUE : knownWindowEndMs);
-    if (messages.size() > 0 && clock.isConfirmedByExportTime()) {
-      latestExportMs = lastExportTimeMs;
-    }
     if (messages.size() > 0 || watermarkMs != spooledWatermarkMs) {
       appender.accept(SpoolChunk.encode(watermarkMs, lastExportTimeMs, messages));
       messages.clear();

@@ -316,9 +316,6 @@ public final class Relay implements Closeable {
             BlockingSender.getDefaultBufferBytes(),
             new OutcomeRecorder());
     runtime.getLoop().execute(sender.getSender()::subscribeToExporters);
-    runtime
-        .getLoop()
-        .execute(() -> sender.getSender().setExportTimeSource(intake::getLatestExportMs));
     locator.directSender(runtime.getLoop(), sender.getSender(), placement);
     return sender;
   }

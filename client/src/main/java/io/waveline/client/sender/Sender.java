@@ -15,7 +15,6 @@ import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.Network;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,7 +57,6 @@ public final class Sender {
   private Frame.@Nullable Heartbeat lastHeartbeat;
   private @Nullable Runnable capacityCallback;
   private @Nullable Runnable finishCallback;
-  private LongSupplier exportTimeSource = () -> NO_TIME;
   private long watermarkMs = NO_TIME;
   private long firstWindowMs = NO_TIME;
   private long committedMs = NO_TIME;
@@ -175,11 +173,6 @@ public final class Sender {
 
   public long getSenderId() {
     return senderId;
-  }
-
-  /** Sets the source of the heartbeats' {@code latestExportMs}. It is called on the event loop. */
-  public void setExportTimeSource(LongSupplier source) {
-    exportTimeSource = source;
   }
 
   /** Call it before {@link #addRoutes}. */
@@ -382,8 +375,7 @@ public final class Sender {
               deliveredMs,
               state,
               findUnreachableOwners(current),
-              siteLocator.findNearestIndex(current.getNodes()),
-              exportTimeSource.getAsLong());
+              siteLocator.findNearestIndex(current.getNodes()));
       target.send(lastHeartbeat);
       if (remainingPredecessorHeartbeatCount > 0 && target.getEndpoint().equals(localizer)) {
         remainingPredecessorHeartbeatCount--;

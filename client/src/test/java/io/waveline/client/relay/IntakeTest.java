@@ -86,15 +86,6 @@ class IntakeTest {
   }
 
   @Test
-  void latestExportTimeNeedsAnExporterWithItsOwnClock() {
-    Intake intake = createIntake(0, null);
-    exportRecords(intake, createExporter(SWITCH, ExportProtocol.SFLOW5), 5, 0);
-    assertThat(intake.getLatestExportMs()).isEqualTo(Frame.NO_TIME);
-    exportRecords(intake, createExporter(SWITCH), 5, 0);
-    assertThat(intake.getLatestExportMs()).isEqualTo(START_US / 1000 + 10_000);
-  }
-
-  @Test
   void ignoresAStepToBeforeThePublishedWindows() {
     Intake intake = createIntake(0, null);
     ExportEncoder agent = createExporter(SWITCH, ExportProtocol.SFLOW5);

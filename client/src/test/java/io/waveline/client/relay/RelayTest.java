@@ -109,25 +109,6 @@ class RelayTest {
     assertThat(countCommittedRecords()).isEqualTo(2 * FLOW_COUNT);
   }
 
-  @Test
-  void heartbeatsHaveTheLatestExportTime() throws Exception {
-    List<Datagram> datagrams = new ArrayList<>();
-    ExportEncoder exporter = createExporter(datagrams);
-    try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
-        Relay relay = startRelay("relay")) {
-      waitUntil(() -> Files.exists(directory.resolve("relay/placement")));
-      long startMs = System.currentTimeMillis() / 1000 * 1000;
-      exporter.addTemplates(System.currentTimeMillis() * 1000);
-      exportRecords(exporter);
-      sendDatagrams(socket, datagrams, relay);
-
-      waitUntil(
-          () ->
-              clusterRuntime.call(cluster::listHeartbeats).stream()
-                  .anyMatch(heartbeat -> heartbeat.latestExportMs() >= startMs));
-    }
-  }
-
   /** The model never expires a sender, so the second run must replace the first run's sender. */
   @Test
   void windowsDoNotWaitForTheSenderIdOfAnEarlierRun() throws Exception {

@@ -21,7 +21,7 @@ record Handshake(
     Channel channel,
     BitSet followerIds,
     boolean reversed) {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   byte[] encode() {
     return new BinaryWriter()

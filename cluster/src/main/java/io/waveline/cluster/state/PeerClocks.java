@@ -4,7 +4,6 @@ import io.waveline.cluster.control.Member;
 import io.waveline.cluster.control.Membership;
 import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.peer.PeerMessenger;
-import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
@@ -14,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Samples the wall clocks of a few members, so that a step of this node's clock is noticed. */
 public final class PeerClocks {
@@ -21,11 +22,11 @@ public final class PeerClocks {
   private static final long SAMPLE_PERIOD_MS = 1_000;
   private static final long MAX_MEDIAN_SAMPLE_AGE_MS = 60_000;
 
-  /** How long an export time outweighs the earlier ones of a backlog. */
-  private static final long EXPORT_TIME_RETENTION_MS = 600_000;
+  /** From this offset on, a clock can delay route watermarks. */
+  private static final long MIN_REPORTED_OFFSET_MS = 5_000;
 
-  /** How far an exporter's clock may be ahead, by a relay's default. */
-  private static final long MAX_EXPORTER_LEAD_MS = 5_000;
+  private static final long WARNING_PERIOD_MS = 60_000;
+  private static final Logger LOG = LoggerFactory.getLogger(PeerClocks.class);
 
   private final EventLoop loop;
   private final Membership membership;
@@ -35,26 +36,19 @@ public final class PeerClocks {
   private List<Integer> peerIds = List.of();
   private long nextSampleMs = Long.MIN_VALUE;
   private int pendingRequestCount;
-  private Reading exportTime;
+  private long nextWarningMs = Long.MIN_VALUE;
 
   /** A clock showed {@code timeMs} when this node's monotonic clock showed {@code monotonicMs}. */
-  private record Reading(long monotonicMs, long timeMs) {}
-
-  private record Sample(Reading wallClock, Reading exportTime) {}
+  private record Sample(long monotonicMs, long timeMs) {}
 
   public PeerClocks(EventLoop loop, Membership membership, PeerMessenger messenger) {
     this.loop = loop;
     this.membership = membership;
     this.messenger = messenger;
-    this.exportTime = new Reading(loop.getMonotonicMs(), 0);
     messenger.setHandler(
         Channel.CLOCK,
         request ->
-            request.respond(
-                new BinaryWriter()
-                    .writeLong(loop.getWallClockMs())
-                    .writeLong(extrapolateMs(exportTime))
-                    .toByteArray()));
+            request.respond(new BinaryWriter().writeLong(loop.getWallClockMs()).toByteArray()));
   }
 
   /** Requests new samples for later calls, at most once a second. */
@@ -80,19 +74,12 @@ public final class PeerClocks {
           SAMPLE_PERIOD_MS,
           response -> {
             try {
-              samplesByPeer.put(id, readSample(response.createReader(), nowMs));
+              addSample(id, new Sample(nowMs, response.createReader().readLong()));
             } finally {
               finishRequest();
             }
           },
           this::finishRequest);
-    }
-  }
-
-  /** Records the export time of a flow message, which is a lower bound of the exporters' time. */
-  public void recordExportTime(long timeMs) {
-    if (timeMs >= extrapolateMs(exportTime) || getAgeMs(exportTime) > EXPORT_TIME_RETENTION_MS) {
-      exportTime = new Reading(loop.getMonotonicMs(), timeMs);
     }
   }
 
@@ -123,19 +110,13 @@ public final class PeerClocks {
   }
 
   /**
-   * Returns the latest time that most of the known clocks have reached. If export times show that
-   * time to be behind, ties and unknown clocks count for the later clocks instead.
+   * Returns the latest time that most of the known clocks have reached. In a tie that is the
+   * earlier time: a clock that is behind delays windows, while one that is ahead would close them
+   * on stale routes.
    */
   long estimateConfirmedTimeMs() {
     long[] timesMs = listSortedTimesMs();
-    long lowerMs = timesMs[(timesMs.length - 1) / 2];
-    long upperMs = timesMs[Math.min((peerIds.size() + 1) / 2, timesMs.length - 1)];
-    boolean isLowerBehind =
-        Stream.concat(
-                Stream.of(exportTime),
-                streamSamples(MAX_MEDIAN_SAMPLE_AGE_MS).map(Sample::exportTime))
-            .anyMatch(reading -> extrapolateMs(reading) > lowerMs + MAX_EXPORTER_LEAD_MS);
-    return isLowerBehind ? upperMs : lowerMs;
+    return timesMs[(timesMs.length - 1) / 2];
   }
 
   /**
@@ -147,9 +128,19 @@ public final class PeerClocks {
         > peerIds.size() + 1;
   }
 
-  private static Sample readSample(BinaryReader reader, long requestedMs) {
-    return new Sample(
-        new Reading(requestedMs, reader.readLong()), new Reading(requestedMs, reader.readLong()));
+  private void addSample(int peerId, Sample sample) {
+    samplesByPeer.put(peerId, sample);
+    long offsetMs = extrapolateMs(sample) - loop.getWallClockMs();
+    // The peer read its clock at some time within the round trip.
+    if (Math.abs(offsetMs) > MIN_REPORTED_OFFSET_MS + getAgeMs(sample)
+        && loop.getMonotonicMs() >= nextWarningMs) {
+      nextWarningMs = loop.getMonotonicMs() + WARNING_PERIOD_MS;
+      LOG.warn(
+          "the clock of node {} is {} ms {} this node's; windows can lag by as much until both are synchronized",
+          peerId,
+          Math.abs(offsetMs),
+          offsetMs < 0 ? "behind" : "ahead of");
+    }
   }
 
   private void finishRequest() {
@@ -167,19 +158,18 @@ public final class PeerClocks {
   private LongStream streamTimesMs(long maxAgeMs) {
     return LongStream.concat(
         LongStream.of(loop.getWallClockMs()),
-        streamSamples(maxAgeMs).mapToLong(sample -> extrapolateMs(sample.wallClock())));
+        streamSamples(maxAgeMs).mapToLong(this::extrapolateMs));
   }
 
   private Stream<Sample> streamSamples(long maxAgeMs) {
-    return samplesByPeer.values().stream()
-        .filter(sample -> getAgeMs(sample.wallClock()) <= maxAgeMs);
+    return samplesByPeer.values().stream().filter(sample -> getAgeMs(sample) <= maxAgeMs);
   }
 
-  private long getAgeMs(Reading reading) {
-    return loop.getMonotonicMs() - reading.monotonicMs();
+  private long getAgeMs(Sample sample) {
+    return loop.getMonotonicMs() - sample.monotonicMs();
   }
 
-  private long extrapolateMs(Reading reading) {
-    return reading.timeMs() + getAgeMs(reading);
+  private long extrapolateMs(Sample sample) {
+    return sample.timeMs() + getAgeMs(sample);
   }
 }

@@ -10,15 +10,15 @@ import org.junit.jupiter.api.Test;
 
 class HandshakeTest {
   @Test
-  void refusesPeerThatCannotApplyLargeRouteBatches() {
+  void refusesPeerOfAnEarlierProtocolVersion() {
     Handshake handshake =
         new Handshake(
             "west", 7, 1, Endpoint.parse("node1:7402"), 2, Channel.CONTROL, new BitSet(), false);
     byte[] frame = handshake.encode();
     assertThat(Handshake.decode(frame)).isEqualTo(handshake);
 
-    // Commit 245aea60 sends the same fields with version 4.
-    frame[0] = 4;
+    // Release a09a53a7 sends version 5, and cannot apply all commands of this build.
+    frame[0] = 5;
 
     assertThatThrownBy(() -> Handshake.decode(frame))
         .isInstanceOf(InvalidInputException.class)

@@ -10,7 +10,6 @@ import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -23,7 +22,6 @@ import io.waveline.fabric.routes.RouteUpdate;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -111,34 +109,6 @@ class RouteRequestsTest {
         .isEqualTo(CommandResult.ACCEPTED);
     assertThat(cluster.getAnalyzer(2).getState().getRoutingWatermarkMs())
         .isBetween(presentMs, presentMs + 50);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "reduced-last-watermark", message = "final watermark")
-  void feedFinishesOnlyAfterItsReducedWatermarkIsCommitted() {
-    TestSender feed = cluster.startSender();
-    long watermarkMs = sendWatermarkAheadOfMedianClock(feed);
-    AtomicBoolean isFinished = new AtomicBoolean();
-
-    feed.sender.finish(() -> isFinished.set(true));
-    cluster.waitUntil(isFinished::get);
-    cluster.simulation.runFor(1_000);
-
-    assertThat(node.getState().getRoutingWatermarkMs())
-        .as("final watermark")
-        .isEqualTo(watermarkMs);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "reduced-last-watermark", message = "final watermark")
-  void idleFeedRepeatsItsReducedWatermark() {
-    long watermarkMs = sendWatermarkAheadOfMedianClock(cluster.startSender());
-
-    cluster.simulation.runFor(30_000);
-
-    assertThat(node.getState().getRoutingWatermarkMs())
-        .as("final watermark")
-        .isEqualTo(watermarkMs);
   }
 
   @Test
@@ -271,28 +241,6 @@ class RouteRequestsTest {
         .isTrue();
     otherIds.forEach(other -> cluster.getMachine(other).jumpWallClock(nowMs - watermarkMs));
     cluster.getAnalyzer(id).getStateLog().getClocks().requestSamples();
-  }
-
-  /** Sends and returns the true time while the clocks of two of the three nodes are behind. */
-  private long sendWatermarkAheadOfMedianClock(TestSender feed) {
-    long nowMs = getWindowStartMs(0) + 86_400_000 + cluster.simulation.getNowMs();
-    appendRoutes(List.of(), nowMs - 30_000);
-    cluster.getMachine(1).jumpWallClock(-20_000);
-    cluster.getMachine(2).jumpWallClock(-1_400_000);
-    for (int id : cluster.listRunningIds()) {
-      cluster.simulation.runFor(1_000);
-      cluster.getAnalyzer(id).getStateLog().getClocks().requestSamples();
-    }
-    cluster.simulation.runFor(1_000);
-    long watermarkMs = nowMs + 4_000;
-
-    feed.sender.addRoutes(RouteBatch.of(List.of(), watermarkMs));
-    cluster.simulation.runFor(10_000);
-
-    assertThat(node.getState().getRoutingWatermarkMs())
-        .as("reduced watermark")
-        .isBetween(watermarkMs - 20_100, watermarkMs - 19_900);
-    return watermarkMs;
   }
 
   private static RouteUpdate createWithdrawal(long timeMs) {

@@ -2,11 +2,13 @@ package io.waveline.cluster.pipeline;
 
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+import static org.assertj.core.api.Assertions.within;
 
+import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.routes.RouteBatch;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,7 +33,6 @@ class TiedClocksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "tied-clocks", message = "committed watermark")
   void watermarkIsReducedAlthoughTheExportersAreAheadToo() {
     startCluster(3, 1);
     cluster.getMachine(0).jumpWallClock(30_000);
@@ -44,16 +45,18 @@ class TiedClocksTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 0, 1", "3, 0, 1", "3, 1, 1", "4, 0, 2", "5, 2, 2"})
-  void clocksBehindTheExportTimesDoNotReduceAWatermark(
-      int nodeCount, int downCount, int behindCount) {
+  @CsvSource({"2, 0, 1, 8000", "3, 0, 1, 0", "3, 1, 1, 8000", "4, 0, 2, 8000", "5, 2, 2, 8000"})
+  void clocksThatAreBehindReduceAWatermarkByAtMostTheirOffset(
+      int nodeCount, int downCount, int behindCount, long expectedReductionMs) {
     startCluster(nodeCount, downCount);
     IntStream.rangeClosed(1, behindCount)
         .forEach(id -> cluster.getMachine(id).jumpWallClock(-8_000));
     sendMessages(/* leadMs= */ 0);
     long nowMs = getTimeMs();
 
-    assertThat(submitWatermark(nowMs)).isEqualTo(nowMs);
+    assertThat(submitWatermark(nowMs))
+        .isCloseTo(nowMs - expectedReductionMs, within(100L))
+        .isLessThanOrEqualTo(nowMs);
   }
 
   @ParameterizedTest
@@ -73,26 +76,51 @@ class TiedClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 20_000})
-  void exportTimesOfABacklogRefuteAClockThatIsBehind(int offsetMs) {
-    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 60_000, offsetMs, /* reportsTime= */ false);
+  @CsvSource({"60000, 0", "60000, 20000", "300000, 45000", "300000, 110000"})
+  void backlogWaitsForAtMostTheOffsetOfTheEarlierClock(long outageMs, long offsetMs) {
+    startCluster(3, 1);
+    cluster.commitRoutes(getWindowStartMs(2));
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+    List.of(0, 1).forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(outageMs);
+    List.of(0, 1).forEach(cluster::startNode);
+    cluster.getMachine(1).jumpWallClock(-offsetMs);
+    int windowCount = (int) (cluster.simulation.getNowMs() / Windows.LENGTH_MS);
+    sender.sendWindows(1, windowCount);
+    cluster.simulation.runFor(20_000);
+    long batchMs = getTimeMs();
+    RouteBatch batch = RouteBatch.of(TestFabric.createRoutes(batchMs), batchMs);
+
+    while (submitBatch(batch) != CommandResult.ACCEPTED) {
+      assertThat(getTimeMs() - batchMs).as("delay of the route batch").isLessThan(offsetMs);
+      cluster.simulation.runFor(1_000);
+    }
+
+    cluster.waitUntil(sender::isResolved);
+    assertThat(sender.getOutcomeCounts())
+        .containsOnly(entry(Outcome.ACKED, windowCount * TestFabric.RACK_COUNT));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {45_000, 110_000})
-  void exportTimeInAHeartbeatRefutesAClockThatIsBehind(int offsetMs) {
-    assertUpdatesAreAcceptedAfterOutage(/* outageMs= */ 300_000, offsetMs, /* reportsTime= */ true);
-  }
-
+  /** The same inputs occur if node 0 and the feed are ahead, and the remainder is untrue. */
   @Test
-  @ExpectedFailure(bug = "tied-clocks-backlog", message = "result of the route batch")
-  void exportTimesOfALongBacklogRefuteAClockThatIsBehind() {
-    assertUpdatesAreAcceptedAfterOutage(
-        /* outageMs= */ 300_000, /* offsetMs= */ 110_000, /* reportsTime= */ false);
+  void reducedWatermarkIsCompletedOnlyByARepeatAfterTheOffset() {
+    startCluster(3, 0);
+    cluster.getMachine(1).jumpWallClock(-20_000);
+    cluster.getMachine(2).jumpWallClock(-1_400_000);
+    long lastWatermarkMs = getTimeMs();
+    long reducedMs = submitWatermark(lastWatermarkMs);
+    assertThat(reducedMs).isCloseTo(lastWatermarkMs - 20_000, within(100L));
+
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.getAnalyzer(0).getState().getRoutingWatermarkMs()).isEqualTo(reducedMs);
+    assertThat(submitWatermark(lastWatermarkMs)).isEqualTo(lastWatermarkMs);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, Long.BYTES})
+  @ValueSource(ints = {0, Long.BYTES - 1})
   void truncatedClockResponseDoesNotBlockRouteBatches(int responseBytes) {
     startCluster(2, 0);
     cluster
@@ -105,31 +133,6 @@ class TiedClocksTest {
       long nowMs = getTimeMs();
       assertThat(submitWatermark(nowMs)).isEqualTo(nowMs);
     }
-  }
-
-  /** With {@code reportsTime}, the sender's heartbeats have the present export time. */
-  private void assertUpdatesAreAcceptedAfterOutage(
-      long outageMs, long offsetMs, boolean reportsTime) {
-    startCluster(3, 1);
-    cluster.commitRoutes(getWindowStartMs(2));
-    TestSender sender = cluster.startSender();
-    if (reportsTime) {
-      sender.sender.setExportTimeSource(this::getTimeMs);
-    }
-    sender.sendWindows(0, 1);
-    cluster.waitUntil(sender::isResolved);
-    List.of(0, 1).forEach(id -> cluster.getMachine(id).kill());
-    cluster.simulation.runFor(outageMs);
-    List.of(0, 1).forEach(cluster::startNode);
-    cluster.getMachine(1).jumpWallClock(-offsetMs);
-    sender.sendWindows(1, (int) (cluster.simulation.getNowMs() / Windows.LENGTH_MS));
-    cluster.simulation.runFor(20_000);
-
-    RouteBatch batch = RouteBatch.of(TestFabric.createRoutes(getTimeMs()), getTimeMs());
-
-    assertThat(new ClusterWrites(cluster).submitRoutes(0, batch, /* isFutureDataset= */ false))
-        .as("result of the route batch")
-        .isEqualTo(CommandResult.ACCEPTED);
   }
 
   private void startCluster(int nodeCount, int downCount) {
@@ -150,10 +153,13 @@ class TiedClocksTest {
 
   /** Returns the committed watermark. */
   private long submitWatermark(long watermarkMs) {
-    RouteBatch batch = RouteBatch.of(List.of(), watermarkMs);
-    assertThat(new ClusterWrites(cluster).submitRoutes(0, batch, /* isFutureDataset= */ false))
+    assertThat(submitBatch(RouteBatch.of(List.of(), watermarkMs)))
         .isEqualTo(CommandResult.ACCEPTED);
     return cluster.getAnalyzer(0).getState().getRoutingWatermarkMs();
+  }
+
+  private CommandResult submitBatch(RouteBatch batch) {
+    return new ClusterWrites(cluster).submitRoutes(0, batch, /* isFutureDataset= */ false);
   }
 
   private long getTimeMs() {

@@ -18,7 +18,6 @@ import io.waveline.runtime.Network;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -129,10 +128,6 @@ public final class IngestServer implements Connection.Handler {
               connection,
               attempt == null ? createStatus() : new Frame.PlacementReply(attempt.placement()));
       case Frame.Heartbeat heartbeat -> {
-        // The batches of a long backlog show only the export times of the accepted windows.
-        if (heartbeat.latestExportMs() != Frame.NO_TIME) {
-          services.stateLog().getClocks().recordExportTime(heartbeat.latestExportMs());
-        }
         onHeartbeat.accept(heartbeat, data);
         FrameCodec.send(connection, createStatus());
       }
@@ -220,16 +215,12 @@ public final class IngestServer implements Connection.Handler {
         !committed && attempt != null && attempt.ownsShard(batch.shardIndex(), batch.attempt())
             ? attempt.placement()
             : null;
-    LongSummaryStatistics exportTimesMs;
+    int messageCount;
     try {
-      exportTimesMs = validateBatch(batch, placement);
+      messageCount = validateBatch(batch, placement);
     } catch (InvalidInputException failure) {
       refuseRequest(connection, batch.requestId(), String.valueOf(failure.getMessage()));
       return;
-    }
-    int messageCount = (int) exportTimesMs.getCount();
-    if (messageCount > 0) {
-      services.stateLog().getClocks().recordExportTime(exportTimesMs.getMax());
     }
     HeldBatch held = new HeldBatch(connection, batch, batch.messages(), messageCount);
     if ((committed || placement != null) && owner.acceptRepeat(connection, batch)) {
@@ -248,16 +239,15 @@ public final class IngestServer implements Connection.Handler {
     }
   }
 
-  /** Returns the messages' export times. Their shard is checked if there is a {@code placement}. */
-  private static LongSummaryStatistics validateBatch(
-      Frame.Batch batch, @Nullable Placement placement) {
+  /** Returns the number of messages. Their shard is checked if there is a {@code placement}. */
+  private static int validateBatch(Frame.Batch batch, @Nullable Placement placement) {
     byte[] messages = batch.messages();
     if (messages.length > MAX_BATCH_BYTES) {
       throw new InvalidInputException(
           "the batch has %d bytes; the limit is %d".formatted(messages.length, MAX_BATCH_BYTES));
     }
     FlowMessage.validate(messages, 0, messages.length);
-    LongSummaryStatistics exportTimesMs = new LongSummaryStatistics();
+    int[] messageCount = {0};
     FlowMessage.forEach(
         messages,
         message -> {
@@ -273,9 +263,9 @@ public final class IngestServer implements Connection.Handler {
                 "exporter %s is not in the batch's shard %d"
                     .formatted(message.getExporter(), batch.shardIndex()));
           }
-          exportTimesMs.accept(message.getExportTimeMs());
+          messageCount[0]++;
         });
-    return exportTimesMs;
+    return messageCount[0];
   }
 
   private void handleRoutes(Connection connection, Frame.Routes routes) {
