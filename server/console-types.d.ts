@@ -45,7 +45,7 @@ interface AlarmEvent extends FeedEvent {
 interface AdvisoryEvent extends FeedEvent {
   id: string;
   links: string[];
-  cause: "host_or_link" | "link_set" | "switch" | "incomplete_window";
+  cause: "host_or_link" | "link_set" | "switch" | "incomplete_window" | "suspected_fault";
   device?: string;
   summary?: string;
 }

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 /** Checks the advisory feed against the published windows and the injected link faults. */
 final class AdvisoryRules {
   private static final Set<String> CAUSES =
-      Set.of("host_or_link", "link_set", "switch", "incomplete_window");
+      Set.of("host_or_link", "link_set", "switch", "incomplete_window", "suspected_fault");
   private static final Set<String> REASONS =
       Set.of("recovered", "alarmed", "drained", "relocalized");
 

@@ -83,7 +83,7 @@ final class AdvisoryLog {
       case HOST_OR_LINK -> fault.tier() == Event.Tier.HOST && (isSilentHost || isUnreportedCeiling);
       case LINK_SET -> event.links().size() > 1;
       case INCOMPLETE_WINDOW -> event.coverage() < GroundTruth.COMPLETE_COVERAGE;
-      case SWITCH -> false;
+      case SWITCH, SUSPECTED_FAULT -> false;
     };
   }
 }

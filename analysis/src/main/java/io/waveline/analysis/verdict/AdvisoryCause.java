@@ -15,5 +15,8 @@ public enum AdvisoryCause {
   SWITCH,
   /** The links are well covered, but the window is incomplete and cannot raise an alarm. */
   @JsonProperty("incomplete_window")
-  INCOMPLETE_WINDOW
+  INCOMPLETE_WINDOW,
+  /** A fault of the one link is the most probable cause, but not certain enough for an alarm. */
+  @JsonProperty("suspected_fault")
+  SUSPECTED_FAULT
 }

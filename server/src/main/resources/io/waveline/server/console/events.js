@@ -14,6 +14,11 @@ const SYMPTOMS = {
 
 /** @type {Record<AdvisoryEvent["cause"], { name: string, advice: string }>} */
 export const ADVISORY_CAUSES = {
+  suspected_fault: {
+    name: "Suspected link fault",
+    advice:
+      "A fault is the most probable cause, but a full queue or the host could give similar records. Check the port's errors, discards and load before you drain the link.",
+  },
   host_or_link: {
     name: "Host or its link",
     advice:

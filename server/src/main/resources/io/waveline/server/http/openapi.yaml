@@ -530,7 +530,7 @@ components:
       properties:
         id: {type: string}
         links: {type: array, items: {type: string}}
-        cause: {enum: [host_or_link, link_set, switch, incomplete_window]}
+        cause: {enum: [host_or_link, link_set, switch, incomplete_window, suspected_fault]}
         reason: {enum: [recovered, alarmed, drained, relocalized]}
         device: {type: string, description: The host or switch that may be at fault.}
         summary: {type: string}
