@@ -114,7 +114,7 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description =
-          "In place of --seeds, repeats the runs that had such an error in --against: miss, slow, false_alarm, life_cycle, coverage.")
+          "In place of --seeds, repeats the runs that had such an error in --against: miss, no_alarm, slow, false_alarm, life_cycle, coverage.")
   private List<ErrorKind> errorKinds = new ArrayList<>();
 
   @Override

@@ -1,5 +1,6 @@
 package io.waveline.evaluation;
 
+import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.analysis.verdict.AdvisoryEvent;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.simulator.PlacedEvent;
@@ -9,6 +10,7 @@ import io.waveline.simulator.scenario.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The detector's advisories in one run, judged against the truth. */
@@ -28,25 +30,33 @@ final class AdvisoryLog {
     events.stream().filter(event -> event.type() == AlarmEvent.Type.RAISED).forEach(raised::add);
   }
 
-  /**
-   * Returns the first advisory within the deadline that contains the fault's link, an acceptable
-   * one if there is any. One that was raised before the onset does not count.
-   */
-  RunResult.@Nullable FaultAdvisory findAdvisory(PlacedEvent fault) {
-    return raised.stream()
+  /** Returns the delay of the first {@code suspected_fault} of exactly the fault's link. */
+  @Nullable Double getSuspectedFaultSeconds(PlacedEvent fault) {
+    return findEvents(fault)
         .filter(
-            event ->
-                event.links().contains(fault.getLinkId())
-                    && truth.isInTime(fault, event.window().endMs()))
+            event -> event.cause() == AdvisoryCause.SUSPECTED_FAULT && event.links().size() == 1)
+        .findFirst()
+        .map(event -> getDelaySeconds(event, fault))
+        .orElse(null);
+  }
+
+  /** Returns the fault's first advisory of any other cause, an acceptable one if there is any. */
+  RunResult.@Nullable FaultAdvisory findAdvisory(PlacedEvent fault) {
+    return findEvents(fault)
+        .filter(event -> event.cause() != AdvisoryCause.SUSPECTED_FAULT)
         .map(
             event ->
                 new RunResult.FaultAdvisory(
-                    (event.window().endMs() - truth.getOnsetMs(fault)) / 1000.0,
+                    getDelaySeconds(event, fault),
                     event.cause(),
                     event.links().size(),
                     isAcceptable(event, fault)))
         .min(Comparator.comparing(advisory -> !advisory.isAcceptable()))
         .orElse(null);
+  }
+
+  List<AdvisoryCause> listCauses(PlacedEvent fault) {
+    return findEvents(fault).map(AdvisoryEvent::cause).distinct().toList();
   }
 
   /** Returns the advisories none of whose links had a fault. */
@@ -67,6 +77,21 @@ final class AdvisoryLog {
       }
     }
     return advisories;
+  }
+
+  /**
+   * Returns the advisories with the fault's link that were raised from its onset to the deadline.
+   */
+  private Stream<AdvisoryEvent> findEvents(PlacedEvent fault) {
+    return raised.stream()
+        .filter(
+            event ->
+                event.links().contains(fault.getLinkId())
+                    && truth.isInTime(fault, event.window().endMs()));
+  }
+
+  private double getDelaySeconds(AdvisoryEvent event, PlacedEvent fault) {
+    return (event.window().endMs() - truth.getOnsetMs(fault)) / 1000.0;
   }
 
   /** Returns whether this is one of the four cases in which the inputs cannot justify an alarm. */

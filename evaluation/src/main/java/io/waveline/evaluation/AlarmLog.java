@@ -89,7 +89,7 @@ final class AlarmLog {
   /**
    * Returns the seconds from the onset until the link had an open alarm, or null if it never had.
    */
-  @Nullable Double getNamedSeconds(PlacedEvent fault) {
+  @Nullable Double getAlarmSeconds(PlacedEvent fault) {
     long onsetMs = truth.getOnsetMs(fault);
     return findAlarms(fault)
         .findFirst()

@@ -5,7 +5,10 @@ import io.waveline.evaluation.RunResult.Fault;
 
 /** The ways in which a run can miss a target. */
 public enum ErrorKind {
+  /** A fault was not named. */
   MISS,
+  /** A fault was named only by a {@code suspected_fault} advisory. */
+  NO_ALARM,
   SLOW,
   FALSE_ALARM,
   LIFE_CYCLE,
@@ -15,6 +18,7 @@ public enum ErrorKind {
     Behavior behavior = run.behavior();
     return switch (this) {
       case MISS -> run.faults().stream().anyMatch(Fault::isMissed);
+      case NO_ALARM -> run.faults().stream().anyMatch(Fault::isAlarmMissing);
       case SLOW -> run.faults().stream().anyMatch(Fault::isSlow);
       case FALSE_ALARM -> !run.falseAlarms().isEmpty();
       case LIFE_CYCLE ->

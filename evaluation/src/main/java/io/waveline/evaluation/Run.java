@@ -289,12 +289,14 @@ final class Run {
         classifyFault(fault, hurtFlows, oracleS),
         hurtFlows,
         Math.round(60e6 * load * simulation.getTraffic().getRecordsPerByte()),
-        alarmLog.getNamedSeconds(fault),
+        alarmLog.getAlarmSeconds(fault),
+        advisoryLog.getSuspectedFaultSeconds(fault),
         oracleS,
         classifyFault(fault, hurtFlows, informedS),
         informedS,
         alarmLog.isSuspected(fault),
         advisoryLog.findAdvisory(fault),
+        advisoryLog.listCauses(fault),
         Json.MAPPER.convertValue(fault.event().effect(), new TypeReference<>() {}));
   }
 

@@ -1,12 +1,15 @@
 package io.waveline.evaluation;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.analysis.verdict.AdvisoryCause;
+import io.waveline.simulator.scenario.Event;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,8 +90,11 @@ public record RunResult(
    * One fault and who named it.
    *
    * @param flowCount the records whose data or ACKs crossed the link in a minute, as expected
-   * @param namedS from the onset to the end of the first alarm's window
+   * @param alarmS from the onset to the end of the first alarm's window
+   * @param suspectedFaultS the same for a {@code suspected_fault} advisory within the deadline
    * @param isSuspected whether a verdict listed the link as a suspect within the deadline
+   * @param advisory of any other cause
+   * @param advisoryCauses of all advisories that contained the link within the deadline
    */
   public record Fault(
       String link,
@@ -98,12 +104,14 @@ public record RunResult(
       FaultClass faultClass,
       int hurtFlows,
       long flowCount,
-      @Nullable Double namedS,
+      @JsonProperty("named_s") @Nullable Double alarmS,
+      @Nullable Double suspectedFaultS,
       @Nullable Double oracleS,
       FaultClass informedClass,
       @Nullable Double informedOracleS,
       boolean isSuspected,
       @Nullable FaultAdvisory advisory,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<AdvisoryCause> advisoryCauses,
       Map<String, Object> parameters) {
     /** Returns this fault with the class and the time of the informed oracle. */
     public Fault withInformedOracle() {
@@ -115,48 +123,77 @@ public record RunResult(
           informedClass,
           hurtFlows,
           flowCount,
-          namedS,
+          alarmS,
+          suspectedFaultS,
           informedOracleS,
           informedClass,
           informedOracleS,
           isSuspected,
           advisory,
+          advisoryCauses,
           parameters);
     }
 
-    @JsonIgnore
-    public boolean isNamedInTime() {
-      return namedS != null && namedS <= DEADLINE_S;
+    /** Returns whether an alarm was raised within the deadline. */
+    public boolean hasAlarm() {
+      return alarmS != null && alarmS <= DEADLINE_S;
     }
 
-    /** Returns whether the fault had no alarm in time, but an advisory that counts in its place. */
+    /** Returns whether the fault had no alarm in time, but an advisory that replaces one. */
     @JsonIgnore
     public boolean isAdvised() {
-      return !isNamedInTime() && advisory != null && advisory.isAcceptable;
+      return !hasAlarm() && getAcceptableAdvisoryS() != null;
+    }
+
+    /** Returns whether nothing but a {@code suspected_fault} advisory named the fault in time. */
+    @JsonIgnore
+    public boolean isOnlySuspectedFault() {
+      return suspectedFaultS != null && !hasAlarm() && !isAdvised();
     }
 
     @JsonIgnore
-    public boolean isReported() {
-      return isNamedInTime() || isAdvised();
+    public boolean isNamed() {
+      return hasAlarm() || isAdvised() || suspectedFaultS != null;
     }
 
-    /** Returns {@code namedS}, or the delay of the advisory that counts in place of an alarm. */
+    /** Returns the delay of the first alarm or advisory that named the fault. */
     @JsonIgnore
-    public @Nullable Double getReportedS() {
-      return isAdvised() ? Double.valueOf(Objects.requireNonNull(advisory).delayS) : namedS;
+    public @Nullable Double getNamingS() {
+      return Stream.of(alarmS, suspectedFaultS, getAcceptableAdvisoryS())
+          .filter(Objects::nonNull)
+          .min(Double::compare)
+          .orElse(null);
+    }
+
+    @JsonIgnore
+    public boolean isOnHostLink() {
+      return tier.equals(Event.Tier.HOST.getLabel());
     }
 
     @JsonIgnore
     public boolean isMissed() {
-      return !isReported() && isPromised() && faultClass != FaultClass.BEYOND_ORACLE;
+      return isRequired() && !isNamed();
+    }
+
+    /** Returns whether the fault was named, but lacks the alarm that its records could justify. */
+    @JsonIgnore
+    public boolean isAlarmMissing() {
+      return isRequired() && isOnlySuspectedFault();
     }
 
     @JsonIgnore
     public boolean isSlow() {
       return faultClass == FaultClass.CLEAR
-          && namedS != null
-          && namedS > SLOW_CLEAR_S
-          && isNamedInTime();
+          && isNamed()
+          && Objects.requireNonNull(getNamingS()) > SLOW_CLEAR_S;
+    }
+
+    private boolean isRequired() {
+      return isPromised() && faultClass != FaultClass.BEYOND_ORACLE;
+    }
+
+    private @Nullable Double getAcceptableAdvisoryS() {
+      return advisory != null && advisory.isAcceptable ? advisory.delayS : null;
     }
 
     @JsonIgnore

@@ -46,6 +46,19 @@ class AdvisoryLogTest {
   }
 
   @Test
+  void suspectedFaultNamesOnlyItsOwnLinkWithinTheDeadline() {
+    Simulation simulation = createSimulation(false);
+    AdvisoryLog log = createLog(simulation, AdvisoryCause.SUSPECTED_FAULT, 30, "L4");
+    AdvisoryLog lateLog = createLog(simulation, AdvisoryCause.SUSPECTED_FAULT, 135, "L4");
+
+    assertThat(simulation.getFaults())
+        .map(log::getSuspectedFaultSeconds)
+        .containsExactly(null, null, null, 20.0);
+    assertThat(simulation.getFaults()).map(log::findAdvisory).containsOnlyNulls();
+    assertThat(simulation.getFaults()).map(lateLog::getSuspectedFaultSeconds).containsOnlyNulls();
+  }
+
+  @Test
   void advisoryWithoutAFaultIsAttributedByTheEventsFootprint() {
     AdvisoryLog log = createLog(createSimulation(false), 300, "L20", "L47", "L22");
 
@@ -67,6 +80,11 @@ class AdvisoryLogTest {
   }
 
   private static AdvisoryLog createLog(Simulation simulation, int timeS, String... links) {
+    return createLog(simulation, AdvisoryCause.HOST_OR_LINK, timeS, links);
+  }
+
+  private static AdvisoryLog createLog(
+      Simulation simulation, AdvisoryCause cause, int timeS, String... links) {
     AdvisoryLog log =
         new AdvisoryLog(simulation, new GroundTruth(simulation), new EventAttribution(simulation));
     long endMs = simulation.getStartMs() + 1000L * timeS;
@@ -82,7 +100,7 @@ class AdvisoryLogTest {
                       "links",
                       List.of(link),
                       "cause",
-                      AdvisoryCause.HOST_OR_LINK,
+                      cause,
                       "window",
                       new AlarmEvent.Window(endMs - 5000, endMs),
                       "coverage",

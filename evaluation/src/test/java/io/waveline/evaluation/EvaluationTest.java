@@ -51,7 +51,7 @@ class EvaluationTest {
 
     List<Fault> faults = runs.stream().flatMap(run -> run.faults().stream()).toList();
     assertThat(faults).hasSize(6).allMatch(fault -> fault.faultClass() == FaultClass.CLEAR);
-    assertThat(faults).allSatisfy(fault -> assertThat(fault.namedS()).isLessThanOrEqualTo(25));
+    assertThat(faults).allSatisfy(fault -> assertThat(fault.alarmS()).isLessThanOrEqualTo(25));
     assertNoFalseAlarm(runs);
     assertThat(runs.getFirst().baselines())
         .as("Flock names a blackholed busy host at some threshold")
@@ -98,7 +98,7 @@ class EvaluationTest {
 
     assertThat(faults).hasSize(2).allMatch(Fault::isPromised);
     assertThat(faults)
-        .map(Fault::namedS)
+        .map(Fault::alarmS)
         .as("alarms among persistent connections")
         .doesNotContainNull();
   }
@@ -141,7 +141,7 @@ class EvaluationTest {
         """);
 
     Fault fault = runs.getFirst().faults().getFirst();
-    assertThat(fault.namedS()).isNull();
+    assertThat(fault.alarmS()).isNull();
     assertThat(fault.advisory().cause()).isEqualTo(AdvisoryCause.HOST_OR_LINK);
     assertThat(fault.advisory().linkCount()).isEqualTo(1);
     assertNoFalseAlarm(runs);

@@ -56,7 +56,7 @@ final class BaselineComparison {
     return new OperatingPoint(
         "defaults",
         Double.NaN,
-        getCountedFaults().stream().filter(fault -> !fault.isNamedInTime()).count(),
+        getCountedFaults().stream().filter(fault -> !fault.hasAlarm()).count(),
         runs.stream().mapToLong(run -> run.falseAlarms().size()).sum());
   }
 

@@ -44,13 +44,16 @@ public final class Changes {
     }
     Map<String, Function<List<RunResult>, Object>> measures = new LinkedHashMap<>();
     measures.put("clear named", runs -> Report.formatRecall(getFaults(runs, FaultClass.CLEAR)));
-    for (int percent : List.of(50, 90, 99)) {
+    for (int percent : List.of(50, 95, 99)) {
       measures.put(
           "clear p%d s".formatted(percent),
           runs ->
               Report.formatQuantile(
-                  getFaults(runs, FaultClass.CLEAR), Fault::getReportedS, percent / 100.0));
+                  getFaults(runs, FaultClass.CLEAR), Fault::getNamingS, percent / 100.0));
     }
+    measures.put(
+        "clear with an alarm",
+        runs -> Table.formatShare(getFaults(runs, FaultClass.CLEAR), Fault::hasAlarm));
     measures.put(
         "marginal named", runs -> Report.formatRecall(getFaults(runs, FaultClass.MARGINAL)));
     measures.put(
@@ -71,8 +74,8 @@ public final class Changes {
     List<String> changes = new ArrayList<>();
     for (int index = 0; index < run.faults().size(); index++) {
       Fault fault = run.faults().get(index);
-      double beforeS = Report.getSeconds(earlier.faults().get(index).getReportedS());
-      double afterS = Report.getSeconds(fault.getReportedS());
+      double beforeS = Report.getSeconds(earlier.faults().get(index).getNamingS());
+      double afterS = Report.getSeconds(fault.getNamingS());
       if (fault.isPromised() && Math.abs(afterS - beforeS) >= MIN_LISTED_CHANGE_S) {
         changes.add(
             "%s: %s, named %s, before %s"

@@ -2,58 +2,40 @@ package io.waveline.evaluation.report;
 
 import static io.waveline.evaluation.report.Table.formatNumber;
 
+import io.waveline.analysis.verdict.AdvisoryCause;
+import io.waveline.common.Json;
 import io.waveline.evaluation.RunResult;
+import io.waveline.evaluation.RunResult.EventAdvisory;
+import io.waveline.evaluation.RunResult.Fault;
 import io.waveline.simulator.scenario.OperationCatalog;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * False alarms and advisories by the kind of event that caused them, and what they imply for a
  * week.
  */
 final class EventTables {
-  private static final String NO_EVENT = "(no event nearby)";
+  /** The low and the high estimate of link faults in a fabric-week, for precision. */
+  private static final List<Integer> WEEKLY_FAULT_COUNTS = List.of(40, 150);
+
   private static final Map<String, OperationCatalog.Kind> CATALOG =
       OperationCatalog.BUILT_IN.kinds();
 
-  private final Map<String, Counts> countsByType = new TreeMap<>();
-
-  private static final class Counts {
-    final int weeklyCount;
-    final boolean isAmbiguous;
-    long eventCount;
-    long falseAlarmCount;
-
-    /** The run and the description of each event that raised an advisory. */
-    final Set<String> advisedEvents = new HashSet<>();
-
-    Counts(String type) {
-      OperationCatalog.Kind kind = CATALOG.get(type);
-      weeklyCount = kind == null ? 0 : kind.weeklyCount();
-      isAmbiguous = kind != null && kind.ambiguous();
-    }
-
-    double scaleToWeek(double count) {
-      return eventCount == 0 ? 0 : count * weeklyCount / (double) eventCount;
-    }
-  }
+  private final List<RunResult> runs;
+  private final EventSample sample;
+  private final List<String> catalogKinds;
 
   EventTables(List<RunResult> runs) {
-    for (RunResult run : runs) {
-      run.eventCounts().forEach((type, count) -> getCounts(type).eventCount += count);
-      run.falseAlarms()
-          .forEach(alarm -> getCounts(getType(alarm.nearbyEvents())).falseAlarmCount++);
-      for (RunResult.EventAdvisory advisory : run.eventAdvisories()) {
-        getCounts(getType(advisory.nearbyEvents()))
-            .advisedEvents
-            .add(
-                run.getId()
-                    + advisory.nearbyEvents().stream().findFirst().orElse(advisory.toString()));
-      }
-    }
+    this.runs = runs;
+    sample = new EventSample(runs);
+    catalogKinds = sample.getKinds().stream().filter(CATALOG::containsKey).toList();
   }
 
   Table createKindTable() {
@@ -66,24 +48,33 @@ final class EventTables {
             "false alarms",
             "false alarms a week",
             "events with an advisory",
+            "with suspected_fault",
             "like a fault");
-    countsByType.forEach(
-        (type, counts) ->
-            table.addRow(
-                type,
-                counts.eventCount,
-                counts.weeklyCount,
-                counts.falseAlarmCount,
-                formatNumber("%.1f", counts.scaleToWeek((double) counts.falseAlarmCount)),
-                counts.advisedEvents.size(),
-                counts.isAmbiguous ? "yes" : ""));
+    Map<String, Long> alarmCounts = countByKind(EventTables::listFalseAlarmKinds);
+    Map<String, Long> advisedCounts = countByKind(run -> listAdvisedKinds(run, _ -> true));
+    Map<String, Long> suspectedCounts =
+        countByKind(
+            run ->
+                listAdvisedKinds(
+                    run, advisory -> advisory.cause() == AdvisoryCause.SUSPECTED_FAULT));
+    Set<String> kinds = new TreeSet<>(sample.getKinds());
+    kinds.addAll(alarmCounts.keySet());
+    kinds.addAll(advisedCounts.keySet());
+    for (String kind : kinds) {
+      long alarmCount = alarmCounts.getOrDefault(kind, 0L);
+      table.addRow(
+          kind,
+          sample.getEventCount(kind),
+          EventSample.getWeeklyCount(kind),
+          alarmCount,
+          formatNumber("%.1f", (double) alarmCount * sample.getWeight(kind)),
+          advisedCounts.getOrDefault(kind, 0L),
+          suspectedCounts.getOrDefault(kind, 0L),
+          isAmbiguous(kind) ? "yes" : "");
+    }
     return table;
   }
 
-  /**
-   * Each kind is weighted by its weekly count, so the result does not depend on the mix that was
-   * run.
-   */
   Table createWeekTable() {
     Table table =
         new Table(
@@ -94,46 +85,113 @@ final class EventTables {
             "false alarms of other causes",
             "advisories a week",
             "events unlike a fault with an advisory");
-    List<Counts> kinds =
-        countsByType.values().stream().filter(counts -> counts.weeklyCount > 0).toList();
-    List<Counts> distinguishable = kinds.stream().filter(counts -> !counts.isAmbiguous).toList();
-    if (!kinds.isEmpty()) {
+    Predicate<String> isDistinguishable = kind -> !isAmbiguous(kind);
+    if (!catalogKinds.isEmpty()) {
       table.addRow(
-          kinds.size() + "/" + CATALOG.size(),
-          kinds.stream().mapToInt(counts -> counts.weeklyCount).sum(),
-          formatNumber(
-              "%.1f",
-              kinds.stream()
-                  .mapToDouble(counts -> counts.scaleToWeek((double) counts.falseAlarmCount))
-                  .sum()),
-          countsByType.values().stream()
-              .filter(counts -> counts.weeklyCount == 0)
-              .mapToLong(counts -> counts.falseAlarmCount)
-              .sum(),
-          formatNumber("%.0f", sumWeeklyAdvisories(kinds)),
+          catalogKinds.size() + "/" + CATALOG.size(),
+          catalogKinds.stream().mapToInt(EventSample::getWeeklyCount).sum(),
+          sample.estimateRate(EventTables::listFalseAlarmKinds).formatEstimate(),
+          countUnweighted(EventTables::listFalseAlarmKinds),
+          sample.estimateRate(run -> listAdvisedKinds(run, _ -> true)).formatEstimate(),
           formatNumber(
               "%.2f%%",
               100
-                  * sumWeeklyAdvisories(distinguishable)
-                  / distinguishable.stream().mapToInt(counts -> counts.weeklyCount).sum()));
+                  * sample
+                      .estimateRate(
+                          run -> listAdvisedKinds(run, _ -> true).filter(isDistinguishable))
+                      .estimate()
+                  / catalogKinds.stream()
+                      .filter(isDistinguishable)
+                      .mapToInt(EventSample::getWeeklyCount)
+                      .sum()));
     }
     return table;
   }
 
-  private static double sumWeeklyAdvisories(List<Counts> kinds) {
-    return kinds.stream()
-        .mapToDouble(counts -> counts.scaleToWeek(counts.advisedEvents.size()))
-        .sum();
+  /** Precision is the share of a week's alarms, or advisories of one cause, that have a fault. */
+  Table createPrecisionTable() {
+    Table table =
+        new Table(
+            "Weekly counts and precision",
+            "published as",
+            "faults inside the promise",
+            "without a fault",
+            "of those, of other causes",
+            "a week",
+            "95% interval",
+            "precision at %d faults a week".formatted(WEEKLY_FAULT_COUNTS.getFirst()),
+            "at " + WEEKLY_FAULT_COUNTS.getLast());
+    if (catalogKinds.isEmpty()) {
+      return table;
+    }
+    addPrecisionRow(table, "alarm", Fault::hasAlarm, EventTables::listFalseAlarmKinds);
+    for (AdvisoryCause cause : AdvisoryCause.values()) {
+      addPrecisionRow(
+          table,
+          Json.MAPPER.convertValue(cause, String.class),
+          fault -> fault.advisoryCauses().contains(cause),
+          run -> listAdvisedKinds(run, advisory -> advisory.cause() == cause));
+    }
+    return table;
   }
 
-  private Counts getCounts(String type) {
-    return countsByType.computeIfAbsent(type, Counts::new);
+  private void addPrecisionRow(
+      Table table,
+      String name,
+      Predicate<Fault> isPublished,
+      Function<RunResult, Stream<String>> listKinds) {
+    List<Fault> faults =
+        runs.stream().flatMap(run -> run.faults().stream()).filter(Fault::isPromised).toList();
+    double recall = (double) faults.stream().filter(isPublished).count() / faults.size();
+    WeeklyRate rate = sample.estimateRate(listKinds);
+    List<String> precisions =
+        WEEKLY_FAULT_COUNTS.stream()
+            .map(
+                count ->
+                    formatNumber(
+                        "%.1f%%", 100 * recall * count / (recall * count + rate.estimate())))
+            .toList();
+    table.addRow(
+        name,
+        Table.formatShare(faults, isPublished),
+        runs.stream().flatMap(listKinds).count(),
+        countUnweighted(listKinds),
+        rate.formatEstimate(),
+        rate.formatInterval(),
+        precisions.getFirst(),
+        precisions.getLast());
   }
 
-  private static String getType(List<String> nearbyEvents) {
-    return nearbyEvents.stream()
-        .findFirst()
-        .map(text -> text.substring(0, text.indexOf(' ')))
-        .orElse(NO_EVENT);
+  private long countUnweighted(Function<RunResult, Stream<String>> listKinds) {
+    return runs.stream().flatMap(listKinds).filter(kind -> sample.getWeight(kind) == 0).count();
+  }
+
+  private Map<String, Long> countByKind(Function<RunResult, Stream<String>> listKinds) {
+    return runs.stream()
+        .flatMap(listKinds)
+        .collect(Collectors.groupingBy(kind -> kind, Collectors.counting()));
+  }
+
+  private static Stream<String> listFalseAlarmKinds(RunResult run) {
+    return run.falseAlarms().stream().map(alarm -> EventSample.getCauseKind(alarm.nearbyEvents()));
+  }
+
+  /** An event counts once, however many advisories it raised. */
+  private static Stream<String> listAdvisedKinds(RunResult run, Predicate<EventAdvisory> filter) {
+    return run.eventAdvisories().stream()
+        .filter(filter)
+        .collect(
+            Collectors.toMap(
+                advisory ->
+                    advisory.nearbyEvents().stream().findFirst().orElseGet(advisory::toString),
+                advisory -> EventSample.getCauseKind(advisory.nearbyEvents()),
+                (first, _) -> first))
+        .values()
+        .stream();
+  }
+
+  private static boolean isAmbiguous(String kind) {
+    OperationCatalog.Kind entry = CATALOG.get(kind);
+    return entry != null && entry.ambiguous();
   }
 }

@@ -42,18 +42,15 @@ final class Plots {
             new Axis("flows hurt in the first 60 s", true, 0, 10, 50, 150, 1000, 10_000, 100_000));
     Predicate<Fault> isNamedByOracle =
         fault -> Report.getSeconds(fault.oracleS()) <= RunResult.DEADLINE_S;
-    chart.addPoints("named by Waveline", "#8ec4e6", 2, toPoints(faults, Fault::isNamedInTime));
+    chart.addPoints("named by Waveline", "#8ec4e6", 2, toPoints(faults, Fault::isNamed));
     chart.addPoints(
-        "named by neither",
-        GRAY,
-        2,
-        toPoints(faults, isNamedByOracle.or(Fault::isNamedInTime).negate()));
+        "named by neither", GRAY, 2, toPoints(faults, isNamedByOracle.or(Fault::isNamed).negate()));
     chart.addPoints(
         "named by the oracle only",
         RED,
         2.5,
-        toPoints(faults, isNamedByOracle.and(fault -> !fault.isNamedInTime())));
-    chart.addLine("Waveline's frontier", BLUE, false, findFrontier(faults, Fault::isNamedInTime));
+        toPoints(faults, isNamedByOracle.and(fault -> !fault.isNamed())));
+    chart.addLine("Waveline's frontier", BLUE, false, findFrontier(faults, Fault::isNamed));
     chart.addLine("the oracle's frontier", BLACK, true, findFrontier(faults, isNamedByOracle));
     return chart.finishSvg();
   }
@@ -63,7 +60,7 @@ final class Plots {
         new Chart(
             "Time to name",
             new Axis(
-                "seconds from the onset to the end of the alarm's window",
+                "seconds from the onset to the end of the naming window",
                 false,
                 0,
                 20,
@@ -75,9 +72,9 @@ final class Plots {
             new Axis("faults named, %", false, 0, 20, 40, 60, 80, 100));
     List<Fault> clear = Report.selectClass(faults, FaultClass.CLEAR);
     List<Fault> marginal = Report.selectClass(faults, FaultClass.MARGINAL);
-    chart.addLine("clear, Waveline", BLUE, false, accumulateTimes(clear, Fault::namedS));
+    chart.addLine("clear, Waveline", BLUE, false, accumulateTimes(clear, Fault::getNamingS));
     chart.addLine("clear, oracle", BLUE, true, accumulateTimes(clear, Fault::oracleS));
-    chart.addLine("marginal, Waveline", RED, false, accumulateTimes(marginal, Fault::namedS));
+    chart.addLine("marginal, Waveline", RED, false, accumulateTimes(marginal, Fault::getNamingS));
     chart.addLine("marginal, oracle", RED, true, accumulateTimes(marginal, Fault::oracleS));
     return chart.finishSvg();
   }

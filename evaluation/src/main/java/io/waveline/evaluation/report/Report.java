@@ -99,7 +99,10 @@ public final class Report {
                 new BaselineComparison(runs, BaselineComparison::isDetectable),
                 "clear and marginal faults"),
             createClassTable("Faults by the informed oracle's class", Fault::withInformedOracle),
-            createClassTable("Faults by class", fault -> fault)));
+            createClassTable("Faults by class", fault -> fault),
+            AlarmTables.createKindTable(runs),
+            AlarmTables.createClassTable(runs),
+            eventTables.createPrecisionTable()));
     tables.removeIf(table -> table.rows().isEmpty());
     return tables;
   }
@@ -112,12 +115,13 @@ public final class Report {
             "faults",
             "named in 120 s",
             "by an alarm",
-            "by an advisory",
+            "only by suspected_fault",
+            "by another advisory",
             "its mean links",
-            "only another advisory",
+            "unnamed with an advisory",
             "only a suspect",
             "p50 s",
-            "p90 s",
+            "p95 s",
             "p99 s",
             "oracle p50 s",
             "oracle p99 s");
@@ -142,16 +146,15 @@ public final class Report {
             group.getKey(),
             faults.size(),
             formatRecall(faults),
-            faults.stream().filter(Fault::isNamedInTime).count(),
+            faults.stream().filter(Fault::hasAlarm).count(),
+            faults.stream().filter(Fault::isOnlySuspectedFault).count(),
             setSizes.length,
             formatNumber("%.1f", Arrays.stream(setSizes).average().orElse(Double.NaN)),
-            faults.stream()
-                .filter(fault -> fault.advisory() != null && !fault.isReported())
-                .count(),
-            faults.stream().filter(fault -> fault.isSuspected() && !fault.isReported()).count(),
-            formatQuantile(faults, Fault::getReportedS, 0.5),
-            formatQuantile(faults, Fault::getReportedS, 0.9),
-            formatQuantile(faults, Fault::getReportedS, 0.99),
+            faults.stream().filter(fault -> fault.advisory() != null && !fault.isNamed()).count(),
+            faults.stream().filter(fault -> fault.isSuspected() && !fault.isNamed()).count(),
+            formatQuantile(faults, Fault::getNamingS, 0.5),
+            formatQuantile(faults, Fault::getNamingS, 0.95),
+            formatQuantile(faults, Fault::getNamingS, 0.99),
             formatQuantile(withOracle, Fault::oracleS, 0.5),
             formatQuantile(withOracle, Fault::oracleS, 0.99));
       }
@@ -187,13 +190,13 @@ public final class Report {
           table.addRow(
               name,
               formatRecall(clear),
-              formatQuantile(clear, Fault::getReportedS, 0.5),
-              formatQuantile(clear, Fault::getReportedS, 0.99),
+              formatQuantile(clear, Fault::getNamingS, 0.5),
+              formatQuantile(clear, Fault::getNamingS, 0.99),
               formatQuantile(clear, Fault::oracleS, 0.5),
               formatRecall(marginal),
-              formatQuantile(marginal, Fault::getReportedS, 0.5),
+              formatQuantile(marginal, Fault::getNamingS, 0.5),
               formatRecall(selectClass(faults, FaultClass.BEYOND_ORACLE)),
-              faults.stream().filter(fault -> fault.isSuspected() && !fault.isReported()).count());
+              faults.stream().filter(fault -> fault.isSuspected() && !fault.isNamed()).count());
         });
     return table;
   }
@@ -287,15 +290,16 @@ public final class Report {
   private static String formatErrors(RunResult run) {
     List<String> lines = new ArrayList<>();
     for (Fault fault : run.faults()) {
-      if (fault.isMissed() || fault.isSlow()) {
+      if (fault.isMissed() || fault.isAlarmMissing() || fault.isSlow()) {
         lines.add(
-            "%s: %s, %d of %d flows hurt, named %s, oracle %s%s"
+            "%s: %s, %d of %d flows hurt, named %s, alarm %s, oracle %s%s"
                 .formatted(
-                    fault.isMissed() ? "MISS" : "slow",
+                    fault.isMissed() ? "MISS" : fault.isAlarmMissing() ? "no alarm" : "slow",
                     formatFault(fault),
                     fault.hurtFlows(),
                     fault.flowCount(),
-                    formatNumber("%.0f s", getSeconds(fault.namedS())),
+                    formatNumber("%.0f s", getSeconds(fault.getNamingS())),
+                    formatNumber("%.0f s", getSeconds(fault.alarmS())),
                     fault.faultClass() == FaultClass.UNCLASSIFIED
                         ? "not run"
                         : formatNumber("%.0f s", getSeconds(fault.oracleS())),
@@ -358,16 +362,10 @@ public final class Report {
   }
 
   static String formatRecall(List<Fault> faults) {
-    long namedCount = faults.stream().filter(Fault::isReported).count();
-    return faults.isEmpty()
-        ? ""
-        : namedCount
-            + "/"
-            + faults.size()
-            + formatNumber(" (%.1f%%)", 100.0 * namedCount / faults.size());
+    return Table.formatShare(faults, Fault::isNamed);
   }
 
-  private static String formatClass(FaultClass faultClass) {
+  static String formatClass(FaultClass faultClass) {
     return faultClass.name().toLowerCase(Locale.ROOT).replace('_', ' ');
   }
 

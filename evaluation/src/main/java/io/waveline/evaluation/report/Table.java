@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 
 /** A titled table, printed as aligned Markdown and written to JSON as it is. */
 public record Table(String title, List<String> columns, List<List<String>> rows) {
@@ -15,6 +16,16 @@ public record Table(String title, List<String> columns, List<List<String>> rows)
     return Double.isNaN(value)
         ? ""
         : Double.isInfinite(value) ? "never" : String.format(Locale.ROOT, format, value);
+  }
+
+  static <T> String formatShare(List<T> elements, Predicate<T> isCounted) {
+    long count = elements.stream().filter(isCounted).count();
+    return elements.isEmpty()
+        ? ""
+        : count
+            + "/"
+            + elements.size()
+            + formatNumber(" (%.1f%%)", 100.0 * count / elements.size());
   }
 
   void addRow(Object... cells) {
