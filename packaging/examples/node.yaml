@@ -1,4 +1,5 @@
 # All analyzers share this file, except for node_id. See docs/configuration.md.
+# When those of a new cluster are all running, run 'waveline cluster init' once.
 cluster_id: production
 node_id: 1
 data_directory: /var/lib/waveline-node

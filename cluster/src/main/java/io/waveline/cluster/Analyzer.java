@@ -7,7 +7,6 @@ import io.waveline.cluster.control.ControlConfig;
 import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.control.Member;
 import io.waveline.cluster.control.RaftControlLog;
-import io.waveline.cluster.control.SecondHistoryDetector;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.cluster.pipeline.Pipeline;
 import io.waveline.cluster.pipeline.PipelineConfig;
@@ -100,15 +99,6 @@ public final class Analyzer {
       routing.cacheTopology(initialTopology);
       Initializer.start(loop, controlLog, stateLog, initialTopology, initialSettings, !hasBackup);
     }
-    SecondHistoryDetector.start(
-        controlLog,
-        messenger,
-        reason -> {
-          // A restore replaces the other history on purpose.
-          if (!hasBackup && !state.isRestored()) {
-            refusal.complete(reason);
-          }
-        });
   }
 
   public static Analyzer start(Environment environment, Config config) throws IOException {
@@ -126,7 +116,9 @@ public final class Analyzer {
       return Optional.of(refusal.resultNow());
     }
     if (!controlLog.isReady()) {
-      return Optional.of("this node has not caught up with a majority of the analyzers");
+      return controlLog
+          .findFoundingObstacle()
+          .or(() -> Optional.of("this node has not caught up with a majority of the analyzers"));
     }
     if (!blobs.isCaughtUp() || controlLog.areCopiesMissing()) {
       return Optional.of("this node is still fetching checkpoints and history from its peers");

@@ -25,11 +25,7 @@ public final class NodeAccess {
   private static final long QUERY_TIMEOUT_MS = 10_000;
   private static final long OPERATION_TIMEOUT_MS = 120_000;
 
-  private record Target(
-      EventLoop loop,
-      Analyzer analyzer,
-      PublicationTracker publication,
-      RevisionTracker revisions) {}
+  private record Target(EventLoop loop, Analyzer analyzer, PublicationTracker publication) {}
 
   private volatile @Nullable Target attached;
 
@@ -37,24 +33,12 @@ public final class NodeAccess {
   public void attach(EventLoop loop, Analyzer analyzer) {
     PublicationTracker publication = new PublicationTracker(analyzer);
     loop.execute(publication::startTracking);
-    RevisionTracker revisions = new RevisionTracker(System.nanoTime());
-    loop.execute(() -> revisions.startTracking(loop, analyzer.getState()));
-    attached = new Target(loop, analyzer, publication, revisions);
+    attached = new Target(loop, analyzer, publication);
   }
 
   /** For use inside a query. */
   public PublicationTracker getPublication() {
     return Objects.requireNonNull(attached).publication();
-  }
-
-  /** See {@link RevisionTracker#getRevisionAt}. */
-  public long getRevisionAt(long beginNs) {
-    return query(
-        analyzer -> {
-          RevisionTracker revisions = Objects.requireNonNull(attached).revisions();
-          revisions.recordSample(analyzer.getState().getRevision(), System.nanoTime());
-          return revisions.getRevisionAt(beginNs);
-        });
   }
 
   /** See {@link Analyzer#getRefusal}. Requires {@link #attach}. */

@@ -159,12 +159,20 @@ class HttpApiTest {
   }
 
   @Test
+  void acceptsTheCookiesOfASingleSignOnProxy() throws Exception {
+    HttpRequest.Builder request =
+        cluster.createRequest(0, "/").header("Cookie", "session=" + "a".repeat(32_000));
+
+    assertThat(cluster.send(request).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void schedulesSettings() throws Exception {
     assertThat(
             parse(
                     cluster.send(
                         "PUT",
-                        "/api/v1/settings?from_ms=1800000000000",
+                        "/api/v1/settings?from_ms=1800000000000&revision=" + getRevision(),
                         "{\"clock_bound_ms\":500}"))
                 .path("clock_bound_ms")
                 .asInt())
@@ -191,6 +199,10 @@ class HttpApiTest {
           POST   | /api/v1/routes                 | {"time_ms":99000000000000,"watermark":true} | 400 | ahead of
           POST   | /api/v1/routes                 | {"time_ms":                               | 400 | request body:1
           PUT    | /api/v1/settings               | {"clock_bound":1}                         | 400 | unknown key
+          PUT    | /api/v1/settings               | {"clock_bound_ms":1}                      | 428 | revision is required
+          PUT    | /api/v1/settings?revision=     | {"clock_bound_ms":1}                      | 428 | revision is required
+          PUT    | /api/v1/settings?revision=-1   | {"clock_bound_ms":1}                      | 400 | revision must be between
+          PUT    | /api/v1/settings?revision=99   | {"clock_bound_ms":1}                      | 409 | not at revision 99
           PUT    | /api/v1/topology               | name,role                                 | 400 | multipart
           POST   | /api/v1/members                | {"id":1,"http_port":0}                    | 400 | http_port
           DELETE | /api/v1/members/0              |                                           | 409 | membership
@@ -257,12 +269,16 @@ class HttpApiTest {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
+  private static long getRevision() throws Exception {
+    return parse(cluster.get("/api/v1/topology")).path("revision").asLong();
+  }
+
   private static HttpResponse<String> putTopology(String links) throws Exception {
     String part =
         "--x\r\nContent-Disposition: form-data; name=\"%s\"; filename=\"f\"\r\n\r\n%s\r\n";
     return cluster.send(
         cluster
-            .createRequest(0, "/api/v1/topology?from_ms=1800000000000")
+            .createRequest(0, "/api/v1/topology?from_ms=1800000000000&revision=" + getRevision())
             .header("Content-Type", "multipart/form-data; boundary=x")
             .PUT(
                 HttpRequest.BodyPublishers.ofString(

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Sends raw requests to a node of the test's own, because HTTP clients fix the Host header. */
 class HttpSecurityTest {
-  private static final String WRITE = "PUT /api/v1/settings";
+  private static final String WRITE = "PUT /api/v1/settings?revision=1";
   private static final String LOCALHOST = "Host: localhost";
 
   @TempDir Path directory;

@@ -84,19 +84,18 @@ class StalledConnectionsTest {
     }
   }
 
-  @Test
-  void delayedRequestWithoutRevisionDoesNotRevertAConfirmedChange() throws Exception {
-    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getHttpPort(0))) {
-      socket
-          .getOutputStream()
-          .write(
-              "PUT /api/v1/settings HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n"
-                  .getBytes(UTF_8));
-      assertThat(cluster.send("PUT", "/api/v1/settings", "{\"routing_lookback_ms\":123000}").body())
-          .contains("123000");
-      socket.getOutputStream().write("Content-Length: 2\r\n\r\n{}".getBytes(UTF_8));
-      assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
-    }
+  @ParameterizedTest
+  @CsvSource({"'', 428", "?revision=1, 409"})
+  void delayedRequestDoesNotRevertAConfirmedChange(String query, int expectedStatus)
+      throws Exception {
+    assertThat(
+            cluster
+                .send("PUT", "/api/v1/settings?revision=1", "{\"routing_lookback_ms\":123000}")
+                .body())
+        .contains("123000");
+
+    assertThat(cluster.send("PUT", "/api/v1/settings" + query, "{}").statusCode())
+        .isEqualTo(expectedStatus);
 
     assertThat(cluster.get("/api/v1/settings").body()).as("confirmed settings").contains("123000");
   }

@@ -9,10 +9,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The evidence that a cluster is new, which a coordinator collects. A majority of blank disks could
- * also be wiped ones, so it must come from every member. A large cluster always has a broken
- * machine; after a delay, a tenth of the members may therefore be missing, the first coordinator
- * included.
+ * The conditions for founding a cluster, which a coordinator collects. Blank disks could also be
+ * wiped ones, so an operator must request the founding on some member, and every member must report
+ * an unused disk. A large cluster always has a broken machine; after a delay, a tenth of the
+ * members may therefore be missing, the first coordinator included.
  */
 final class Bootstrap {
   private static final Logger LOGGER = LoggerFactory.getLogger(Bootstrap.class);
@@ -22,7 +22,7 @@ final class Bootstrap {
   private static final long MISSING_MEMBER_DELAY_MS = 30_000;
   private static final long NEVER = Long.MAX_VALUE;
 
-  private record UnusedDisk(long diskId, long reportMs) {}
+  private record UnusedDisk(long diskId, boolean foundingRequested, long reportMs) {}
 
   private final List<Integer> memberIds;
   private final int localId;
@@ -31,6 +31,7 @@ final class Bootstrap {
   private final long reportLifetimeMs;
   private final Map<Integer, UnusedDisk> unusedDisks = new HashMap<>();
   private long nearlyCompleteSinceMs = NEVER;
+  private long requestDeadlineMs = Long.MIN_VALUE;
   private boolean clusterExists;
   private boolean mismatchLogged;
 
@@ -55,6 +56,16 @@ final class Bootstrap {
     return membersHash;
   }
 
+  void recordRequest(long nowMs, long timeoutMs) {
+    long deadlineMs = timeoutMs == ControlLog.NO_TIMEOUT ? NEVER : nowMs + timeoutMs;
+    requestDeadlineMs = Math.max(requestDeadlineMs, deadlineMs);
+  }
+
+  /** Returns whether the founding is requested on this node. A backup on its disk is a request. */
+  boolean isRequested(long nowMs) {
+    return backupHash != 0 || nowMs < requestDeadlineMs;
+  }
+
   boolean isPossible() {
     return !clusterExists;
   }
@@ -69,7 +80,7 @@ final class Bootstrap {
     } else if (report.backupHash() != backupHash) {
       unusedDisks.remove(memberId);
     } else if (report.membersHash() == getMembersHash()) {
-      unusedDisks.put(memberId, new UnusedDisk(report.diskId(), nowMs));
+      unusedDisks.put(memberId, new UnusedDisk(report.diskId(), report.foundingRequested(), nowMs));
     } else if (!mismatchLogged) {
       mismatchLogged = true;
       LOGGER.error(
@@ -93,7 +104,8 @@ final class Bootstrap {
       return false;
     }
     nearlyCompleteSinceMs = Math.min(nearlyCompleteSinceMs, nowMs);
-    return missingIds.isEmpty() || nowMs - nearlyCompleteSinceMs >= MISSING_MEMBER_DELAY_MS;
+    return (missingIds.isEmpty() || nowMs - nearlyCompleteSinceMs >= MISSING_MEMBER_DELAY_MS)
+        && unusedDisks.values().stream().anyMatch(UnusedDisk::foundingRequested);
   }
 
   Map<Integer, Long> getDiskIds() {

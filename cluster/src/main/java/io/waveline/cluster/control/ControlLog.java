@@ -1,5 +1,6 @@
 package io.waveline.cluster.control;
 
+import java.util.Optional;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
  */
 public interface ControlLog<R> extends Membership {
   int MAX_COMMAND_BYTES = 512 << 10;
+  long NO_TIMEOUT = Long.MAX_VALUE;
 
   default void propose(byte[] command, Consumer<R> onResult, Consumer<String> onFailure) {
     propose(command, Lease.UNLIMITED, onResult, onFailure);
@@ -32,6 +34,15 @@ public interface ControlLog<R> extends Membership {
 
   /** Removes a member for good. It succeeds once the member no longer votes. */
   void removeMember(int memberId, Runnable onSuccess, Consumer<ChangeFailure> onFailure);
+
+  /**
+   * States that the cluster is new, for {@code timeoutMs} or with {@link #NO_TIMEOUT} until this
+   * process ends. It has no effect once a member with a used disk has answered.
+   */
+  void requestFounding(long timeoutMs);
+
+  /** Returns why no cluster is founded yet, or empty if this node knows that one exists. */
+  Optional<String> findFoundingObstacle();
 
   /** Returns the index of the last applied entry. */
   long getAppliedIndex();

@@ -15,6 +15,7 @@ import io.waveline.runtime.EventLoop;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +59,10 @@ final class DiskFence {
   private final ControlConfig config;
   private final Runnable onFounded;
   private final Consumer<String> onRefusal;
+
+  /** Some members that a founding waits for, as a coordinator last reported them. */
+  private List<Integer> awaitedIds;
+
   private boolean raftStarted;
   private @Nullable Admission admission;
   private int unansweredWitnessCount;
@@ -83,6 +88,7 @@ final class DiskFence {
     this.raft = raft;
     this.witnesses = witnesses;
     this.bootstrap = new Bootstrap(config, messenger);
+    this.awaitedIds = bootstrap.getCoordinatorIds();
     this.onFounded = onFounded;
     this.lastWaitLogMs = loop.getMonotonicMs();
     long deadlineMs = loop.getMonotonicMs() + CONFIGURED_HISTORY_TIMEOUT_MS;
@@ -103,6 +109,25 @@ final class DiskFence {
 
   boolean isRecovering() {
     return store.getDiskState() == DiskState.RECOVERING;
+  }
+
+  void requestFounding(long timeoutMs) {
+    bootstrap.recordRequest(loop.getMonotonicMs(), timeoutMs);
+  }
+
+  Optional<String> findFoundingObstacle() {
+    if (!isFoundingPossible()) {
+      return Optional.empty();
+    }
+    if (!bootstrap.isRequested(loop.getMonotonicMs())) {
+      return Optional.of(
+          "the data directory is empty and no cluster has answered; if the cluster is new, run 'waveline cluster init'");
+    }
+    return Optional.of(
+        awaitedIds.isEmpty()
+            ? "the cluster is being founded"
+            : "a new cluster waits for members %s, which must run with the same 'members' and the same backup or none"
+                .formatted(awaitedIds));
   }
 
   /**
@@ -165,16 +190,15 @@ final class DiskFence {
       return;
     }
     nextReportMs = loop.getMonotonicMs() + messenger.scaleTimeout(REPORT_PERIOD_MS);
-    String cause = "its disk has no complete log, and no majority of other nodes has admitted it";
     if (isCoordinating()) {
       foundClusterIfPossible();
-      List<Integer> missingIds = bootstrap.getMissingIds(loop.getMonotonicMs());
-      if (isCoordinating()) {
-        missingIds.stream()
-            .limit(STARTUP_WITNESS_COUNT)
-            .forEach(id -> exchangeReports(id, () -> {}));
-      }
-      cause = "members " + missingIds + " have not answered, which a new cluster waits for";
+    }
+    if (isCoordinating()) {
+      awaitedIds =
+          bootstrap.getMissingIds(loop.getMonotonicMs()).stream()
+              .limit(STARTUP_WITNESS_COUNT)
+              .toList();
+      awaitedIds.forEach(id -> exchangeReports(id, () -> {}));
     }
     if (store.getDiskState() == DiskState.BLANK) {
       bootstrap.getCoordinatorIds().stream()
@@ -183,7 +207,12 @@ final class DiskFence {
     }
     if (admission == null && loop.getMonotonicMs() - lastWaitLogMs >= WAIT_LOG_PERIOD_MS) {
       lastWaitLogMs = loop.getMonotonicMs();
-      LOGGER.warn("node {} is not ready: {}", messenger.getLocalId(), cause);
+      LOGGER.warn(
+          "node {} is not ready: {}",
+          messenger.getLocalId(),
+          findFoundingObstacle()
+              .orElse(
+                  "its disk has no complete log, and no majority of other nodes has admitted it"));
     }
   }
 
@@ -315,7 +344,9 @@ final class DiskFence {
         store.getFounderDiskId(peerId),
         witnesses.getIndex(peerId),
         config.backupHash(),
-        group.isVotingMember(raft.getState().localEndpoint()) ? group.getLogIndex() : 0);
+        group.isVotingMember(raft.getState().localEndpoint()) ? group.getLogIndex() : 0,
+        bootstrap.isRequested(loop.getMonotonicMs()),
+        isCoordinating() ? awaitedIds : List.of());
   }
 
   /**
@@ -362,13 +393,19 @@ final class DiskFence {
     if (isCoordinating()) {
       bootstrap.recordReport(peerId, report, loop.getMonotonicMs());
       foundClusterIfPossible();
+    } else if (!report.unused()) {
+      bootstrap.recordExistingCluster();
+    } else if (bootstrap.getCoordinatorIds().contains(peerId)) {
+      awaitedIds = report.awaitedIds();
     }
   }
 
+  private boolean isFoundingPossible() {
+    return store.getDiskState() == DiskState.BLANK && bootstrap.isPossible();
+  }
+
   private boolean isCoordinating() {
-    return store.getDiskState() == DiskState.BLANK
-        && bootstrap.isPossible()
-        && bootstrap.getCoordinatorIds().contains(messenger.getLocalId());
+    return isFoundingPossible() && bootstrap.getCoordinatorIds().contains(messenger.getLocalId());
   }
 
   private void foundClusterIfPossible() {
@@ -380,6 +417,7 @@ final class DiskFence {
     }
     store.setFounderDiskIds(bootstrap.getDiskIds());
     store.setDiskState(DiskState.INTACT);
+    startRaftIfSafe();
     store.runWhenSynced(
         () -> {
           byte[] type = {MessageType.DISK_REPORT};

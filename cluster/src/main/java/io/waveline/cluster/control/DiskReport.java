@@ -2,6 +2,7 @@ package io.waveline.cluster.control;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import java.util.List;
 
 /**
  * What a node tells a peer about its own disk and about the peer's.
@@ -12,6 +13,8 @@ import io.waveline.common.BinaryWriter;
  * @param witnessedIndex the index that the sender knows the receiver to have synced
  * @param backupHash the sender's {@link ControlConfig#backupHash}
  * @param groupIndex the log index of the sender's committed Raft group if it votes there, or 0
+ * @param foundingRequested whether an operator has asked the sender to found a cluster
+ * @param awaitedIds some members whose reports the sender lacks, if it coordinates a founding
  */
 record DiskReport(
     long diskId,
@@ -20,7 +23,9 @@ record DiskReport(
     long founderDiskId,
     long witnessedIndex,
     long backupHash,
-    long groupIndex) {
+    long groupIndex,
+    boolean foundingRequested,
+    List<Integer> awaitedIds) {
   static DiskReport readFrom(BinaryReader reader) {
     return new DiskReport(
         reader.readLong(),
@@ -29,7 +34,9 @@ record DiskReport(
         reader.readLong(),
         reader.readVarLong(),
         reader.readLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readBoolean(),
+        reader.readList(BinaryReader::readVarInt));
   }
 
   byte[] encode() {
@@ -41,6 +48,8 @@ record DiskReport(
         .writeVarLong(witnessedIndex)
         .writeLong(backupHash)
         .writeVarLong(groupIndex)
+        .writeBoolean(foundingRequested)
+        .writeList(awaitedIds, (id, writer) -> writer.writeVarLong(id))
         .toByteArray();
   }
 }

@@ -170,6 +170,16 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
+  public void requestFounding(long timeoutMs) {
+    fence.requestFounding(timeoutMs);
+  }
+
+  @Override
+  public Optional<String> findFoundingObstacle() {
+    return fence.findFoundingObstacle();
+  }
+
+  @Override
   public long getAppliedIndex() {
     return raft.getState().lastApplied();
   }
@@ -419,10 +429,10 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   private void tick() {
     pendingProposals.failExpired();
     pendingRemovals.queryLocalRemoval();
+    fence.checkProgress();
     if (!raft.isActive()) {
       return;
     }
-    fence.checkProgress();
     if (leadership != null) {
       leadership.getFollowers().refresh();
       if (leadership.getFollowers().isMajorityLost()) {

@@ -4,12 +4,10 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
-import java.util.BitSet;
 
 /**
  * The first frame of a connection, sent by the node that opened it.
  *
- * @param followerIds the members, if the sender is the leader of a majority of them
  * @param reversed whether the receiver requested this connection, and sends a handshake on it next
  */
 record Handshake(
@@ -19,7 +17,6 @@ record Handshake(
     Endpoint senderAddress,
     int receiverId,
     Channel channel,
-    BitSet followerIds,
     boolean reversed) {
   private static final int VERSION = 6;
 
@@ -32,7 +29,6 @@ record Handshake(
         .writeString(senderAddress.toString())
         .writeVarLong(receiverId)
         .writeString(channel.name())
-        .writeBytes(followerIds.toByteArray())
         .writeBoolean(reversed)
         .writeBytes(Frames.createPadding(channel))
         .toByteArray();
@@ -48,7 +44,6 @@ record Handshake(
           Endpoint.parse(reader.readString()),
           reader.readVarInt(),
           Channel.readFrom(reader),
-          BitSet.valueOf(reader.readBytes()),
           reader.readBoolean());
     } catch (IllegalArgumentException failure) {
       throw new InvalidInputException("invalid peer handshake: " + failure.getMessage());

@@ -2,11 +2,8 @@ package io.waveline.cluster.peer;
 
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
-import java.util.BitSet;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Refuses the handshakes and frames of peers that have another history than this node. */
 public final class HistoryFilter {
@@ -15,9 +12,6 @@ public final class HistoryFilter {
   private BiPredicate<Integer, Endpoint> isConfigured = (_, _) -> true;
   private BiPredicate<Integer, Endpoint> isKnownMember = (_, _) -> true;
   private BooleanSupplier mayJoinAnyHistory = () -> true;
-
-  private Supplier<BitSet> followerIds = BitSet::new;
-  private BiConsumer<Integer, BitSet> onOtherLeader = (_, _) -> {};
 
   HistoryFilter() {}
 
@@ -36,39 +30,14 @@ public final class HistoryFilter {
   }
 
   /**
-   * Sets the source of the members that this node leads, and the receiver of the id and the members
-   * of a refused leader.
-   */
-  public void observeLeaders(
-      Supplier<BitSet> followerIds, BiConsumer<Integer, BitSet> onOtherLeader) {
-    this.followerIds = followerIds;
-    this.onOtherLeader = onOtherLeader;
-  }
-
-  /**
    * Limits the peers that may state {@link HistoryIds#UNASSIGNED}, which fits any earlier history.
    */
   public void restrictUnassignedIds(BiPredicate<Integer, Endpoint> isKnownMember) {
     this.isKnownMember = isKnownMember;
   }
 
-  BitSet getFollowerIds() {
-    return followerIds.get();
-  }
-
   long getLocalId() {
     return localId;
-  }
-
-  void requireCompatible(Handshake handshake) {
-    try {
-      requireCompatible(handshake.senderId(), handshake.senderAddress(), handshake.historyId());
-    } catch (InvalidInputException refusal) {
-      if (!handshake.followerIds().isEmpty()) {
-        onOtherLeader.accept(handshake.senderId(), handshake.followerIds());
-      }
-      throw refusal;
-    }
   }
 
   /** Throws {@link InvalidInputException}, which closes the connection, if the peer is refused. */

@@ -245,7 +245,6 @@ public final class PeerMessenger {
         localAddress,
         key.peerId(),
         key.channel(),
-        historyFilter.getFollowerIds(),
         reversed);
   }
 
@@ -463,7 +462,8 @@ public final class PeerMessenger {
 
     private void acceptHandshake(Handshake received) {
       received.requireReceiver(clusterId, localId);
-      historyFilter.requireCompatible(received);
+      historyFilter.requireCompatible(
+          received.senderId(), received.senderAddress(), received.historyId());
       if (received.reversed()) {
         acceptReversal(received);
         return;

@@ -41,6 +41,9 @@ public final class ControlCluster {
   private final Set<Long> distinctValues = new HashSet<>();
   private long lastValue;
 
+  /** Whether a starting node is asked to found the cluster. It ends when one has been ready. */
+  boolean isFoundingRequested = true;
+
   public ControlCluster(long seed, int founderCount) {
     simulation = new Simulation(seed);
     founders = IntStream.range(0, founderCount).mapToObj(ControlCluster::createMember).toList();
@@ -107,6 +110,10 @@ public final class ControlCluster {
       PeerMessenger messenger =
           new PeerMessenger(environment, config.clusterId(), member.id(), address, address);
       ControlLog<Integer> log = RaftControlLog.start(environment, config, messenger, state);
+      if (isFoundingRequested) {
+        log.requestFounding(ControlLog.NO_TIMEOUT);
+        log.addListener(() -> isFoundingRequested &= !log.isReady());
+      }
       BlobStore blobs = ReplicatedBlobStore.start(environment, messenger, log);
       nodes.put(member.id(), new Node(log, blobs, messenger, state.values));
     } catch (IOException failure) {

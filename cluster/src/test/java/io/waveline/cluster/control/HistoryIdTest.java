@@ -6,8 +6,6 @@ import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,28 +115,15 @@ class HistoryIdTest {
   }
 
   @Test
-  void detectsSecondHistoryOfFoundersOnContact() {
-    ControlCluster cluster = growAndIsolateWipedFounders();
-    Set<Integer> detectingIds = new TreeSet<>();
-    cluster
-        .getRunningNodes()
-        .forEach(
-            node ->
-                SecondHistoryDetector.start(
-                    node.log(),
-                    node.messenger(),
-                    _ -> detectingIds.add(node.messenger().getLocalId())));
-    cluster.simulation.getNetwork().heal();
-    cluster.simulation.runFor(15_000);
-    assertThat(detectingIds).containsExactly(0, 1, 2);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "cluster 8", message = "readiness of an isolated founder")
   void foundsNoSecondHistoryWithAnOutdatedConfiguration() {
-    assertThat(growAndIsolateWipedFounders().getNode(0).log().isReady())
-        .as("readiness of an isolated founder")
-        .isFalse();
+    ControlCluster cluster = growAndIsolateWipedFounders();
+    assertThat(cluster.getNode(0).log().isReady()).as("readiness of an isolated founder").isFalse();
+
+    cluster.simulation.getNetwork().heal();
+
+    cluster.waitUntilReady();
+    assertThat(cluster.getNode(0).log().getHistoryId())
+        .isEqualTo(cluster.getNode(3).log().getHistoryId());
   }
 
   @Test

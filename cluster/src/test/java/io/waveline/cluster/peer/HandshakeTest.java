@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.InvalidInputException;
 import io.waveline.runtime.Endpoint;
-import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 class HandshakeTest {
   @Test
   void refusesPeerOfAnEarlierProtocolVersion() {
     Handshake handshake =
-        new Handshake(
-            "west", 7, 1, Endpoint.parse("node1:7402"), 2, Channel.CONTROL, new BitSet(), false);
+        new Handshake("west", 7, 1, Endpoint.parse("node1:7402"), 2, Channel.CONTROL, false);
     byte[] frame = handshake.encode();
     assertThat(Handshake.decode(frame)).isEqualTo(handshake);
 

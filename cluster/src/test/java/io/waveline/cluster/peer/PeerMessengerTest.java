@@ -2,7 +2,6 @@ package io.waveline.cluster.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.cluster.control.Member;
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
@@ -10,7 +9,6 @@ import io.waveline.runtime.simulation.Simulation;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,11 +55,7 @@ class PeerMessengerTest {
   }
 
   @Test
-  void probeSucceedsWithTheHighestMemberIdInTheHandshake() {
-    BitSet followerIds = new BitSet();
-    followerIds.set(Member.MAX_ID);
-    sender.getHistoryFilter().observeLeaders(() -> followerIds, (_, _) -> {});
-
+  void probeOfARunningPeerSucceeds() {
     sender.probeConnection(1, succeeded -> outcomes.add("succeeded: " + succeeded));
     simulation.runFor(100);
 

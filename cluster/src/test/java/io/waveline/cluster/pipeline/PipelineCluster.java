@@ -10,6 +10,7 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.client.sender.MessageBatch;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.control.ControlConfig;
+import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.segment.Retention;
@@ -80,6 +81,7 @@ final class PipelineCluster {
     this.maxBufferedBytes = maxBufferedBytes;
     this.retention = retention;
     IntStream.range(0, nodeCount).forEach(this::startNode);
+    getAnalyzer(0).getControlLog().requestFounding(ControlLog.NO_TIMEOUT);
     waitUntilAllOwnShards();
     simulation.runFor(2_000);
   }

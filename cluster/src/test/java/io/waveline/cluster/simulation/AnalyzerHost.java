@@ -3,6 +3,7 @@ package io.waveline.cluster.simulation;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.control.ControlConfig;
+import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.PipelineConfig;
 import io.waveline.cluster.segment.Retention;
@@ -87,6 +88,9 @@ final class AnalyzerHost extends SimulatedHost {
                   AnalysisSettings.DEFAULT));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
+    }
+    if (cluster.simulation.getNowMs() == 0) {
+      analyzer.getControlLog().requestFounding(ControlLog.NO_TIMEOUT);
     }
     cluster.publications.observeProcess(this);
     Analyzer started = analyzer;

@@ -387,6 +387,9 @@ class StateRecoveryTest {
             new ControlConfig("test", member, MEMBERS),
             messenger,
             new ClusterStateMachine(environment.loop(), state));
+    if (nodes[id] == null) {
+      log.requestFounding(ControlLog.NO_TIMEOUT);
+    }
     BlobStore blobs = ReplicatedBlobStore.start(environment, messenger, log);
     StateLog stateLog =
         new StateLog(

@@ -44,6 +44,13 @@ public record ReceiverConfig(
   }
 
   private static void requireHttpUrl(String key, URI url) {
+    // The JDK's HTTP client refuses such a name, although a resolver may know it.
+    String address = String.valueOf(url.getRawAuthority()).replaceFirst(".*@", "");
+    if (url.getHost() == null && address.contains("_")) {
+      throw new InvalidInputException(
+          "%s must not have an underscore in its host name, got '%s'; use an alias without one, or the IP address"
+              .formatted(key, address));
+    }
     if (url.getHost() == null
         || !Set.of("http", "https").contains(String.valueOf(url.getScheme()))) {
       throw new InvalidInputException(key + " must start with http://HOST or https://HOST");

@@ -17,6 +17,9 @@ import java.util.Optional;
 
 /** The cluster's status and membership. */
 final class ClusterEndpoints {
+  /** A client repeats its request, so one that was abandoned founds no cluster later. */
+  private static final long FOUNDING_REQUEST_TIMEOUT_MS = 5_000;
+
   private final NodeAccess node;
   private final String clusterId;
   private final boolean secure;
@@ -34,6 +37,7 @@ final class ClusterEndpoints {
     routes.get(
         "/api/v1/monitoring",
         context -> Responses.sendJson(context, ClusterMonitoring.assess(node)));
+    routes.post(HttpServer.CLUSTER_INIT_PATH, this::foundCluster);
     routes.post("/api/v1/members", this::addMember);
     routes.delete("/api/v1/members/{id}", this::removeMember);
   }
@@ -43,6 +47,19 @@ final class ClusterEndpoints {
     Responses.sendJson(
         context,
         node.query(analyzer -> ClusterStatus.collect(analyzer, clusterId, secure, monitoring)));
+  }
+
+  private void foundCluster(Context context) {
+    node.query(
+            analyzer -> {
+              analyzer.getControlLog().requestFounding(FOUNDING_REQUEST_TIMEOUT_MS);
+              return analyzer.findUnreadyReason();
+            })
+        .ifPresent(
+            reason -> {
+              throw new UnavailableException(reason);
+            });
+    sendStatus(context);
   }
 
   private void addMember(Context context) throws IOException {

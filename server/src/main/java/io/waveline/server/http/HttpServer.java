@@ -41,6 +41,12 @@ public final class HttpServer implements Closeable {
   /** The response header that holds the cluster's id. */
   public static final String CLUSTER_HEADER = "Waveline-Cluster";
 
+  /** The only API path that an unready node acts on. */
+  public static final String CLUSTER_INIT_PATH = "/api/v1/cluster/init";
+
+  /** Single sign-on proxies forward several cookies of 4 KiB each. */
+  private static final int MAX_REQUEST_HEADER_BYTES = 64 << 10;
+
   private static final long IDLE_TIMEOUT_MS = 30_000;
   private static final String CARRIER_COUNT_PROPERTY = "jdk.virtualThreadScheduler.parallelism";
 
@@ -142,6 +148,7 @@ public final class HttpServer implements Closeable {
     config.jetty.threadPool = threads;
     config.jetty.addConnector(
         (server, httpConfig) -> {
+          httpConfig.setRequestHeaderSize(MAX_REQUEST_HEADER_BYTES);
           httpConfig.addCustomizer(new ChunkedEncodingCustomizer());
           ServerConnector connector = createConnector(server, httpConfig, credentials);
           connector.setHost(address.host());
@@ -176,7 +183,13 @@ public final class HttpServer implements Closeable {
           requireReady(node);
           context.result("ready\n");
         });
-    routes.before("/api/*", _ -> requireReady(node));
+    routes.before(
+        "/api/*",
+        context -> {
+          if (!context.path().equals(CLUSTER_INIT_PATH)) {
+            requireReady(node);
+          }
+        });
   }
 
   private static void requireReady(NodeAccess node) {

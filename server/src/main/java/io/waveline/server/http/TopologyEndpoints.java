@@ -15,12 +15,10 @@ import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
-import io.waveline.server.UnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of the topology and of the analysis settings. */
@@ -93,7 +91,6 @@ public final class TopologyEndpoints {
 
   private void setTopology(Context context) throws IOException {
     long fromMs = getFromMs(context);
-    long revision = getExpectedRevision(context);
     if (context.req().getContentLengthLong() < 0) {
       throw new HttpResponseException(
           HttpStatus.LENGTH_REQUIRED.getCode(), "the header Content-Length is required");
@@ -103,6 +100,7 @@ public final class TopologyEndpoints {
       reservation.addBytes(context.req().getContentLengthLong());
       byte[] devices = readPart(context, "devices");
       byte[] links = readPart(context, "links");
+      long revision = requireRevision(context);
       EncodedTopology topology;
       // Parsing needs several times the memory of the files.
       synchronized (parserLock) {
@@ -110,7 +108,7 @@ public final class TopologyEndpoints {
       }
       if (!node.commit(
           (analyzer, callback) -> analyzer.setTopology(topology, fromMs, revision, callback))) {
-        throw createRevisionError(context, revision);
+        throw createRevisionError(revision);
       }
     }
     sendVersions(context);
@@ -141,13 +139,13 @@ public final class TopologyEndpoints {
 
   private void setSettings(Context context) throws IOException {
     long fromMs = getFromMs(context);
-    long revision = getExpectedRevision(context);
     Command change =
         new Command.SetSettings(Requests.readBody(context, AnalysisSettings.class), fromMs);
+    long revision = requireRevision(context);
     if (!node.commit(new Command.ChangeAtRevision(revision, change))) {
       throw getRevision() == 0
           ? new ConflictResponse("settings can be changed once the cluster has a topology")
-          : createRevisionError(context, revision);
+          : createRevisionError(revision);
     }
     sendSettings(context);
   }
@@ -156,20 +154,21 @@ public final class TopologyEndpoints {
     return node.query(analyzer -> analyzer.getState().getRevision());
   }
 
-  private long getExpectedRevision(Context context) {
-    long beginNs = ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
-    return Requests.getLong(context, "revision", node.getRevisionAt(beginNs), 0, Long.MAX_VALUE);
+  /** Without it, a request that is delayed anywhere on its way could revert a later change. */
+  private static long requireRevision(Context context) {
+    long revision = Requests.getLong(context, "revision", -1, 0, Long.MAX_VALUE);
+    if (revision < 0) {
+      throw new HttpResponseException(
+          HttpStatus.PRECONDITION_REQUIRED.getCode(),
+          "the parameter revision is required; GET /api/v1/topology returns the present one");
+    }
+    return revision;
   }
 
-  /** A request without the parameter {@code revision} can succeed when it is repeated unchanged. */
-  private static RuntimeException createRevisionError(Context context, long revision) {
-    String message =
-        "the topology or the settings were changed after revision "
-            + revision
-            + "; repeat the change if it still applies";
-    return context.queryParam("revision") == null
-        ? new UnavailableException(message)
-        : new ConflictResponse(message);
+  private static ConflictResponse createRevisionError(long revision) {
+    return new ConflictResponse(
+        "the topology and the settings are not at revision %d; repeat the change with the present revision if it still applies"
+            .formatted(revision));
   }
 
   private static long getFromMs(Context context) {

@@ -29,8 +29,8 @@ public final class LocalCluster {
   private LocalCluster() {}
 
   /**
-   * Starts every node that is not running, and returns once all are ready. If that fails, the nodes
-   * started by this call are killed.
+   * Starts every node that is not running, founds the cluster if it is new, and returns once all
+   * are ready. If that fails, the nodes started by this call are killed.
    *
    * @param mainClass the class whose {@code node} command runs a node
    */
@@ -86,7 +86,7 @@ public final class LocalCluster {
         BASE_START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(endpoints.size()));
     long deadlineNs = System.nanoTime() + timeout.toNanos();
     for (int nodeIndex = 0; nodeIndex < endpoints.size(); nodeIndex++) {
-      while (!isReady(endpoints.get(nodeIndex), clusterId)) {
+      while (!pollNode(endpoints.get(nodeIndex), clusterId)) {
         for (Map.Entry<Integer, Process> node : started.entrySet()) {
           if (!node.getValue().isAlive()) {
             throw createStartFailure(
@@ -102,21 +102,32 @@ public final class LocalCluster {
     }
   }
 
-  /** The cluster id tells this node from another cluster's node that has the port. */
-  private static boolean isReady(URI endpoint, String clusterId) {
+  /**
+   * Returns whether the node is ready. Otherwise it is asked to found the cluster if that is new.
+   */
+  private static boolean pollNode(URI endpoint, String clusterId) {
+    int status = sendRequest("GET", endpoint.resolve("/readyz"), clusterId);
+    if (status == HttpURLConnection.HTTP_UNAVAILABLE) {
+      var _ = sendRequest("POST", endpoint.resolve(HttpServer.CLUSTER_INIT_PATH), clusterId);
+    }
+    return status == HttpURLConnection.HTTP_OK;
+  }
+
+  /** Returns the status, or 0 if the port is closed or belongs to another cluster's node. */
+  private static int sendRequest(String method, URI url, String clusterId) {
     try {
-      HttpURLConnection connection =
-          (HttpURLConnection) endpoint.resolve("/readyz").toURL().openConnection(Proxy.NO_PROXY);
+      HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setRequestMethod(method);
       connection.setConnectTimeout(PROBE_TIMEOUT_MS);
       connection.setReadTimeout(PROBE_TIMEOUT_MS);
       try {
-        return connection.getResponseCode() == HttpURLConnection.HTTP_OK
-            && clusterId.equals(connection.getHeaderField(HttpServer.CLUSTER_HEADER));
+        int status = connection.getResponseCode();
+        return clusterId.equals(connection.getHeaderField(HttpServer.CLUSTER_HEADER)) ? status : 0;
       } finally {
         connection.disconnect();
       }
     } catch (IOException notListening) {
-      return false;
+      return 0;
     }
   }
 

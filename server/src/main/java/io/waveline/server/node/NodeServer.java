@@ -178,11 +178,14 @@ public final class NodeServer implements Closeable {
     Environment environment = runtime.createEnvironment(dataDirectory);
     resources.addLast(PidFile.acquire(dataDirectory.resolve(LOCK_FILE)));
     KernelOomKills.recordNewKills(KernelOomKills.VMSTAT_FILE, dataDirectory);
+    Optional<LoopbackFounding> founding = LoopbackFounding.findPending(settings);
     node.attach(
         runtime.getLoop(),
         runtime.call(
             () -> {
               Analyzer analyzer = Analyzer.start(environment, config);
+              founding.ifPresent(
+                  pending -> pending.requestFounding(environment.loop(), analyzer.getControlLog()));
               if (initial != null) {
                 InitialTopology.saveFingerprintWhenCommitted(
                     initial, settings, environment, analyzer.getState());

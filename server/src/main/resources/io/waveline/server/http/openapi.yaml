@@ -245,7 +245,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Replaces the topology.
-      parameters: [{$ref: "#/components/parameters/FromMs"}]
+      parameters: [{$ref: "#/components/parameters/Revision"}, {$ref: "#/components/parameters/FromMs"}]
       requestBody:
         required: true
         content:
@@ -268,7 +268,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       summary: Replaces the analysis settings. An absent key takes its default.
-      parameters: [{$ref: "#/components/parameters/FromMs"}]
+      parameters: [{$ref: "#/components/parameters/Revision"}, {$ref: "#/components/parameters/FromMs"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
@@ -278,6 +278,12 @@ paths:
   /api/v1/cluster:
     get:
       summary: Members, leader and progress.
+      responses:
+        "200": {$ref: "#/components/responses/Cluster"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster/init:
+    post:
+      summary: Founds a new cluster if all members have empty data directories. Repeat it while the status is 503.
       responses:
         "200": {$ref: "#/components/responses/Cluster"}
         default: {$ref: "#/components/responses/Error"}
@@ -368,6 +374,12 @@ components:
     Query: {name: query, in: query, required: true, description: Any part of the text; case is ignored., schema: {type: string}}
     SearchLimit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 20}}
     LinkId: {name: id, in: path, required: true, schema: {type: string}}
+    Revision:
+      name: revision
+      in: query
+      required: true
+      description: The revision from GET /api/v1/topology. Without it the status is 428, and with an outdated one 409.
+      schema: {type: integer, minimum: 0}
     FromMs:
       name: from_ms
       in: query
@@ -397,6 +409,7 @@ components:
           schema:
             type: object
             properties:
+              revision: {type: integer, description: Rises with each change of the topology or the settings.}
               versions:
                 type: array
                 items:

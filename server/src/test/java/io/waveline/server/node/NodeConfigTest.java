@@ -69,6 +69,7 @@ class NodeConfigTest {
           members: [{id: 0}];storage: {buffer_mib: 1}        | node.yaml:4: storage: buffer_mib must be between
           members: [{id: 0}];analysis: {clock_bound_ms: -1}  | clock_bound_ms must be between
           members: [{id: 0}];receivers: [{name: a, type: webhook, url: "localhost:80"}] | url must start with
+          members: [{id: 0}];receivers: [{name: a, type: webhook, url: "http://a_b:80"}] | underscore in its host name
           members: [{id: 0}];topology: {devices: node.yaml, links: node.yaml}           | node.yaml:1
           """)
   void refusesABadFileBeforeTouchingTheDataDirectory(String lines, String expectedCause)
