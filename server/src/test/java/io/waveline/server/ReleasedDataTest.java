@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.peer.HistoryIds;
+import io.waveline.cluster.state.MutedAlarm;
 import io.waveline.common.Json;
 import io.waveline.server.config.NodeSettings;
 import io.waveline.server.node.NodeServer;
@@ -11,7 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,28 +22,37 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Starts on a data directory that a release wrote: a control log with a snapshot and later entries,
- * blobs, index segments, and an embedded relay's spool, templates and placement. One alarm is open.
- * The spool has acknowledged messages, and two windows that waited for routes. The archive also
- * holds the release's last responses, and its backup if it has that command.
+ * blobs, index segments, and an embedded relay's spool, templates and placement. The spool has
+ * acknowledged messages, and two windows that waited for routes. The archive also holds the
+ * release's last responses, its backup if it has that command, and any later route changes.
+ *
+ * <p>An alarm is open, except in the archive of sFlow samples. The other one of a09a53a7 also has a
+ * muted alarm, an open advisory and port counters.
  */
 class ReleasedDataTest {
-  private static final long END_MS = 1_695_702_390_000L;
-  private static final Map<String, String> PATH_BY_RESPONSE_FILE =
-      Map.of(
-          "windows", "windows",
-          "alarms", "alarms",
-          "settings", "settings",
-          "topology", "topology",
-          "verdict", "windows/" + (END_MS - 5_000),
-          "trace", "trace?source=host0&destination=host23&source_port=40000&destination_port=80");
-
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @CsvSource({"236a423, false, 663, 723", "d35e9d7, false, 667, 683", "d35e9d7, true, 667, 683"})
+  @CsvSource({
+    "236a423, false, 663, 723, L26,,",
+    "d35e9d7, false, 667, 683, L26,,",
+    "d35e9d7, true, 667, 683, L26,,",
+    "a09a53a7, false, 3451, 3576, L109, L129, L45",
+    "a09a53a7, true, 3451, 3576, L109, L129, L45",
+    "a09a53a7-sflow, false, 287, 297,,,",
+    "a09a53a7-sflow, true, 287, 297,,,"
+  })
   void givesTheSameResponsesAndCountsSpooledRecordsOnce(
-      String release, boolean isRestored, long firstCount, long secondCount) throws Exception {
+      String release,
+      boolean isRestored,
+      long firstCount,
+      long secondCount,
+      String alarmedLink,
+      String mutedLink,
+      String advisedLink)
+      throws Exception {
     extractArchive(release);
+    long endMs = readExpectedLines("verdict").at("/0/window/end_ms").asLong();
     String relayYaml =
         "relay: {listen: [\"127.0.0.1:%d\"]}".formatted(TestCluster.findFreePorts(1).getFirst());
     try (TestCluster cluster = new TestCluster(directory, 1, relayYaml)) {
@@ -54,31 +64,66 @@ class ReleasedDataTest {
         restoreBesideTheSpool(configFile);
       }
       cluster.start(0);
-      for (Map.Entry<String, String> response : PATH_BY_RESPONSE_FILE.entrySet()) {
-        assertContainsFields(
-            response.getKey(),
-            parseLines(Files.readString(directory.resolve("expected", response.getKey()))),
-            parseLines(cluster.get("/api/v1/" + response.getValue()).body()));
-      }
+      assertSameResponses(cluster, endMs);
 
+      Path laterRoutes = directory.resolve("later-routes");
       cluster.send(
           "POST",
           "/api/v1/routes",
-          "{\"time_ms\":%d,\"watermark\":true}".formatted(END_MS + 12_000));
-      TestCluster.waitUntil(() -> listNewWindows(cluster).size() == 2);
+          Files.exists(laterRoutes)
+              ? Files.readString(laterRoutes)
+              : "{\"time_ms\":%d,\"watermark\":true}".formatted(endMs + 12_000));
+      TestCluster.waitUntil(() -> listNewWindows(cluster, endMs).size() == 2);
 
       // The release publishes the same counts when it is restarted on this directory.
-      assertThat(listNewWindows(cluster))
+      assertThat(listNewWindows(cluster, endMs))
           .allMatch(line -> line.status() == WindowLine.Status.COMPLETE)
           .map(WindowLine::recordCount)
           .containsExactly(firstCount, secondCount);
-      assertThat(cluster.get("/api/v1/alarms/open").body())
-          .contains("\"link\":\"L26\",\"sequence\":1,");
-      assertThat(verifyWindow(cluster, END_MS - 5_000)).isEqualTo("other_version");
+      assertOnlyLink(parseLines(cluster.get("/api/v1/alarms/open").body()), "/link", alarmedLink);
+      assertOnlyLink(
+          parseLines(cluster.get("/api/v1/advisories/open").body()), "/links/0", advisedLink);
+      assertThat(
+              cluster.getNode(0).<List<MutedAlarm>>query(node -> node.getState().getMutedAlarms()))
+          .map(muted -> muted.alarm().link())
+          .isEqualTo(Stream.ofNullable(mutedLink).toList());
+      assertContainsFields(
+          "alarms", readExpectedLines("alarms"), parseLines(cluster.get("/api/v1/alarms").body()));
+      assertThat(verifyWindow(cluster, endMs - 5_000)).isEqualTo("other_version");
       long historyId = cluster.getNode(0).query(node -> node.getControlLog().getHistoryId());
-      assertThat(Long.compare(historyId, HistoryIds.UNASSIGNED)).isEqualTo(isRestored ? 1 : -1);
-      assertThat(verifyWindow(cluster, END_MS)).isEqualTo("match");
+      assertThat(Long.compare(historyId, HistoryIds.UNASSIGNED))
+          .isEqualTo(isRestored || release.startsWith("a09a53a7") ? 1 : -1);
+      assertThat(verifyWindow(cluster, endMs)).isEqualTo("match");
     }
+  }
+
+  private void assertSameResponses(TestCluster cluster, long endMs) throws Exception {
+    try (Stream<Path> files = Files.list(directory.resolve("expected"))) {
+      for (String name : files.map(file -> file.getFileName().toString()).toList()) {
+        String path =
+            switch (name) {
+              case "verdict" -> "windows/" + (endMs - 5_000);
+              case "trace" ->
+                  "trace?source=host0&destination=host23&source_port=40000&destination_port=80";
+              default -> name;
+            };
+        assertContainsFields(
+            name, readExpectedLines(name), parseLines(cluster.get("/api/v1/" + path).body()));
+      }
+    }
+  }
+
+  private JsonNode readExpectedLines(String name) throws IOException {
+    return parseLines(Files.readString(directory.resolve("expected", name)));
+  }
+
+  /** Asserts that {@code events} are the first event of their feed, or none for a null link. */
+  private static void assertOnlyLink(JsonNode events, String linkPointer, String expectedLink) {
+    assertThat(events.valueStream())
+        .allMatch(
+            event -> event.path("offset").asLong() == 1 && event.path("sequence").asLong() == 1)
+        .map(event -> event.at(linkPointer).asString())
+        .isEqualTo(Stream.ofNullable(expectedLink).toList());
   }
 
   private void restoreBesideTheSpool(Path configFile) throws IOException {
@@ -106,9 +151,9 @@ class ReleasedDataTest {
         .asString();
   }
 
-  private static List<WindowLine> listNewWindows(TestCluster cluster) throws Exception {
+  private static List<WindowLine> listNewWindows(TestCluster cluster, long endMs) throws Exception {
     return cluster
-        .get("/api/v1/windows?from_ms=" + END_MS)
+        .get("/api/v1/windows?from_ms=" + endMs)
         .body()
         .lines()
         .map(line -> Json.MAPPER.readValue(line, WindowLine.class))
