@@ -1,5 +1,7 @@
 package io.waveline.analysis;
 
+import io.waveline.analysis.maintenance.MaintainedLinks;
+import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -16,7 +18,8 @@ public record WindowContext(
     Topology topology,
     Topology previousTopology,
     RoutingView routing,
-    AnalysisSettings settings) {
+    AnalysisSettings settings,
+    WindowMaintenance maintenance) {
 
   /** The watermark of {@code history} must have reached {@link AnalysisSettings#getRoutingToMs}. */
   public static WindowContext create(
@@ -28,7 +31,8 @@ public record WindowContext(
     RoutingView routing =
         history.getView(
             topology, settings.getRoutingFromMs(startMs), settings.getRoutingToMs(startMs));
-    return new WindowContext(startMs, topology, previousTopology, routing, settings);
+    return new WindowContext(
+        startMs, topology, previousTopology, routing, settings, WindowMaintenance.NONE);
   }
 
   /**
@@ -44,7 +48,17 @@ public record WindowContext(
       AnalysisSettings settings) {
     long toMs = Math.min(history.getWatermarkMs(), settings.getRoutingToMs(startMs));
     RoutingView routing = history.getView(topology, settings.getRoutingFromMs(startMs), toMs);
-    return new WindowContext(startMs, topology, previousTopology, routing, settings);
+    return new WindowContext(
+        startMs, topology, previousTopology, routing, settings, WindowMaintenance.NONE);
+  }
+
+  public WindowContext withMaintenance(WindowMaintenance newMaintenance) {
+    return new WindowContext(
+        startMs, topology, previousTopology, routing, settings, newMaintenance);
+  }
+
+  public MaintainedLinks getMaintainedLinks() {
+    return maintenance.resolveLinks(topology);
   }
 
   public boolean hasNewTopology() {
@@ -67,6 +81,7 @@ public record WindowContext(
   public boolean isSameWindow(WindowContext other) {
     return startMs == other.startMs
         && settings.equals(other.settings)
+        && maintenance.equals(other.maintenance)
         && topology.getContentHash().equals(other.topology.getContentHash())
         && previousTopology.getContentHash().equals(other.previousTopology.getContentHash());
   }

@@ -33,7 +33,8 @@ final class AnalyzeCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "DATASET",
-      description = "Directory with devices.csv, links.csv, routes.jsonl and flows/.")
+      description =
+          "Directory with devices.csv, links.csv, routes.jsonl, flows/ and optionally maintenance.jsonl.")
   private Path dataset;
 
   @Option(

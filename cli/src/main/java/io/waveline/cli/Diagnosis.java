@@ -1,6 +1,7 @@
 package io.waveline.cli;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.Diagnostics;
 import io.waveline.analysis.verdict.ExporterReport;
 import io.waveline.analysis.verdict.InputProblem;
@@ -30,6 +31,7 @@ final class Diagnosis {
           || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())
           || check.equals(GapCause.MUTED_LINKS.getLabel())
+          || check.equals(GapCause.MAINTENANCE.getLabel())
           || check.equals(GapCause.LINK_SETS.getLabel());
     }
   }
@@ -63,6 +65,13 @@ final class Diagnosis {
         "Start or replace them; nothing is published without a majority.",
         unreachable,
         node -> node.id() + " at " + node.httpUrl());
+    addCounted(
+        GapCause.MAINTENANCE.getLabel(),
+        status.maintenance().size(),
+        "periods of maintenance keep links from raising an alarm",
+        GapCause.MAINTENANCE.getRemedy(),
+        status.maintenance(),
+        Maintenance::formatSummary);
   }
 
   /** Call it last: a gap that another check has reported in more detail is not repeated. */

@@ -80,6 +80,9 @@ final class StatusCommand implements Callable<Integer> {
         .monitoring()
         .gaps()
         .forEach(gap -> fields.printField("Unmonitored", gap.formatSummary()));
+    status
+        .maintenance()
+        .forEach(period -> fields.printField("Maintenance", period.formatSummary()));
     fields.printField("Analysis", "version " + status.analysisVersion());
     fields.printField("Senders", status.senders().size());
     fields.printField(

@@ -40,6 +40,7 @@ public final class Waveline {
           ExplainCommand.class,
           TraceCommand.class,
           SupersedeCommand.class,
+          MaintenanceCommand.class,
           TopologyCommand.class,
           DoctorCommand.class,
           VerifyCommand.class,

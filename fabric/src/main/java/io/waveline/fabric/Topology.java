@@ -254,6 +254,15 @@ public final class Topology {
     return regionIndexes[device];
   }
 
+  public String getRegionName(int device) {
+    return regions[regionIndexes[device]];
+  }
+
+  /** Returns the links with an end at {@code device}. */
+  public IntStream listLinks(int device) {
+    return IntStream.range(0, getPortCount(device)).map(port -> getEgressLink(device, port) >> 1);
+  }
+
   public int getAttachedSwitch(int host) {
     return getTargetDevice(getUplink(host));
   }

@@ -276,7 +276,7 @@ final class ActivityModel {
 
   void learn(ExporterObservation observation, TailEstimate tail, long windowSecond) {
     if (observation.messageCount > 0) {
-      if (isLearnable(windowSecond) && !observation.isDrained) {
+      if (isLearnable(windowSecond) && !observation.isDrained && !observation.isInMaintenance) {
         learnActivity(observation, windowSecond);
       }
       idleSeconds = WINDOW_SECONDS - observation.getTailSecond();

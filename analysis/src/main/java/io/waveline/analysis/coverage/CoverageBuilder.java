@@ -1,5 +1,6 @@
 package io.waveline.analysis.coverage;
 
+import io.waveline.analysis.maintenance.MaintainedLinks;
 import io.waveline.analysis.verdict.ExporterReport;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.IpAddress;
@@ -39,6 +40,7 @@ final class CoverageBuilder {
   }
 
   private final Topology topology;
+  private final MaintainedLinks maintained;
   private final Map<IpAddress, Totals> exporters = new LinkedHashMap<>();
   private final float[] recordCountByDevice;
   private final float[] missingRecordsByDevice;
@@ -48,11 +50,13 @@ final class CoverageBuilder {
   private final List<Entry> unknown = new ArrayList<>();
   private final InputProblem.Collector problems = new InputProblem.Collector();
   private long recordCount;
+  private long maintainedRecordCount;
   private double missingRecords;
   private int reportingCount;
   private int silentCount;
 
-  CoverageBuilder(Topology topology) {
+  CoverageBuilder(Topology topology, MaintainedLinks maintained) {
+    this.maintained = maintained;
     this.topology = topology;
     recordCountByDevice = new float[topology.getSwitchCount()];
     missingRecordsByDevice = new float[topology.getSwitchCount()];
@@ -81,6 +85,11 @@ final class CoverageBuilder {
   }
 
   private void addExporter(IpAddress address, Totals totals) {
+    if (maintained.containsDevice(totals.device)) {
+      maintainedRecordCount += totals.recordCount;
+      recordCountByDevice[totals.device] = (float) totals.recordCount;
+      return;
+    }
     // One overloaded agent must not make the whole window incomplete, so it weighs at most double.
     double missing =
         totals.lostRecords + (double) Math.min(totals.droppedCount, totals.recordCount);
@@ -139,6 +148,7 @@ final class CoverageBuilder {
             .filter(
                 device ->
                     !seenDevices.get(device)
+                        && !maintained.containsDevice(device)
                         && topology.getDevice(device).samplingMode() != SamplingMode.NONE)
             .toArray();
     long missingRecordCount = Math.max(0, Math.round(missingRecords));
@@ -162,7 +172,7 @@ final class CoverageBuilder {
             ? 1
             : Math.floorDiv(10_000 * recordCount, recordCount + missingRecordCount) / 10_000.0;
     return new WindowCoverage(
-        recordCount,
+        recordCount + maintainedRecordCount,
         coverage,
         recordCountByDevice,
         missingRecordsByDevice,

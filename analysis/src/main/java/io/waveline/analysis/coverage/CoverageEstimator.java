@@ -109,7 +109,7 @@ public final class CoverageEstimator {
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
 
-    CoverageBuilder builder = new CoverageBuilder(context.topology());
+    CoverageBuilder builder = new CoverageBuilder(context.topology(), context.getMaintainedLinks());
     for (int index = 0; index < exporters.size(); index++) {
       ActivityModel exporter = exporters.get(index);
       ExporterObservation observation = observations.get(index);
@@ -135,6 +135,7 @@ public final class CoverageEstimator {
       WindowContext context,
       TransitSearch transit) {
     observation.device = context.topology().findSwitch(model.source.address());
+    observation.isInMaintenance = context.getMaintainedLinks().containsDevice(observation.device);
     boolean hasTail = observation.getTailSecond() < ActivityModel.WINDOW_SECONDS;
     if (observation.device != Topology.NONE && (hasTail || !model.wasRouted)) {
       boolean isRouted = transit.isOnAnyPath(observation.device);
@@ -150,7 +151,7 @@ public final class CoverageEstimator {
     double lostMessages = 0;
     double emittedMessages = 1;
     for (ExporterObservation observation : observations) {
-      if (!observation.hidesLoss()) {
+      if (!observation.hidesLoss() && !observation.isInMaintenance) {
         lostMessages += observation.lostMessages;
         emittedMessages += observation.lostMessages + observation.messageCount;
       }

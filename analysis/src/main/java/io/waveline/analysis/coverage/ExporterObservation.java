@@ -77,6 +77,9 @@ final class ExporterObservation {
   /** Whether the routes led through the switch earlier, and no longer do. */
   boolean isDrained;
 
+  /** Whether the switch is in maintenance, so that its activity and volume are not learned. */
+  boolean isInMaintenance;
+
   /** Records lost in outages that began in earlier windows and ended in this one. */
   double outageRecords;
 
@@ -129,7 +132,7 @@ final class ExporterObservation {
   }
 
   boolean hasKnownVolume() {
-    return recordCount > 0 && !hasLongGap && !isDrained;
+    return recordCount > 0 && !hasLongGap && !isDrained && !isInMaintenance;
   }
 
   /** Returns the records expected in {@code second}, if the source is active in it. */

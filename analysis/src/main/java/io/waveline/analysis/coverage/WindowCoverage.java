@@ -6,7 +6,8 @@ import java.util.BitSet;
 /**
  * The records counted and estimated to be missing in one window.
  *
- * @param coverage records counted over records emitted, rounded down to four decimals
+ * @param coverage records counted over records emitted, without the exporters in maintenance,
+ *     rounded down to four decimals
  * @param recordCountByDevice records counted from each exporter, by switch index
  * @param missingRecordsByDevice records estimated to be missing from each exporter, by switch index
  * @param constantSequenceSwitches the switches that can lose a datagram without a sign

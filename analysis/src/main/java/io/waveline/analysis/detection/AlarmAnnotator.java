@@ -27,7 +27,9 @@ final class AlarmAnnotator {
   AlarmAnnotator(Observation observation, DrainLoads drainLoads, IntPredicate isImpaired) {
     routing = observation.context().routing();
     this.isImpaired =
-        isImpaired.or(link -> newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
+        isImpaired
+            .or(observation::isExcluded)
+            .or(link -> newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
     loads =
         new DrainSafety.Loads(
             drainLoads::getLatestUtilization,

@@ -58,6 +58,9 @@ public final class Detector {
   /** Dispersion is learned while this share of the healthy hosts' flows avoids suspected links. */
   private static final double MIN_CALM_SHARE = 0.95;
 
+  /** Peer groups do not learn from a window with more {@link Statistic#EXCLUDED_UNTRACED}. */
+  private static final double MAX_UNTRACED_SHARE = 0.25;
+
   /** In an incomplete window, the fabric's traffic is estimated from pods with this coverage. */
   private static final double MIN_POD_COVERAGE = 0.8;
 
@@ -287,9 +290,14 @@ public final class Detector {
       EvidenceSummary summary, SwitchSummary switches, CountedWindow window) {
     Observation observation = window.observation;
     observation.counts().setDeferredCounts(window.query.links(), summary.getDeferredCounts());
-    double scoredCount = (double) window.statistics.get(Statistic.SCORED.getKey());
+    double untracedCount = (double) window.statistics.get(Statistic.EXCLUDED_UNTRACED.getKey());
+    double scoredCount =
+        Math.max(0, (double) window.statistics.get(Statistic.SCORED.getKey()) - untracedCount);
     double recordCount =
-        scoredCount + (double) window.statistics.get(Statistic.UNSCORABLE.getKey());
+        scoredCount
+            + (double)
+                (window.statistics.get(Statistic.UNSCORABLE.getKey())
+                    - window.statistics.get(Statistic.EXCLUDED.getKey()));
     BitSet suspectedLinks = (BitSet) countQuery.maskedLinks().clone();
     suspectedLinks.or(window.query.excludedLinks());
     double healthyShare = Watchlist.estimateHealthyShare(suspectedLinks, observation, recordCount);
@@ -353,7 +361,8 @@ public final class Detector {
         state.rates().trackDisturbance(outlierCounts, exposureShare * scoredCount)
             && !model.isTrafficShifted();
     boolean isHealthy = (healthyShare >= MIN_HEALTHY_SHARE && !isDisturbed) || isWarmingUp();
-    if (isHealthy) {
+    // The histograms lack the outliers of excluded paths, but have their untraced records.
+    if (isHealthy && untracedCount <= MAX_UNTRACED_SHARE * scoredCount) {
       state
           .peers()
           .learnWindow(
@@ -388,6 +397,7 @@ public final class Detector {
    */
   private void learnLinks(Observation observation, LearnedWindow learned) {
     BitSet frozenLinks = learned.frozenLinks();
+    observation.listExcludedLinks().forEach(frozenLinks::set);
 
     for (int link = context.topology().getHostCount();
         link < context.topology().getLinkCount();

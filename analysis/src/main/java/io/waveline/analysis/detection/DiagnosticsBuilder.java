@@ -42,7 +42,8 @@ final class DiagnosticsBuilder {
     RecordCounts records =
         new RecordCounts(
             statistics.get(Statistic.SCORED.getKey()),
-            statistics.get(Statistic.UNSCORABLE.getKey()),
+            statistics.get(Statistic.UNSCORABLE.getKey())
+                - statistics.get(Statistic.EXCLUDED.getKey()),
             statistics.get(Statistic.REDUNDANT.getKey()),
             statistics.get(Statistic.UNKNOWN_HOST.getKey()),
             statistics.get(Statistic.UNTRACEABLE.getKey()),

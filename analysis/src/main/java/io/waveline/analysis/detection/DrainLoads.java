@@ -35,7 +35,7 @@ final class DrainLoads {
     unknownLoadSwitches = observation.capacities().copyUnknownLoadSwitches();
     int unseenHostCount = 0;
     for (int host = topology.getSwitchCount(); host < topology.getDeviceCount(); host++) {
-      unseenHostCount += unknownLoadSwitches.get(topology.getAttachedSwitch(host)) ? 1 : 0;
+      unseenHostCount += isUnseen(topology.getAttachedSwitch(host)) ? 1 : 0;
     }
     isFabricExported = unseenHostCount <= MAX_UNSEEN_HOST_SHARE * topology.getHostCount();
     outsideBytes =
@@ -74,6 +74,13 @@ final class DrainLoads {
         && !observation.capacities().isSpeedOverstated(link)
         && observation.coverage().isComplete()
         && observation.coverage().isCovered(link);
+  }
+
+  /** The hosts of a switch that is silent during its maintenance may still send. */
+  private boolean isUnseen(int rack) {
+    return unknownLoadSwitches.get(rack)
+        || (observation.context().getMaintainedLinks().containsDevice(rack)
+            && !observation.coverage().hasRecords(rack));
   }
 
   private double getOutsideUtilization(int directedLink) {

@@ -134,7 +134,8 @@ final class LinkClassifier {
     for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
       // The flows of a drained link move to the others of its group.
       int group = getGroup(directedLink);
-      expectedByGroup[group] += getMeanCount(directedLink);
+      expectedByGroup[group] +=
+          observation.isExcluded(directedLink >> 1) ? 0 : getMeanCount(directedLink);
       observedByGroup[group] += getObservedCount(directedLink);
     }
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
@@ -161,6 +162,11 @@ final class LinkClassifier {
   }
 
   private @Nullable Cause findCause(int link) {
+    if (observation.isExcluded(link)) {
+      return context.getMaintainedLinks().containsLink(link)
+          ? Cause.MAINTENANCE
+          : Cause.UNKNOWN_ROUTES;
+    }
     float observedCount = getObservedCount(2 * link) + getObservedCount(2 * link + 1);
     // A sample of the traces can miss all records of a link between switches.
     boolean isSampled = !topology.isHostLink(link) && observation.counts().getTraceStride() > 1;

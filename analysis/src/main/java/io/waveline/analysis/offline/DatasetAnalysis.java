@@ -1,6 +1,7 @@
 package io.waveline.analysis.offline;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.RouteFeedReader;
@@ -37,6 +38,7 @@ public final class DatasetAnalysis implements Closeable {
       Consumer<String> warnings)
       throws IOException {
     Topology topology = Topology.load(directory);
+    List<Maintenance> maintenance = MaintenanceFile.readPeriods(directory, topology, warnings);
     routes = RouteFeedReader.open(directory.resolve("routes.jsonl"), topology);
     try {
       DatagramSource captures =
@@ -46,6 +48,7 @@ public final class DatasetAnalysis implements Closeable {
       feed =
           new FeedAnalysis(
               topology, routes::readThrough, captures, settings, admissionSettings, threadCount);
+      feed.setMaintenance(maintenance);
     } catch (IOException | RuntimeException failure) {
       routes.close();
       throw failure;

@@ -3,6 +3,8 @@ package io.waveline.analysis.offline;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.Parallelism;
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.maintenance.Maintenance;
+import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.analysis.offline.WindowReader.ClosedWindow;
 import io.waveline.analysis.step.IdleWindows;
 import io.waveline.analysis.step.WindowResult;
@@ -53,6 +55,7 @@ public final class FeedAnalysis implements Closeable {
   private final AdvisoryFeed advisoryFeed = new AdvisoryFeed();
   private @Nullable CompletableFuture<@Nullable Input> nextInput;
   private byte[] checkpoint = {};
+  private List<Maintenance> maintenance = List.of();
   private @Nullable Verdict lastVerdict;
 
   /** Takes ownership of {@code source}. */
@@ -71,6 +74,11 @@ public final class FeedAnalysis implements Closeable {
     analyzer =
         new WindowAnalyzer(
             threadPool == null ? Parallelism.NONE : new Parallelism(threadPool, threadCount));
+  }
+
+  /** Call it before the first window. */
+  public void setMaintenance(List<Maintenance> periods) {
+    maintenance = List.copyOf(periods);
   }
 
   /** Returns the next window's result, or null after the last window. */
@@ -131,7 +139,9 @@ public final class FeedAnalysis implements Closeable {
       history.apply(routes.readThrough(settings.getRoutingToMs(window.startMs())));
       history.discardBefore(settings.getRoutingFromMs(window.startMs()));
       return new Input(
-          WindowContext.create(window.startMs(), topology, topology, history, settings),
+          WindowContext.create(window.startMs(), topology, topology, history, settings)
+              .withMaintenance(
+                  WindowMaintenance.selectPeriods(maintenance, window.startMs(), settings)),
           window.batchesByWorker());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -173,6 +173,7 @@ public final class Localizer {
     context.settings().writeTo(digestInput.writeVarLong(AnalysisSettings.ANALYSIS_VERSION));
     context.topology().getContentHash().writeTo(digestInput);
     context.routing().getDigest().writeTo(digestInput);
+    context.maintenance().writeTo(digestInput);
     ContentHash.of(checkpoint).writeTo(digestInput);
     digestInput.writeBytes(createVerdict(line, coverage, detection).encode());
     String digest = ContentHash.of(digestInput.toByteArray()).toString();

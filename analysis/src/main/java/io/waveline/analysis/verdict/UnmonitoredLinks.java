@@ -21,6 +21,10 @@ public record UnmonitoredLinks(int linkCount, List<Group> groups, @Nullable Link
     NO_RECORDS,
     @JsonProperty("incomplete_window")
     INCOMPLETE_WINDOW,
+    @JsonProperty("maintenance")
+    MAINTENANCE,
+    @JsonProperty("unknown_routes")
+    UNKNOWN_ROUTES,
     @JsonProperty("unrouted_links")
     UNROUTED_LINKS,
     @JsonProperty("unknown_hosts")

@@ -75,6 +75,7 @@ final class StreamedWindows {
         context.topology(),
         context.previousTopology(),
         routing,
-        context.settings());
+        context.settings(),
+        context.maintenance());
   }
 }

@@ -2,6 +2,8 @@ package io.waveline.analysis.detection;
 
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.maintenance.Maintenance;
+import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.analysis.offline.WindowAnalyzer;
 import io.waveline.analysis.step.WindowResult;
 import io.waveline.analysis.verdict.Verdict;
@@ -87,6 +89,7 @@ final class TestFabric {
 
   int hostLinkIdOffset;
 
+  final List<Maintenance> maintenance = new ArrayList<>();
   final List<Verdict> verdicts = new ArrayList<>();
   final List<Flow> extraFlows = new ArrayList<>();
 
@@ -315,11 +318,13 @@ final class TestFabric {
     pendingRoutes.clear();
     Topology topology = createTopology();
     return WindowContext.create(
-        getWindowStartMs(),
-        topology,
-        previousTopology == null ? topology : previousTopology,
-        history,
-        settings);
+            getWindowStartMs(),
+            topology,
+            previousTopology == null ? topology : previousTopology,
+            history,
+            settings)
+        .withMaintenance(
+            WindowMaintenance.selectPeriods(maintenance, getWindowStartMs(), settings));
   }
 
   /** Exporters are the racks, then the spines. Each sends one message a second. */

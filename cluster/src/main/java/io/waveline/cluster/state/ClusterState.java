@@ -1,6 +1,7 @@
 package io.waveline.cluster.state;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryEvent;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.WindowLine;
@@ -61,8 +62,9 @@ public final class ClusterState {
   private final AlarmLog alarms = new AlarmLog();
   private final AdvisoryLog advisories = new AdvisoryLog();
   private final WindowGaps gaps = new WindowGaps();
+  private final MaintenanceLog maintenance = new MaintenanceLog();
   private final CommandFragments fragments = new CommandFragments();
-  private final List<SnapshotPart> parts = List.of();
+  private final List<SnapshotPart> parts = List.of(maintenance);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -235,6 +237,15 @@ public final class ClusterState {
     return advisories.getOffsets();
   }
 
+  public MaintenanceLog getMaintenance() {
+    return maintenance;
+  }
+
+  /** See {@link MaintenanceLog#listActivePeriods}. */
+  public List<Maintenance> listActiveMaintenance() {
+    return maintenance.listActivePeriods(getNextWindowStartMs());
+  }
+
   public WindowTotals getTotals() {
     return totals;
   }
@@ -346,6 +357,10 @@ public final class ClusterState {
       case Command.CommitGap gap -> commitGap(gap);
       case Command.Fragment fragment -> fragments.addFragment(fragment, this::apply);
       case Command.SupersedeAlarm supersede -> supersedeAlarm(supersede);
+      case Command.StartMaintenance start ->
+          maintenance.startPeriod(start, getNextWindowStartMs(), this::fenceWindowsFrom);
+      case Command.EndMaintenance end ->
+          maintenance.endPeriod(end, getNextWindowStartMs(), this::fenceWindowsFrom);
       case Command.SetDeliveryCursor cursor -> {
         deliveryCursors.merge(cursor.receiver(), cursor.offset(), Math::max);
         yield true;
@@ -462,6 +477,11 @@ public final class ClusterState {
           settings.hasOnlyValue(getEffectiveMs(change.fromMs()), change.settings());
       default -> false;
     };
+  }
+
+  /** No node has the context of a window that starts after the routing watermark. */
+  private void fenceWindowsFrom(long windowStartMs) {
+    attemptFenced |= windowStartMs <= routes.getWatermarkMs();
   }
 
   private long getEffectiveMs(long fromMs) {
@@ -591,6 +611,7 @@ public final class ClusterState {
     long firstRecentMs = getFirstRecentWindowStartMs();
     topologies.discardBefore(firstRecentMs - Windows.LENGTH_MS);
     settings.discardBefore(firstRecentMs);
+    maintenance.discardExpired(firstRecentMs);
     routes.discardBefore(firstRecentMs);
     gaps.discardBefore(windows.getFirstIndex());
     return true;

@@ -1,6 +1,7 @@
 package io.waveline.cluster.state;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.WindowLine;
@@ -133,6 +134,18 @@ public sealed interface Command {
   record SupersedeAlarm(
       String link, long sequence, String comment, long publishedMs, long muteMs, long muteStartMs)
       implements Command {}
+
+  /**
+   * Adds a period of maintenance, which begins no earlier than the next window to commit. Refused
+   * if it ends before that, if the log is full, or if its id has another target or reason.
+   */
+  record StartMaintenance(Maintenance period) implements Command {}
+
+  /**
+   * Shortens a period of maintenance to {@code endMs}, or to the next window to commit if that is
+   * later. Refused if the id is unknown.
+   */
+  record EndMaintenance(String id, long endMs) implements Command {}
 
   /** Records that {@code receiver} has confirmed the alarm feed up to {@code offset}. */
   record SetDeliveryCursor(String receiver, long offset) implements Command {}

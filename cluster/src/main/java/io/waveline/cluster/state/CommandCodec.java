@@ -1,6 +1,7 @@
 package io.waveline.cluster.state;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.WindowLine;
@@ -40,6 +41,9 @@ final class CommandCodec {
   private static final int REWIND_ROUTES = 41;
   private static final int REWIND_REGIONS = 42;
   private static final int APPEND_LARGE_ROUTES = 43;
+
+  private static final int START_MAINTENANCE = 55;
+  private static final int END_MAINTENANCE = 56;
 
   private CommandCodec() {}
 
@@ -137,6 +141,10 @@ final class CommandCodec {
               .writeLong(supersede.publishedMs())
               .writeVarLong(supersede.muteMs())
               .writeLong(supersede.muteStartMs());
+      case Command.StartMaintenance start ->
+          writeJson(start.period(), writer.writeByte(START_MAINTENANCE));
+      case Command.EndMaintenance end ->
+          writer.writeByte(END_MAINTENANCE).writeString(end.id()).writeLong(end.endMs());
       case Command.SetDeliveryCursor cursor ->
           writer
               .writeByte(SET_DELIVERY_CURSOR)
@@ -219,6 +227,8 @@ final class CommandCodec {
               reader.readLong(),
               reader.getRemaining() == 0 ? 0 : reader.readVarLong(),
               reader.getRemaining() == 0 ? 0 : reader.readLong());
+      case START_MAINTENANCE -> new Command.StartMaintenance(readJson(reader, Maintenance.class));
+      case END_MAINTENANCE -> new Command.EndMaintenance(reader.readString(), reader.readLong());
       case SET_DELIVERY_CURSOR ->
           new Command.SetDeliveryCursor(reader.readString(), reader.readVarLong());
       case SEAL_WINDOW_PAGE ->

@@ -121,7 +121,8 @@ final class RoutingQueries {
                                 query,
                                 () ->
                                     WindowContext.create(
-                                        startMs, topology, previous, source, inputs.settings()))));
+                                            startMs, topology, previous, source, inputs.settings())
+                                        .withMaintenance(inputs.maintenance()))));
     RouteLog.Snapshot archived = state.getRoutes().findSnapshot(startMs);
     if (archived == null
         || inputs.settings().getRoutingFromMs(startMs) >= history.getRetainedFromMs()) {

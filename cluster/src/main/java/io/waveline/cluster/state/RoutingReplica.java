@@ -316,7 +316,8 @@ public final class RoutingReplica {
         () -> {
           history.advanceWatermark(watermarkMs);
           return WindowContext.createPartial(
-              windowStartMs, topology, previous, history, inputs.settings());
+                  windowStartMs, topology, previous, history, inputs.settings())
+              .withMaintenance(inputs.maintenance());
         },
         context -> {
           if (inputs.equals(WindowInputVersions.of(state, windowStartMs))) {

@@ -1,6 +1,7 @@
 package io.waveline.cluster.state;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
 
@@ -14,6 +15,7 @@ public record WindowInputVersions(
     ContentHash topologyHash,
     ContentHash previousTopologyHash,
     AnalysisSettings settings,
+    WindowMaintenance maintenance,
     long routeGeneration) {
   /** Requires {@link ClusterState#hasTopology}. */
   public static WindowInputVersions of(ClusterState state, long windowStartMs) {
@@ -21,6 +23,8 @@ public record WindowInputVersions(
         state.getTopologyHash(windowStartMs),
         state.getTopologyHash(windowStartMs - Windows.LENGTH_MS),
         state.getSettings(windowStartMs),
+        WindowMaintenance.selectPeriods(
+            state.getMaintenance().listPeriods(), windowStartMs, state.getSettings(windowStartMs)),
         state.getRoutes().getGeneration());
   }
 

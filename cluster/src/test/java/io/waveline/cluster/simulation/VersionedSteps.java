@@ -41,6 +41,7 @@ record VersionedSteps(StepFactory delegate, int version) implements StepFactory 
         context.topology(),
         context.previousTopology(),
         context.routing(),
-        markSettings(context.settings(), version));
+        markSettings(context.settings(), version),
+        context.maintenance());
   }
 }

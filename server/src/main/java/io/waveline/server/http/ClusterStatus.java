@@ -1,5 +1,8 @@
 package io.waveline.server.http;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.control.Membership;
@@ -36,6 +39,7 @@ public record ClusterStatus(
     long lastAlarmOffset,
     long alarmEventCount,
     List<MutedLink> mutedLinks,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Maintenance> maintenance,
     int openAdvisoryCount,
     long lastAdvisoryOffset,
     long advisoryEventCount,
@@ -92,6 +96,7 @@ public record ClusterStatus(
                         muted.comment(),
                         muted.untilMs()))
             .toList(),
+        state.listActiveMaintenance(),
         state.getOpenAdvisories().size(),
         state.getLastAdvisoryOffset(),
         state.getAdvisoryOffsets().getEventCount(),

@@ -127,8 +127,7 @@ public final class LinkEndpoints {
       throw new NotFoundResponse("the topology has no device '" + name + "'");
     }
     FabricHealth health = loadHealth(topology);
-    List<LinkView> links =
-        describeLinks(topology, FabricHealth.listLinks(topology, device), health);
+    List<LinkView> links = describeLinks(topology, topology.listLinks(device), health);
     Responses.sendJson(
         context,
         FabricViews.describeDevice(topology, device, health.getDeviceHealth(device), links));

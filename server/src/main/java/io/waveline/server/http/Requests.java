@@ -18,7 +18,7 @@ final class Requests {
   /** The end of the year 9999. */
   static final long MAX_TIME_MS = 253_402_300_800_000L;
 
-  private static final int MAX_JSON_BYTES = 64 << 10;
+  static final int MAX_JSON_BYTES = 64 << 10;
 
   private Requests() {}
 

@@ -140,6 +140,10 @@ public final class NodeMetrics {
         "Links that have not recovered since an operator closed their alarm.",
         state.getMutedAlarms().size());
     metrics.addGauge(
+        "waveline_maintenance_periods",
+        "Periods of maintenance that are in effect.",
+        state.listActiveMaintenance().size());
+    metrics.addGauge(
         "waveline_open_advisories",
         "Advisories that are not superseded.",
         state.getOpenAdvisories().size());

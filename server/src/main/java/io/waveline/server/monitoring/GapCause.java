@@ -29,7 +29,12 @@ public enum GapCause {
       "Check the switches' export, and each relay with 'waveline doctor --relay'."),
   INCOMPLETE_WINDOW(
       "the latest window is incomplete",
-      "Look for silent exporters and lost datagrams with 'waveline doctor'."),
+      "Look for silent exporters and lost datagrams with 'waveline doctor'. If a region or switch stays down, put it into maintenance."),
+  MAINTENANCE(
+      "links are in maintenance", "Once the work is done, end it with 'waveline maintenance end'."),
+  UNKNOWN_ROUTES(
+      "the routes of these links' switches are unknown",
+      "Restore the route feed of the switches, or put them into maintenance."),
   UNROUTED_LINKS(
       "no route uses these links",
       "Unless they are drained, send the full tables of their switches."),
@@ -98,6 +103,7 @@ public enum GapCause {
   /** Returns whether a healthy fabric has such links too, such as drained or idle ones. */
   boolean isRoutine() {
     return this == UNROUTED_LINKS
+        || this == MAINTENANCE
         || this == UNCOVERED_LINKS
         || this == ONE_DIRECTION
         || this == MUTED_LINKS

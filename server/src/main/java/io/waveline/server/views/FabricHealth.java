@@ -34,6 +34,7 @@ public final class FabricHealth {
   private final Topology topology;
   private final @Nullable RoutingView routing;
   private final Health defaultHealth;
+  private final MaintenanceHealth maintenance;
   private final Map<String, Health> healthByLink = new HashMap<>();
   private final Map<String, Health> healthByDevice = new HashMap<>();
 
@@ -47,6 +48,7 @@ public final class FabricHealth {
     this.topology = topology;
     routing = snapshot.staleCause() == null ? snapshot.routing() : null;
     defaultHealth = createDefaultHealth(topology, snapshot);
+    maintenance = new MaintenanceHealth(topology, snapshot.maintenance());
     for (AlarmEvent alarm : snapshot.openAlarms()) {
       markLink(alarm.link(), State.ALARM, "Alarm for " + EventViews.formatImpairment(alarm) + ".");
     }
@@ -68,11 +70,6 @@ public final class FabricHealth {
     }
   }
 
-  public static IntStream listLinks(Topology topology, int device) {
-    return IntStream.range(0, topology.getPortCount(device))
-        .map(port -> topology.getEgressLink(device, port) / 2);
-  }
-
   public static String formatStaleReason(GapCause cause) {
     return "No recent window is published: " + cause.getSummary() + ".";
   }
@@ -84,6 +81,7 @@ public final class FabricHealth {
       String device = topology.getDeviceName(topology.getSourceDevice(2 * link + direction));
       health = Health.selectWorse(linkHealthByDevice.getOrDefault(device, health), health);
     }
+    health = Health.selectWorse(health, maintenance.findLinkHealth(link).orElse(health));
     return isDrained(id)
         ? Health.selectWorse(health, new Health(State.DRAINED, "No route uses this link."))
         : health;
@@ -92,16 +90,24 @@ public final class FabricHealth {
   /** A host shares the state of its link; a switch shares only its links' problems. */
   public Health getDeviceHealth(int device) {
     Health own = healthByDevice.getOrDefault(topology.getDeviceName(device), defaultHealth);
+    own = Health.selectWorse(own, maintenance.findDeviceHealth(device).orElse(own));
     // Of several congested links, the fullest gives the reason.
     List<Health> links =
-        listLinks(topology, device)
+        topology
+            .listLinks(device)
             .boxed()
             .sorted(
                 Comparator.comparingDouble(
                     link -> -peakByLink.getOrDefault(topology.getLinkId(link), 0.0)))
             .map(this::getLinkHealth)
             .toList();
-    Health worst = links.stream().reduce(Health::selectWorse).orElse(own);
+    // The maintenance of some links is no problem of their switch.
+    Health worst =
+        links.stream()
+            .filter(link -> link.state() != State.MAINTENANCE)
+            .reduce(Health::selectWorse)
+            .or(() -> links.stream().findFirst())
+            .orElse(own);
     if (topology.isHost(device)) {
       return Health.selectWorse(own, worst);
     }
@@ -116,9 +122,11 @@ public final class FabricHealth {
             "On " + count + " of its " + links.size() + " links. " + worst.reason()));
   }
 
-  /** Returns whether an open or muted alarm, or an advisory, names the link. */
+  /** Returns whether an open or muted alarm, an advisory or a maintenance names the link. */
   public boolean isImpaired(String linkId) {
+    int link = topology.findLink(linkId);
     return mutedLinks.contains(linkId)
+        || (link != Topology.NONE && maintenance.findLinkHealth(link).isPresent())
         || healthByLink.getOrDefault(linkId, defaultHealth).state().compareTo(State.ADVISORY) <= 0;
   }
 

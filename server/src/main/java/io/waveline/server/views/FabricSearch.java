@@ -51,7 +51,7 @@ public final class FabricSearch {
     IntStream exactMatches =
         IntStream.concat(
             filterLinks(link -> topology.getLinkId(link).equalsIgnoreCase(query)),
-            exactDevices.stream().flatMap(device -> FabricHealth.listLinks(topology, device)));
+            exactDevices.stream().flatMap(device -> topology.listLinks(device)));
     return IntStream.concat(
             IntStream.concat(exactMatches, PortSearch.findLinks(topology, query)),
             filterLinks(

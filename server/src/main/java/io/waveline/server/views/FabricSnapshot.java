@@ -1,6 +1,7 @@
 package io.waveline.server.views;
 
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryEvent;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.Findings;
@@ -34,6 +35,7 @@ public record FabricSnapshot(
     List<AlarmEvent> openAlarms,
     List<MutedAlarm> mutedAlarms,
     List<AdvisoryEvent> openAdvisories,
+    List<Maintenance> maintenance,
     List<WindowLine> recentWindows,
     List<Findings> earlierFindings,
     @Nullable Verdict verdict,
@@ -46,6 +48,7 @@ public record FabricSnapshot(
       List<AlarmEvent> openAlarms,
       List<MutedAlarm> mutedAlarms,
       List<AdvisoryEvent> openAdvisories,
+      List<Maintenance> maintenance,
       List<CommittedWindow> windows,
       Set<GapCause> outages) {}
 
@@ -72,6 +75,7 @@ public record FabricSnapshot(
         published.openAlarms,
         published.mutedAlarms,
         published.openAdvisories,
+        published.maintenance,
         windows.stream().map(CommittedWindow::line).toList(),
         windows.stream()
             .skip(1)
@@ -97,6 +101,7 @@ public record FabricSnapshot(
         state.getOpenAlarms(),
         state.getMutedAlarms(),
         state.getOpenAdvisories(),
+        state.listActiveMaintenance(),
         listRecentWindows(state),
         ClusterMonitoring.findOutages(state, publication, System.nanoTime()).keySet());
   }

@@ -10,6 +10,8 @@ public record Health(State state, String reason) {
     ALARM,
     @JsonProperty("advisory")
     ADVISORY,
+    @JsonProperty("maintenance")
+    MAINTENANCE,
     /** A switch that should export flow records sends none. */
     @JsonProperty("silent")
     SILENT,

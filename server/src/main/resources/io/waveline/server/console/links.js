@@ -12,6 +12,7 @@ const STATE_TONES = {
   silent: "bad",
   congested: "warning",
   suspect: "warning",
+  maintenance: "muted",
   drained: "muted",
   unknown: "muted",
   healthy: "good",

@@ -150,6 +150,7 @@ class FabricHealthTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                List.of(),
                 List.of(verdict.window()),
                 List.of(),
                 verdict,
@@ -207,6 +208,7 @@ class FabricHealthTest {
             List.of(),
             List.of(),
             new AdvisoryFeed().apply(latest.window(), advisories),
+            List.of(),
             verdicts.stream().map(Verdict::window).toList(),
             verdicts.stream()
                 .skip(1)
@@ -226,6 +228,7 @@ class FabricHealthTest {
     return new FabricHealth(
         TOPOLOGY,
         new FabricSnapshot(
+            List.of(),
             List.of(),
             List.of(),
             List.of(),

@@ -2,6 +2,7 @@ package io.waveline.analysis.detection.deficit;
 
 import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.deficit.Passage.Crossing;
+import io.waveline.analysis.maintenance.MaintainedLinks;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.tracing.LinkBundle;
@@ -110,13 +111,22 @@ final class PassageTracer {
       List<LinkBundle> hops = path.hops().subList(earlier.getKey() + 1, later.getKey() + 1);
       Int2DoubleLinkedOpenHashMap sites =
           findSites(hops, sent.exporter(), later.getValue().exporter());
-      if (!sites.isEmpty()) {
+      if (!sites.isEmpty() && !mayCrossMaintenance(sites.keySet(), sent.startMs())) {
         passages.add(createPassage(sent, received, sites));
       }
       received = sent.packets() > received.packets() ? sent : received;
       later = earlier;
     }
     return passages;
+  }
+
+  private boolean mayCrossMaintenance(IntSet sites, long startMs) {
+    MaintainedLinks maintained = context.getMaintainedLinks();
+    return !maintained.isEmpty()
+        && sites
+            .intStream()
+            .filter(Site::isLink)
+            .anyMatch(site -> startMs < maintained.getEndMs(Site.getIndex(site) >> 1));
   }
 
   private Passage createPassage(

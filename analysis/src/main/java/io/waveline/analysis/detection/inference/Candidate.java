@@ -4,6 +4,7 @@ import io.waveline.analysis.detection.attribution.sample.LinkSample;
 import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.LocationEvidence;
 import io.waveline.analysis.detection.observation.Incasts;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.verdict.Evidence;
@@ -17,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the checkpoint remembers about a link on the watchlist. */
@@ -129,6 +131,23 @@ public final class Candidate {
     isCongested = false;
     lastLoadedMs = Episode.NO_TIME;
     beginEpisode();
+  }
+
+  /**
+   * Behind an opaque hash, a link in maintenance stays a candidate and explains the slow flows that
+   * may cross it. That evidence, and that of the links tied with it, ends with the maintenance.
+   */
+  void discardExcludedEvidence(Observation observation) {
+    if (!history.isEmpty()
+        && Stream.concat(Stream.of(link), location.findTiedLinks().stream())
+            .anyMatch(
+                other ->
+                    !observation.isExcluded(other)
+                        && history.getLast().startMs() < observation.getExcludedUntilMs(other))) {
+      resetEvidence();
+      resetFrozenWindowCount();
+      history.clear();
+    }
   }
 
   /** Moves the evidence to the new indexes. It is void if a link that may be its cause is gone. */

@@ -131,7 +131,7 @@ public final class Inference {
         acceptedLinks,
         offsetFalls,
         healthyOffsets,
-        lifecycle::keepsBaseline,
+        link -> lifecycle.keepsBaseline(link) || observation.isExcluded(link),
         watchlist.slowHosts::hasLearnedAdvisory,
         this::isBusy,
         link ->
@@ -401,7 +401,8 @@ public final class Inference {
 
   private void retainOrDismiss(WindowEvidence evidence) {
     Candidate candidate = evidence.candidate;
-    if (lifecycle.keepsBaseline(candidate.link)) {
+    if (lifecycle.keepsBaseline(candidate.link)
+        || (candidate.isCause && observation.isExcluded(candidate.link))) {
       // The flows of an alarmed link are masked, so peer groups do not learn them anyway.
       candidate.isChanging = candidate.alarm == null;
       frozenLinks.set(candidate.link);

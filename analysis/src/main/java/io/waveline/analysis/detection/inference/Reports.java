@@ -59,6 +59,7 @@ public final class Reports {
     List<Findings.SlowService> services = new ArrayList<>();
     Map<Integer, Double> floodedLinks =
         observation.isWarmingUp() ? new TreeMap<>() : Incasts.findFloodedLinks(observation);
+    floodedLinks.keySet().removeIf(observation.context().getMaintainedLinks()::containsLink);
     Set<Set<Integer>> publishedSets = new HashSet<>();
     Map<Integer, Integer> linkCountsBySwitch = new LinkedHashMap<>();
     for (Assessment assessment : observation.isWarmingUp() ? List.<Assessment>of() : assessments) {
@@ -176,6 +177,9 @@ public final class Reports {
     Candidate candidate = assessment.getCandidate();
     if (candidate.alarm != null) {
       return Status.ALARM;
+    }
+    if (observation.isExcluded(candidate.link)) {
+      return Status.WATCHED;
     }
     if (candidate.isCongested() && candidate.isCause) {
       return Status.CONGESTED;

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -86,6 +87,7 @@ public final class SwitchEvidence {
             Stream.concat(lowLoadStartsMs.keySet().stream(), missingTraffic.listBlockedLinks())
                 .mapToInt(Integer::intValue),
             ports.listTrackedLinks().filter(link -> hasPortFault(link, observation)))
+        .filter(link -> !observation.isExcluded(link))
         .mapToObj(link -> new Screen.Hit(link, 2 * Hypotheses.computeThreshold(topology), 0))
         .toList();
   }
@@ -98,6 +100,14 @@ public final class SwitchEvidence {
       Observation observation) {
     Topology topology = observation.getTopology();
     long endMs = observation.context().getEndMs();
+    IntPredicate isInMaintenance = observation.context().getMaintainedLinks()::containsLink;
+    summary.removeLinks(isInMaintenance);
+    ports
+        .listTrackedLinks()
+        .filter(isInMaintenance)
+        .boxed()
+        .toList()
+        .forEach(ports::discardSamples);
     ports.advanceWindow(
         summary,
         topology,

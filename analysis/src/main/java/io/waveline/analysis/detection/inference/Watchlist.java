@@ -114,6 +114,7 @@ public final class Watchlist {
     if (observation.isWarmingUp()) {
       dismissWeakerHosts(observation.getTopology());
     }
+    candidates.values().forEach(candidate -> candidate.discardExcludedEvidence(observation));
     int[] leadingLinks = advisories.listLeadingLinks(observation.getTopology()).toArray();
     Arrays.stream(leadingLinks).forEach(link -> candidates.computeIfAbsent(link, Candidate::new));
     Map<Integer, Double> ranks = new HashMap<>();

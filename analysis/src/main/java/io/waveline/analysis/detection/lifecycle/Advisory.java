@@ -12,6 +12,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One impairment from its first proposal on. It is pending until it has lasted, and then open. */
@@ -128,6 +129,10 @@ final class Advisory {
       boolean hasOtherCause,
       boolean isHidden,
       Observation observation) {
+    if (isOpen && isUnobservable(evidence, observation)) {
+      unsupportedWindowCount = 1;
+      return null;
+    }
     AlarmReason reason =
         (evidence == null || isHidden)
             ? null
@@ -149,6 +154,14 @@ final class Advisory {
     return idleWindowCount >= (isRouted ? MAX_IDLE_WINDOWS : MAX_UNSUPPORTED_WINDOWS)
         ? AdvisoryReason.DRAINED
         : null;
+  }
+
+  /** Any excluded link of a set may be the faulty one, while a switch shows on its other links. */
+  private boolean isUnobservable(@Nullable WindowEvidence evidence, Observation observation) {
+    return (subject.cause() == AdvisoryCause.SWITCH && evidence != null
+            ? IntStream.of(evidence.candidate.link)
+            : subject.listLinks(observation.getTopology()))
+        .anyMatch(link -> observation.isExcluded(link) && observation.isRouted(link));
   }
 
   AdvisoryChange createSupersession(AdvisoryReason reason, Evidence evidence) {

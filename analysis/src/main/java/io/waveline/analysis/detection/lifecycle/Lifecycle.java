@@ -92,6 +92,7 @@ public final class Lifecycle {
         || kind == Kind.UNDECIDED
         || candidate.alarm != null
         || observation.isWarmingUp()
+        || observation.isExcluded(candidate.link)
         || !observation.isRouted(candidate.link)) {
       return;
     }
@@ -103,6 +104,12 @@ public final class Lifecycle {
       // Wrong paths spread one link's slow flows over the links of a healthy switch.
       kind = (kind == Kind.SWITCH && !widened.equals(location)) ? Kind.LINK_FAULT : kind;
       location = widened;
+    }
+    if (kind != Kind.SWITCH
+        && location.links().stream()
+            .anyMatch(observation.context().getMaintainedLinks()::containsLink)) {
+      // The maintenance accounts for the slow flows.
+      return;
     }
     if (kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete) {
       if (!conclusion.isTraced() || !wasPossibleCopy(candidate)) {

@@ -83,6 +83,9 @@ public final class OpenAlarm {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
     if (!isWithdrawn(evidence, observation)) {
       drainedWindowCount = 0;
+      if (observation.isExcluded(evidence.candidate.link)) {
+        return null;
+      }
       boolean isUnobserved = isAwaitingCounts(evidence.candidate.link, observation);
       boolean isExplained =
           lostReviewCount >= MIN_LOST_REVIEW_COUNT

@@ -59,6 +59,10 @@ public final class LocalCoverage {
                 });
   }
 
+  public boolean hasRecords(int exporter) {
+    return coverage.recordCountByDevice()[exporter] > 0;
+  }
+
   /** Returns whether the window as a whole is complete. */
   public boolean isComplete() {
     return isComplete;

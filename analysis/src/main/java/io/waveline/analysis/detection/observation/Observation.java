@@ -11,6 +11,7 @@ import io.waveline.analysis.detection.scoring.PeerModel;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * What inference knows about a complete window after the count round.
@@ -68,6 +69,23 @@ public record Observation(
 
   public boolean hasUsualFlowsBothWays(int link) {
     return hasUsualFlows(2 * link) && hasUsualFlows(2 * link + 1);
+  }
+
+  /**
+   * Returns whether {@code link} is in maintenance. Such a link raises nothing, learns nothing, and
+   * shows no recovery.
+   */
+  public boolean isExcluded(int link) {
+    return getExcludedUntilMs(link) > context.startMs();
+  }
+
+  /** Returns the end of the latest time in which {@code link} was excluded, if that is recent. */
+  public long getExcludedUntilMs(int link) {
+    return context.getMaintainedLinks().getEndMs(link);
+  }
+
+  public IntStream listExcludedLinks() {
+    return context.getMaintainedLinks().listLinks();
   }
 
   public boolean isRouted(int link) {

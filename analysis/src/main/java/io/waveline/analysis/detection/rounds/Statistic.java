@@ -34,7 +34,13 @@ public enum Statistic {
   FLOW_SKETCH,
 
   /** The sFlow samples whose traffic the same window's flow records have, by sending device. */
-  METERED_SAMPLES;
+  METERED_SAMPLES,
+  /**
+   * The {@link #UNSCORABLE} records that maintenance or unknown routes exclude from the evidence.
+   */
+  EXCLUDED,
+  /** An estimate of the {@link #SCORED} records that would be excluded if they had been traced. */
+  EXCLUDED_UNTRACED;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

@@ -49,6 +49,7 @@ public final class CountScan {
   private final ExportTally tally;
   private final RetainedRecords retained;
   private final MaskedFlows masked;
+  private final ExcludedFlows excluded;
   private final OutlierRecorder outliers;
   private final DeficitSampler deficits;
   private final InterfaceScan interfaces;
@@ -90,6 +91,7 @@ public final class CountScan {
     points = new MeteringPoints(context.topology(), corrections, chunks, traits, scorer);
     traced = new TracedRecords(context, query, chunks, traits, scorer, points);
     batch = traced.batch;
+    excluded = new ExcludedFlows(context, traits, scorer, traced);
     BitSet fullyTracedHosts =
         MaskedFlows.findNearbyHostLinks(context.topology(), query.maskedLinks());
     fullyTracedHosts.or(query.watchedLinks());
@@ -128,6 +130,7 @@ public final class CountScan {
     CounterMap statistics = interfaces.addStatistics(tally.finishStatistics());
     trafficSample.addStatistics(statistics);
     outside.addStatistics(statistics);
+    excluded.addStatistics(statistics);
     CountSummary summary = encoder.createSummary(statistics, retained.groups.createHistograms());
     isSummarized = true;
     if (!retained.outliers.hasOverflowed()) {
@@ -165,6 +168,7 @@ public final class CountScan {
     computeIncrements(rowCount);
     tally.recordCount += rowCount;
     countLaterRecords();
+    excluded.excludeRecords(rowCount, evidenceCounts, counters);
     if (!isSummarized) {
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
       trafficSample.addChunk(chunks, traits);
@@ -177,6 +181,7 @@ public final class CountScan {
     masked.maskFlows(counters);
     outliers.recordOutliers(counters, recordIncrements, loadCounts);
     weighIncrements(batch.size());
+    excluded.clearCounts(flowIncrements);
     recordIncrements.packLoads(rowCount);
     flowIncrements.packLoads(batch.size());
     counters.addRecords(traits.senderLinks, rowCount, recordIncrements);
@@ -282,6 +287,9 @@ public final class CountScan {
   private void checkPaths(int flowCount) {
     for (int flow = 0; flow < flowCount; flow++) {
       int row = traced.rows[flow];
+      if (excluded.containsRow(row)) {
+        continue;
+      }
       tally.addInterfaceCheck(
           chunks.exporters[row], ~traced.pinnedLinks[flow] >>> 31, batch.isContradicted(flow));
       TraceStatus status = batch.getDataPaths().getStatus(flow);

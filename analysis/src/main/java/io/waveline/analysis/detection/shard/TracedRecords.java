@@ -52,6 +52,7 @@ final class TracedRecords {
 
   private final WindowContext context;
   private final Topology topology;
+  private final long uncertaintyMs;
   private final FabricLayout layout;
   private final TraceSample sample;
   private final RecordColumns columns;
@@ -76,6 +77,7 @@ final class TracedRecords {
     this.traits = traits;
     this.scorer = scorer;
     topology = context.topology();
+    uncertaintyMs = context.settings().computeRouteUncertaintyMs();
     layout = FabricLayout.of(topology);
     sample = query.traceSample();
 
@@ -205,22 +207,26 @@ final class TracedRecords {
   }
 
   private void setSpans(int flowCount) {
-    long uncertaintyMs = context.settings().computeRouteUncertaintyMs();
 
     for (int flow = 0; flow < flowCount; flow++) {
       int row = rows[flow];
-      long startUs = columns.startUs[row];
       long endUs = columns.endUs[row];
       long lastRoutedMs = context.settings().getTracedToMs(exportTimesMs[row]);
       long toMs =
           Math.min(lastRoutedMs, (endUs + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
-      // Every packet of a stalled record was lost on the path that it took during the record.
-      long backoffMs =
-          BACKOFF_MS
-              * (testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], endUs - startUs)
-                  & ~traits.testTrait(row, RecordTraits.STALLED));
-      batch.setSpan(flow, Math.min(toMs, startUs / 1000 - uncertaintyMs - backoffMs), toMs);
+      batch.setSpan(flow, Math.min(toMs, computeEarliestMs(row)), toMs);
     }
+  }
+
+  /** Returns the earliest time at which the state of its path can have affected a record. */
+  long computeEarliestMs(int row) {
+    long startUs = columns.startUs[row];
+    // Every packet of a stalled record was lost on the path that it took during the record.
+    long backoffMs =
+        BACKOFF_MS
+            * (testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], columns.endUs[row] - startUs)
+                & ~traits.testTrait(row, RecordTraits.STALLED));
+    return startUs / 1000 - uncertaintyMs - backoffMs;
   }
 
   private void pinEgressLinks(int flowCount) {

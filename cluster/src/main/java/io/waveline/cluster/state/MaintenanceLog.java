@@ -1,0 +1,109 @@
+package io.waveline.cluster.state;
+
+import io.waveline.analysis.maintenance.Maintenance;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/** The periods of maintenance. No command changes how they apply to a committed window. */
+public final class MaintenanceLog implements SnapshotPart {
+  public static final int MAX_PERIOD_COUNT = 10_000;
+
+  /** An ended period is kept for this long before the oldest recent window. */
+  private static final long RETENTION_MS = 24 * 3_600_000;
+
+  /** In the order of their commands. Starts and ends are those of windows. */
+  private final Map<String, Maintenance> periodById = new LinkedHashMap<>();
+
+  MaintenanceLog() {}
+
+  /** Returns the scheduled, the active and the retained periods. */
+  public List<Maintenance> listPeriods() {
+    return List.copyOf(periodById.values());
+  }
+
+  /** Returns the periods that apply to the window at {@code windowStartMs}. */
+  public List<Maintenance> listPeriods(long windowStartMs) {
+    return periodById.values().stream()
+        .filter(period -> period.appliesToWindow(windowStartMs))
+        .toList();
+  }
+
+  /**
+   * Returns the periods of the next window and of the latest published one, whose results do not
+   * cover their links. {@code nextWindowStartMs} may be {@link ClusterState#NO_WINDOW}.
+   */
+  public List<Maintenance> listActivePeriods(long nextWindowStartMs) {
+    long nextMs = Math.max(0, nextWindowStartMs);
+    return periodById.values().stream()
+        .filter(
+            period ->
+                period.appliesToWindow(nextMs)
+                    || period.appliesToWindow(nextMs - Windows.LENGTH_MS))
+        .toList();
+  }
+
+  public Optional<Maintenance> findPeriod(String id) {
+    return Optional.ofNullable(periodById.get(id));
+  }
+
+  /** Applies the command. {@code onChange} receives the first window whose maintenance changes. */
+  boolean startPeriod(
+      Command.StartMaintenance command, long nextWindowStartMs, LongConsumer onChange) {
+    Maintenance requested = command.period();
+    Maintenance existing = periodById.get(requested.id());
+    if (existing != null) {
+      return existing.withSpan(requested.startMs(), requested.endMs()).equals(requested);
+    }
+    long startMs = Math.max(nextWindowStartMs, Windows.getStartMs(requested.startMs()));
+    if (requested.endMs() <= startMs || periodById.size() >= MAX_PERIOD_COUNT) {
+      return false;
+    }
+    periodById.put(
+        requested.id(), requested.withSpan(startMs, Windows.getEndMs(requested.endMs() - 1)));
+    onChange.accept(startMs);
+    return true;
+  }
+
+  /** Like {@link #startPeriod}. A period that has not begun gets an empty span. */
+  boolean endPeriod(Command.EndMaintenance command, long nextWindowStartMs, LongConsumer onChange) {
+    Maintenance period = periodById.get(command.id());
+    long endMs = Math.max(nextWindowStartMs, Windows.getEndMs(command.endMs() - 1));
+    if (period != null && endMs < period.endMs()) {
+      periodById.put(period.id(), period.withSpan(Math.min(period.startMs(), endMs), endMs));
+      onChange.accept(Math.max(period.startMs(), endMs));
+    }
+    return period != null;
+  }
+
+  void discardExpired(long firstRecentWindowMs) {
+    periodById.values().removeIf(period -> period.endMs() + RETENTION_MS < firstRecentWindowMs);
+  }
+
+  @Override
+  public String getPartName() {
+    return "maintenance";
+  }
+
+  @Override
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(periodById.values(), CommandCodec::writeJson);
+  }
+
+  @Override
+  public void clear() {
+    periodById.clear();
+  }
+
+  @Override
+  public void restoreFrom(BinaryReader reader) {
+    reader
+        .readList(input -> CommandCodec.readJson(input, Maintenance.class))
+        .forEach(period -> periodById.put(period.id(), period));
+  }
+}

@@ -1,0 +1,169 @@
+package io.waveline.server.http;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.ConflictResponse;
+import io.javalin.http.Context;
+import io.javalin.http.NotFoundResponse;
+import io.waveline.analysis.maintenance.Maintenance;
+import io.waveline.analysis.maintenance.MaintenanceFields;
+import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.MaintenanceLog;
+import io.waveline.common.InvalidInputException;
+import io.waveline.common.Windows;
+import io.waveline.server.NodeAccess;
+import io.waveline.server.PublicationTracker;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/** Starts, lists and ends periods of maintenance. */
+public final class MaintenanceEndpoints {
+  public static final String PATH = "/api/v1/maintenance";
+
+  private static final Pattern ID_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final Duration MAX_DURATION = Duration.ofDays(90);
+  private static final List<String> FIELD_NAMES =
+      List.of("id", "link", "device", "region", "reason", "start_ms", "end_ms", "duration_ms");
+
+  private final NodeAccess node;
+
+  enum State {
+    @JsonProperty("scheduled")
+    SCHEDULED,
+    @JsonProperty("active")
+    ACTIVE,
+    @JsonProperty("ended")
+    ENDED
+  }
+
+  record MaintenanceView(@JsonUnwrapped Maintenance period, State state) {}
+
+  MaintenanceEndpoints(NodeAccess node) {
+    this.node = node;
+  }
+
+  /** A request with an id is safe to repeat. */
+  public static String createId() {
+    return "M" + UUID.randomUUID().toString().substring(0, 8);
+  }
+
+  void register(RoutesConfig routes) {
+    routes.get(PATH, context -> Responses.sendLines(context, listViews()));
+    routes.post(PATH, this::startMaintenance);
+    routes.delete(PATH + "/{id}", this::endMaintenance);
+  }
+
+  private void startMaintenance(Context context) throws IOException {
+    MaintenanceFields fields =
+        new MaintenanceFields(Requests.openBody(context, Requests.MAX_JSON_BYTES).readAllBytes());
+    Maintenance period = parseRequest(fields);
+    if (!period.getTarget().existsIn(LinkEndpoints.loadCurrentTopology(node))) {
+      throw new NotFoundResponse("the topology has no " + period.getTarget());
+    }
+    if (!node.commit(new Command.StartMaintenance(period))) {
+      throw new ConflictResponse(
+          node.query(analyzer -> describeRefusal(period, analyzer.getState())));
+    }
+    sendView(context, period.id());
+  }
+
+  private Maintenance parseRequest(MaintenanceFields fields) {
+    for (String name : fields.listNames()) {
+      if (!FIELD_NAMES.contains(name)) {
+        throw new InvalidInputException(
+            "unknown field '" + name + "'; expected one of " + FIELD_NAMES);
+      }
+    }
+    String id = fields.findText("id").orElseGet(MaintenanceEndpoints::createId);
+    if (!ID_PATTERN.matcher(id).matches()) {
+      throw new InvalidInputException("id must match " + ID_PATTERN + ", got '" + id + "'");
+    }
+    Optional<Long> durationMs = fields.findMilliseconds("duration_ms");
+    if (durationMs.isPresent() == fields.findMilliseconds("end_ms").isPresent()) {
+      throw new InvalidInputException("expected exactly one of end_ms and duration_ms");
+    }
+    long startMs = fields.findMilliseconds("start_ms").orElse(0L);
+    long fromMs = Math.max(startMs, node.query(analyzer -> getPresentMs(analyzer.getState())));
+    long endMs =
+        durationMs.isPresent() ? fromMs + durationMs.get() : fields.requireMilliseconds("end_ms");
+    if (endMs - fromMs > MAX_DURATION.toMillis() || durationMs.orElse(1L) == 0) {
+      throw new InvalidInputException(
+          "a maintenance must last between 1 ms and %d days, got %d ms"
+              .formatted(MAX_DURATION.toDays(), endMs - fromMs));
+    }
+    return fields.createMaintenance(id, startMs, endMs);
+  }
+
+  /** Returns the cluster's time, or in a replay the start of the next window. */
+  private long getPresentMs(ClusterState state) {
+    PublicationTracker publication = node.getPublication();
+    return publication.isLive() || state.getLastWindow() == null
+        ? Math.max(publication.getClusterTimeMs(), state.getNextWindowStartMs())
+        : state.getNextWindowStartMs();
+  }
+
+  private static String describeRefusal(Maintenance period, ClusterState state) {
+    if (state.getMaintenance().findPeriod(period.id()).isPresent()) {
+      return "maintenance '" + period.id() + "' exists with another target or reason";
+    }
+    return state.getMaintenance().listPeriods().size() >= MaintenanceLog.MAX_PERIOD_COUNT
+        ? "the cluster holds its limit of %d periods of maintenance; each is removed a day after its end"
+            .formatted(MaintenanceLog.MAX_PERIOD_COUNT)
+        : "the end %s is not after the start, or its window is already published"
+            .formatted(Instant.ofEpochMilli(period.endMs()));
+  }
+
+  /** Windows that wait for publication stay in maintenance, since they precede the request. */
+  private void endMaintenance(Context context) {
+    String id = context.pathParam("id");
+    long endMs =
+        node.query(
+            analyzer ->
+                analyzer.getState().getLastWindow() == null
+                    ? 0
+                    : getPresentMs(analyzer.getState()));
+    if (!node.commit(new Command.EndMaintenance(id, endMs))) {
+      throw createUnknownIdError(id);
+    }
+    sendView(context, id);
+  }
+
+  private void sendView(Context context, String id) {
+    Responses.sendJson(
+        context,
+        listViews().stream()
+            .filter(view -> view.period.id().equals(id))
+            .findFirst()
+            .orElseThrow(() -> createUnknownIdError(id)));
+  }
+
+  private static NotFoundResponse createUnknownIdError(String id) {
+    return new NotFoundResponse("no maintenance has the id '" + id + "'");
+  }
+
+  private List<MaintenanceView> listViews() {
+    return node.query(
+        analyzer -> {
+          ClusterState state = analyzer.getState();
+          long presentMs = getPresentMs(state);
+          return state.getMaintenance().listPeriods().stream()
+              .map(period -> new MaintenanceView(period, getState(period, presentMs)))
+              .toList();
+        });
+  }
+
+  private static State getState(Maintenance period, long presentMs) {
+    // An early end is rounded up to the end of the present window.
+    if (period.endMs() <= Windows.getEndMs(presentMs - 1)) {
+      return State.ENDED;
+    }
+    return period.startMs() > presentMs ? State.SCHEDULED : State.ACTIVE;
+  }
+}
