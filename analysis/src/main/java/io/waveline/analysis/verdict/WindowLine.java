@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One line of {@code windows.jsonl}.
  *
  * @param failure why a cluster counted none of the window's messages; not covered by {@code digest}
+ * @param skipped why a cluster skipped the window's messages; not covered by {@code digest}
  * @param publishedMs wall clock time of the commit in a cluster; not covered by {@code digest}
  */
 public record WindowLine(
@@ -19,6 +20,7 @@ public record WindowLine(
     String digest,
     Findings findings,
     @Nullable String failure,
+    @Nullable SkipReason skipped,
     @Nullable Long publishedMs) {
   @JsonCreator
   public WindowLine {}
@@ -33,7 +35,7 @@ public record WindowLine(
       String digest,
       Findings findings,
       @Nullable Long publishedMs) {
-    this(startMs, endMs, status, coverage, recordCount, digest, findings, null, publishedMs);
+    this(startMs, endMs, status, coverage, recordCount, digest, findings, null, null, publishedMs);
   }
 
   /** An incomplete window changes no evidence, baseline or alarm. */
@@ -46,17 +48,58 @@ public record WindowLine(
 
   public WindowLine withDigest(String newDigest) {
     return new WindowLine(
-        startMs, endMs, status, coverage, recordCount, newDigest, findings, failure, publishedMs);
+        startMs,
+        endMs,
+        status,
+        coverage,
+        recordCount,
+        newDigest,
+        findings,
+        failure,
+        skipped,
+        publishedMs);
   }
 
   public WindowLine withPublishedMs(@Nullable Long newPublishedMs) {
     return new WindowLine(
-        startMs, endMs, status, coverage, recordCount, digest, findings, failure, newPublishedMs);
+        startMs,
+        endMs,
+        status,
+        coverage,
+        recordCount,
+        digest,
+        findings,
+        failure,
+        skipped,
+        newPublishedMs);
   }
 
   /** Marks a window that was analyzed without its messages. */
   public WindowLine withFailure(String reason) {
     return new WindowLine(
-        startMs, endMs, Status.INCOMPLETE, 0, recordCount, digest, findings, reason, publishedMs);
+        startMs,
+        endMs,
+        Status.INCOMPLETE,
+        0,
+        recordCount,
+        digest,
+        findings,
+        reason,
+        skipped,
+        publishedMs);
+  }
+
+  public WindowLine withSkipReason(SkipReason reason) {
+    return new WindowLine(
+        startMs,
+        endMs,
+        Status.INCOMPLETE,
+        0,
+        recordCount,
+        digest,
+        findings,
+        failure,
+        reason,
+        publishedMs);
   }
 }

@@ -99,6 +99,9 @@ public sealed interface Frame {
    * @param watermarkMs every message of this sender with an earlier export time has a receipt that
    *     is valid in {@code attempt}, or is in a committed window; {@link #NO_TIME} before any input
    * @param nearestNodeIndex a node in the sender's site, or {@link #NO_NODE}
+   * @param liveWatermarkMs the time up to which a live sender has its input, delivered or not. The
+   *     cluster may skip earlier windows. {@link #NO_TIME} from a sender that is not live, whose
+   *     messages are never skipped
    */
   record Heartbeat(
       long senderId,
@@ -107,7 +110,8 @@ public sealed interface Frame {
       long watermarkMs,
       SenderState state,
       List<Integer> unreachableNodeIndexes,
-      int nearestNodeIndex)
+      int nearestNodeIndex,
+      long liveWatermarkMs)
       implements Frame {
     public Heartbeat(
         long senderId,
@@ -116,7 +120,15 @@ public sealed interface Frame {
         long watermarkMs,
         SenderState state,
         List<Integer> unreachableNodeIndexes) {
-      this(senderId, attempt, firstWindowMs, watermarkMs, state, unreachableNodeIndexes, NO_NODE);
+      this(
+          senderId,
+          attempt,
+          firstWindowMs,
+          watermarkMs,
+          state,
+          unreachableNodeIndexes,
+          NO_NODE,
+          NO_TIME);
     }
   }
 
@@ -150,9 +162,19 @@ public sealed interface Frame {
    * @param committedMs the end of the last committed window, or {@link #NO_TIME}
    * @param acceptBeforeMs senders hold back batches whose window starts at or after this time
    * @param routeMarginMs how far the route watermark must pass the end of a window to close it
+   * @param skippedSpans the latest spans that the cluster has decided to skip, oldest first
    */
-  record Status(long attempt, long committedMs, long acceptBeforeMs, long routeMarginMs)
-      implements Frame {}
+  record Status(
+      long attempt,
+      long committedMs,
+      long acceptBeforeMs,
+      long routeMarginMs,
+      List<SkippedSpan> skippedSpans)
+      implements Frame {
+    public Status(long attempt, long committedMs, long acceptBeforeMs, long routeMarginMs) {
+      this(attempt, committedMs, acceptBeforeMs, routeMarginMs, List.of());
+    }
+  }
 
   /** Node to sender: the placement of the newest attempt that the node knows. */
   record PlacementReply(Placement placement) implements Frame {}
@@ -204,9 +226,13 @@ public sealed interface Frame {
     /** Its window is committed but cannot be looked up now. */
     RETRY,
     /** It is too old to look up, so whether it was counted is unknown. */
-    EXPIRED;
+    EXPIRED,
+    /**
+     * Its window is in a {@link SkippedSpan}. A live sender derives this; no frame has the code.
+     */
+    SKIPPED;
 
-    private static final Outcome[] VALUES = values();
+    private static final Outcome[] VALUES = {ACKED, LATE, RETRY, EXPIRED};
 
     public byte getCode() {
       return FrameCodec.encodeEnum(this);

@@ -108,7 +108,8 @@ public final class FrameCodec {
               reader.readLong(),
               decodeEnum(SenderState.values(), reader.readByte()),
               reader.readList(BinaryReader::readInt),
-              reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt());
+              reader.getRemaining() == 0 ? Frame.NO_NODE : reader.readInt(),
+              readLiveWatermarkMs(reader));
       case ROUTES, REGIONAL_ROUTES ->
           new Routes(
               reader.readLong(),
@@ -116,7 +117,12 @@ public final class FrameCodec {
               decodeEnum(RouteEncoding.values(), reader.readByte()),
               copyPayload(data, reader));
       case STATUS ->
-          new Status(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
+          new Status(
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong(),
+              reader.readLong(),
+              reader.getRemaining() == 0 ? List.of() : reader.readList(SkippedSpan::readFrom));
       case PLACEMENT_REPLY -> new PlacementReply(Placement.readFrom(reader));
       case UNKNOWN_DEVICES -> new Frame.UnknownDevices(reader.readList(BinaryReader::readString));
       case RECEIPT -> new Receipt(reader.readLong());
@@ -181,7 +187,12 @@ public final class FrameCodec {
             .writeByte(encodeEnum(heartbeat.state()))
             .writeList(
                 heartbeat.unreachableNodeIndexes(), (index, writer) -> writer.writeInt(index));
-        if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
+        if (heartbeat.liveWatermarkMs() != Frame.NO_TIME) {
+          header
+              .writeInt(heartbeat.nearestNodeIndex())
+              .writeLong(Frame.NO_TIME)
+              .writeLong(heartbeat.liveWatermarkMs());
+        } else if (heartbeat.nearestNodeIndex() != Frame.NO_NODE) {
           header.writeInt(heartbeat.nearestNodeIndex());
         }
       }
@@ -197,13 +208,17 @@ public final class FrameCodec {
           header
               .writeByte(UNKNOWN_DEVICES)
               .writeList(devices.names(), (name, writer) -> writer.writeString(name));
-      case Status status ->
-          header
-              .writeByte(STATUS)
-              .writeLong(status.attempt())
-              .writeLong(status.committedMs())
-              .writeLong(status.acceptBeforeMs())
-              .writeLong(status.routeMarginMs());
+      case Status status -> {
+        header
+            .writeByte(STATUS)
+            .writeLong(status.attempt())
+            .writeLong(status.committedMs())
+            .writeLong(status.acceptBeforeMs())
+            .writeLong(status.routeMarginMs());
+        if (!status.skippedSpans().isEmpty()) {
+          header.writeList(status.skippedSpans(), SkippedSpan::writeTo);
+        }
+      }
       case PlacementReply _ -> header.writeByte(PLACEMENT_REPLY);
       case Receipt receipt -> header.writeByte(RECEIPT).writeLong(receipt.requestId());
       case Retry retry -> header.writeByte(RETRY).writeLong(retry.requestId());
@@ -211,6 +226,15 @@ public final class FrameCodec {
       case Acknowledgement acknowledgement ->
           header.writeByte(ACKNOWLEDGEMENT).writeLong(acknowledgement.requestId());
     }
+  }
+
+  /** The field follows 8 reserved bytes, in which earlier senders state an export time. */
+  private static long readLiveWatermarkMs(BinaryReader reader) {
+    if (reader.getRemaining() <= Long.BYTES) {
+      return Frame.NO_TIME;
+    }
+    reader.skipBytes(Long.BYTES);
+    return reader.readLong();
   }
 
   private static Frame.Exporters readExporters(BinaryReader reader) {

@@ -236,7 +236,7 @@ public final class Replay {
       String reason =
           switch (outcome) {
             case ACKED, RETRY -> null;
-            case LATE -> "its window was published without it";
+            case LATE, SKIPPED -> "its window was published without it";
             case EXPIRED -> "its window is past retention, so it may or may not have been counted";
           };
       recordBatch(batch, OutcomeCounts.getStatus(outcome), reason);

@@ -4,6 +4,7 @@ import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Frame.Acknowledgement;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.client.protocol.Placement;
+import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.client.sender.Backlog.Request;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
@@ -14,17 +15,23 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each batch to its present owner, and turns the owners' answers into outcomes. */
 final class Dispatcher {
+  /** Messages of earlier spans are sent, and answered as late. */
+  private static final int MAX_SKIPPED_SPAN_COUNT = 1_024;
+
   private final EventLoop loop;
   private final long senderId;
   private final Backlog backlog;
   private final SessionPool sessions;
   private final SenderListener listener;
   private final List<Request> unplacedRequests = new ArrayList<>();
+  private final NavigableMap<Long, SkippedSpan> skippedSpansByStartMs = new TreeMap<>();
   private @Nullable Placement placement;
 
   /**
@@ -48,7 +55,9 @@ final class Dispatcher {
 
   void submit(MessageBatch batch, long submittedMs) {
     Placement current = placement;
-    if (current == null) {
+    if (isSkipped(batch.windowStartMs())) {
+      listener.onOutcome(batch, Outcome.SKIPPED, loop.getMonotonicMs() - submittedMs);
+    } else if (current == null) {
       unplacedRequests.add(backlog.add(batch.withAttempt(0), submittedMs));
     } else if (isShardUnchanged(batch, current)) {
       int ownerIndex = current.getShards().get(batch.shardIndex()).ownerIndex();
@@ -89,8 +98,26 @@ final class Dispatcher {
     sessions.getSessions().forEach(this::sendBatches);
   }
 
-  /** Forgets the placement and all receipts. */
+  /** Reports the present and all later batches of {@code span} as skipped. */
+  void skipSpan(SkippedSpan span) {
+    if (skippedSpansByStartMs.putIfAbsent(span.startMs(), span) != null) {
+      return;
+    }
+    if (skippedSpansByStartMs.size() > MAX_SKIPPED_SPAN_COUNT) {
+      skippedSpansByStartMs.pollFirstEntry();
+    }
+    listener.onSkippedSpan(span);
+    resolveRequests(request -> span.contains(request.getWindowStartMs()), Outcome.SKIPPED);
+  }
+
+  private boolean isSkipped(long windowStartMs) {
+    Map.Entry<Long, SkippedSpan> entry = skippedSpansByStartMs.floorEntry(windowStartMs);
+    return entry != null && entry.getValue().contains(windowStartMs);
+  }
+
+  /** Forgets the placement, the skipped spans and all receipts. */
   void clearPlacement() {
+    skippedSpansByStartMs.clear();
     placement = null;
     regroupedFromMs = Frame.NO_TIME;
     for (Request request : takeRequests(_ -> true)) {
@@ -126,11 +153,14 @@ final class Dispatcher {
     while (backlog.getByteCount() > maxBytes
         && backlog.getOldestUnresolvedWindowMs() < committedMs) {
       long windowStartMs = backlog.getOldestUnresolvedWindowMs();
-      for (Request request : takeRequests(request -> request.getWindowStartMs() == windowStartMs)) {
-        backlog.remove(request);
-        listener.onOutcome(
-            request.batch, Outcome.EXPIRED, loop.getMonotonicMs() - request.submittedMs);
-      }
+      resolveRequests(request -> request.getWindowStartMs() == windowStartMs, Outcome.EXPIRED);
+    }
+  }
+
+  private void resolveRequests(Predicate<Request> condition, Outcome outcome) {
+    for (Request request : takeRequests(condition)) {
+      backlog.remove(request);
+      listener.onOutcome(request.batch, outcome, loop.getMonotonicMs() - request.submittedMs);
     }
   }
 

@@ -15,6 +15,7 @@ import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.Network;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,6 +58,7 @@ public final class Sender {
   private Frame.@Nullable Heartbeat lastHeartbeat;
   private @Nullable Runnable capacityCallback;
   private @Nullable Runnable finishCallback;
+  private @Nullable LongSupplier liveWatermarkSource;
   private long watermarkMs = NO_TIME;
   private long firstWindowMs = NO_TIME;
   private long committedMs = NO_TIME;
@@ -173,6 +175,17 @@ public final class Sender {
 
   public long getSenderId() {
     return senderId;
+  }
+
+  /**
+   * States that the input is live, which lets the cluster skip windows that it cannot analyze in
+   * time. Their messages get {@link Frame.Outcome#SKIPPED}.
+   *
+   * @param source returns the time up to which the input exists, including the part that waits for
+   *     this sender's capacity. It is called on the event loop
+   */
+  public void setLiveWatermarkSource(LongSupplier source) {
+    liveWatermarkSource = source;
   }
 
   /** Call it before {@link #addRoutes}. */
@@ -375,7 +388,8 @@ public final class Sender {
               deliveredMs,
               state,
               findUnreachableOwners(current),
-              siteLocator.findNearestIndex(current.getNodes()));
+              siteLocator.findNearestIndex(current.getNodes()),
+              liveWatermarkSource == null ? NO_TIME : liveWatermarkSource.getAsLong());
       target.send(lastHeartbeat);
       if (remainingPredecessorHeartbeatCount > 0 && target.getEndpoint().equals(localizer)) {
         remainingPredecessorHeartbeatCount--;
@@ -452,6 +466,9 @@ public final class Sender {
     }
     if (status.attempt() > 0) {
       routeMarginMs = Math.max(routeMarginMs, status.routeMarginMs());
+    }
+    if (liveWatermarkSource != null) {
+      status.skippedSpans().forEach(dispatcher::skipSpan);
     }
     if (status.committedMs() > committedMs) {
       committedMs = status.committedMs();

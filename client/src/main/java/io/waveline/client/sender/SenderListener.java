@@ -3,6 +3,7 @@ package io.waveline.client.sender;
 import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.client.protocol.Placement;
+import io.waveline.client.protocol.SkippedSpan;
 
 /** Receives a sender's results on its event loop. Each message is reported exactly once. */
 public interface SenderListener {
@@ -36,6 +37,9 @@ public interface SenderListener {
 
   /** Reports each change of the switches after {@link Sender#subscribeToExporters}. */
   default void onExporters(Frame.Exporters exporters) {}
+
+  /** Reports each span to a live sender, before the outcomes of the span's messages. */
+  default void onSkippedSpan(SkippedSpan span) {}
 
   /** Reports that the windows up to {@code committedMs} are published. */
   default void onCommitted(long committedMs) {}

@@ -52,7 +52,7 @@ class FrameCodecTest {
             new Frame.Heartbeat(7, 1, Frame.NO_TIME, 7, Frame.SenderState.DRAINED, List.of(3)),
             "0104" + SEVEN + ONE + "0000000000000080" + SEVEN + "010103000000"),
         arguments(
-            new Frame.Heartbeat(7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), 2),
+            new Frame.Heartbeat(7, 1, 0, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME),
             "0104" + SEVEN + ONE + "0000000000000000" + SEVEN + "000002000000"),
         arguments(
             new Frame.Routes(1, List.of(), Frame.RouteEncoding.JSON_LINES, new byte[] {9}),
@@ -93,7 +93,8 @@ class FrameCodecTest {
   void ignoresAnExportTimeAfterAHeartbeat() {
     String heartbeat = "0104" + SEVEN + ONE + SEVEN + SEVEN + "000002000000";
     assertThat(FrameCodec.decode(HexFormat.of().parseHex(heartbeat + SEVEN)))
-        .isEqualTo(new Frame.Heartbeat(7, 1, 7, 7, Frame.SenderState.ACTIVE, List.of(), 2));
+        .isEqualTo(
+            new Frame.Heartbeat(7, 1, 7, 7, Frame.SenderState.ACTIVE, List.of(), 2, Frame.NO_TIME));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog;
+import io.waveline.cluster.pipeline.localizer.SkipPolicy;
 import io.waveline.cluster.pipeline.localizer.WindowScheduler;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
@@ -33,6 +34,7 @@ final class Participant {
       TreeNode treeNode,
       PipelineCounters counters,
       LocalizerWatchdog watchdog,
+      SkipPolicy skipPolicy,
       Attempt attempt) {
     this.services = services;
     this.channel = channel;
@@ -40,7 +42,8 @@ final class Participant {
     this.treeNode = treeNode;
     this.scheduler =
         attempt.isLocalizer()
-            ? new WindowScheduler(services, treeNode, counters, watchdog, attempt.assignment())
+            ? new WindowScheduler(
+                services, treeNode, counters, watchdog, skipPolicy, attempt.assignment())
             : null;
   }
 

@@ -10,6 +10,7 @@ import io.waveline.cluster.pipeline.ingest.IngestServer;
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
 import io.waveline.cluster.pipeline.leader.AttemptLeader;
 import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog;
+import io.waveline.cluster.pipeline.localizer.SkipPolicy;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.node.StepExecutor;
@@ -58,6 +59,7 @@ public final class Pipeline {
   private final ClusterState state;
   private final PipelineCounters counters = new PipelineCounters();
   private final LocalizerWatchdog watchdog = new LocalizerWatchdog();
+  private final SkipPolicy skipPolicy = new SkipPolicy();
   private final PipelineChannel channel;
   private final CommitLookup lookup;
   private final ShardOwner owner;
@@ -262,7 +264,8 @@ public final class Pipeline {
       TreeNode treeNode =
           new TreeNode(
               services, channel, owner, analyses, assignment, position, attemptsSinceCommit++);
-      participant = new Participant(services, channel, treeNode, counters, watchdog, attempt);
+      participant =
+          new Participant(services, channel, treeNode, counters, watchdog, skipPolicy, attempt);
     }
     server.pushStatusIfChanged();
     for (int remaining = earlyRequests.size(); remaining > 0; remaining--) {

@@ -62,9 +62,10 @@ public final class ClusterState {
   private final AlarmLog alarms = new AlarmLog();
   private final AdvisoryLog advisories = new AdvisoryLog();
   private final WindowGaps gaps = new WindowGaps();
+  private final SkippedWindows skippedWindows = new SkippedWindows();
   private final MaintenanceLog maintenance = new MaintenanceLog();
   private final CommandFragments fragments = new CommandFragments();
-  private final List<SnapshotPart> parts = List.of(maintenance);
+  private final List<SnapshotPart> parts = List.of(skippedWindows, maintenance);
   private long firstWindowStartMs = NO_WINDOW;
   private WindowTotals totals = WindowTotals.ZERO;
   private long attempt;
@@ -178,6 +179,11 @@ public final class ClusterState {
     return getWindowStartMs(windows.getEndIndex());
   }
 
+  /** Like {@link #getNextWindowStartMs}, but passes over the windows that are to be skipped. */
+  public long getNextAnalyzedWindowMs() {
+    return skippedWindows.findAnalyzedWindowMs(getNextWindowStartMs());
+  }
+
   public @Nullable CommittedWindow getLastWindow() {
     return firstWindowStartMs == NO_WINDOW
         ? null
@@ -198,6 +204,10 @@ public final class ClusterState {
   /** Returns whether the window was published as part of a gap, without any message. */
   public boolean isInGap(long windowStartMs) {
     return gaps.findLine(windowStartMs) != null;
+  }
+
+  public SkippedWindows getSkippedWindows() {
+    return skippedWindows;
   }
 
   /** Returns the oldest window of {@link #getRecentWindow}, or {@link #NO_WINDOW}. */
@@ -355,6 +365,10 @@ public final class ClusterState {
       }
       case Command.CommitWindow commit -> commitWindow(commit);
       case Command.CommitGap gap -> commitGap(gap);
+      case Command.SkipWindows skip ->
+          firstWindowStartMs != NO_WINDOW
+              && canCommit(skip.attempt(), skip.span().startMs())
+              && skippedWindows.addSpan(skip.span(), skip.reason());
       case Command.Fragment fragment -> fragments.addFragment(fragment, this::apply);
       case Command.SupersedeAlarm supersede -> supersedeAlarm(supersede);
       case Command.StartMaintenance start ->
@@ -451,13 +465,15 @@ public final class ClusterState {
     return gaps.getStartMs(firstWindowStartMs, windowIndex);
   }
 
-  WindowGaps getGaps() {
-    return gaps;
+  /** Returns null unless the window is in a gap. */
+  @Nullable WindowLine findGapLine(long startMs) {
+    WindowLine line = gaps.findLine(startMs);
+    return line == null ? null : skippedWindows.markLine(line);
   }
 
   private CommittedWindow getWindow(long startMs) {
     CommittedWindow entry = windows.getTailEntry(getWindowIndex(startMs));
-    WindowLine idleLine = gaps.findLine(startMs);
+    WindowLine idleLine = findGapLine(startMs);
     return idleLine == null ? entry : entry.withLine(idleLine);
   }
 
@@ -577,15 +593,16 @@ public final class ClusterState {
     if (firstWindowStartMs == NO_WINDOW) {
       firstWindowStartMs = startMs;
     }
+    WindowLine line = skippedWindows.markLine(commit.line());
     windows.append(
         new CommittedWindow(
             attempt,
-            commit.line().withPublishedMs(commit.publishedMs()),
+            line.withPublishedMs(commit.publishedMs()),
             commit.checkpointHash(),
             commit.verdictHash(),
             commit.manifestHash()));
-    totals = totals.add(commit.line());
-    if (commit.line().status() != WindowLine.Status.COMPLETE) {
+    totals = totals.add(line);
+    if (line.status() != WindowLine.Status.COMPLETE) {
       extendMutes(startMs, commit.line().endMs());
     }
     alarms.applyChanges(commit.line(), commit.alarmChanges(), commit.publishedMs());
@@ -614,6 +631,9 @@ public final class ClusterState {
     maintenance.discardExpired(firstRecentMs);
     routes.discardBefore(firstRecentMs);
     gaps.discardBefore(windows.getFirstIndex());
+    // Only the lines of gaps are derived from the spans; the others store their reason.
+    skippedWindows.discardSpans(
+        span -> span.endMs() <= firstRecentMs && !gaps.hasGap(span.startMs(), span.endMs()));
     return true;
   }
 }

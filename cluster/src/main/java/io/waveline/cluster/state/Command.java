@@ -4,7 +4,9 @@ import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AlarmChange;
+import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.common.ContentHash;
 import java.util.List;
 
@@ -118,6 +120,12 @@ public sealed interface Command {
 
   /** Like {@link CommitWindow}, for all windows up to {@code endMs}, which are idle. */
   record CommitGap(long attempt, long startMs, long endMs, long publishedMs) implements Command {}
+
+  /**
+   * Decides that the windows of {@code span} are published without messages. Refused unless the
+   * attempt is current and the span starts at the next window.
+   */
+  record SkipWindows(long attempt, SkippedSpan span, SkipReason reason) implements Command {}
 
   /** A part of a command that is too large for one entry. The last part applies the command. */
   record Fragment(ContentHash commandHash, int index, boolean isLast, byte[] content)

@@ -4,7 +4,9 @@ import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AlarmChange;
+import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -35,6 +37,7 @@ final class CommandCodec {
   private static final int RESTORE = 21;
   private static final int CHANGE_AT_REVISION = 22;
   private static final int COMMIT_GAP = 30;
+  private static final int SKIP_WINDOWS = 60;
   private static final int FRAGMENT = 31;
 
   private static final int APPEND_ROUTES = 40;
@@ -117,6 +120,10 @@ final class CommandCodec {
               .writeLong(gap.startMs())
               .writeLong(gap.endMs())
               .writeLong(gap.publishedMs());
+      case Command.SkipWindows skip -> {
+        skip.span().writeTo(writer.writeByte(SKIP_WINDOWS).writeVarLong(skip.attempt()));
+        writer.writeString(skip.reason().name());
+      }
       case Command.Fragment fragment -> {
         fragment.commandHash().writeTo(writer.writeByte(FRAGMENT));
         writer
@@ -207,6 +214,11 @@ final class CommandCodec {
       case COMMIT_GAP ->
           new Command.CommitGap(
               reader.readVarLong(), reader.readLong(), reader.readLong(), reader.readLong());
+      case SKIP_WINDOWS ->
+          new Command.SkipWindows(
+              reader.readVarLong(),
+              SkippedSpan.readFrom(reader),
+              SkipReason.valueOf(reader.readString()));
       case FRAGMENT ->
           new Command.Fragment(
               ContentHash.readFrom(reader),

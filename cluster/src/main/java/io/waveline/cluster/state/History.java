@@ -90,7 +90,7 @@ public final class History {
     for (long startMs = fromMs;
         startMs < endMs && lines.size() < limit && !entries.isEmpty();
         startMs += Windows.LENGTH_MS) {
-      WindowLine idleLine = state.getGaps().findLine(startMs);
+      WindowLine idleLine = state.findGapLine(startMs);
       lines.add(
           new EncodedLine(
               startMs,

@@ -51,6 +51,12 @@ final class WindowGaps {
         : IdleWindows.createLine(windowStartMs).withPublishedMs(previous.getValue().publishedMs());
   }
 
+  /** Returns whether a window from {@code startMs} up to {@code endMs} is in a gap. */
+  boolean hasGap(long startMs, long endMs) {
+    Map.Entry<Long, Gap> last = gapsByStartMs.lowerEntry(endMs);
+    return last != null && last.getValue().endMs() > startMs;
+  }
+
   /** Forgets the gaps that the entries from {@code entryIndex} on do not depend on. */
   void discardBefore(long entryIndex) {
     Map.Entry<Long, Gap> previous = lastGapByEntryIndex.lowerEntry(entryIndex);

@@ -31,6 +31,7 @@ public final class IngestServer implements Connection.Handler {
   private static final long MAX_QUEUED_ANSWER_BYTES = 16 << 20;
 
   private static final long IDLE_TIMEOUT_MS = 120_000;
+  private static final int MAX_ANNOUNCED_SPAN_COUNT = 16;
   private static final int MAX_OPEN_ROUTE_REQUESTS = 8;
 
   private final Network network;
@@ -206,7 +207,8 @@ public final class IngestServer implements Connection.Handler {
         attempt == null ? 0 : attempt.getNumber(),
         nextWindowMs,
         owner.getAcceptBeforeMs(),
-        state.hasTopology() ? state.computeMaxRouteMarginMs() : 0);
+        state.hasTopology() ? state.computeMaxRouteMarginMs() : 0,
+        state.getSkippedWindows().listLatestSpans(MAX_ANNOUNCED_SPAN_COUNT));
   }
 
   private void handleBatch(Connection connection, Frame.Batch batch) {

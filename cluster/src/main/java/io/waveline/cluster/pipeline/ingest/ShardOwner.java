@@ -98,8 +98,18 @@ public final class ShardOwner {
         || heapBytes >= maxBytes / 2;
   }
 
-  /** Returns the start of the first window for which there is no room now. */
+  /**
+   * Returns the start of the first window that is not accepted now. The windows after the run that
+   * follows a skipped span wait for its commit, because they may be skipped too.
+   */
   long getAcceptBeforeMs() {
+    long runEndMs = state.getSkippedWindows().getRunEndMs();
+    return Math.min(
+        findMemoryLimitMs(), state.getNextWindowStartMs() < runEndMs ? runEndMs : Long.MAX_VALUE);
+  }
+
+  /** Returns the start of the first window for which there is no room now. */
+  private long findMemoryLimitMs() {
     long oldestMs = getOldestWindowMs();
     if (oldestMs == Long.MAX_VALUE) {
       return oldestMs;
@@ -158,7 +168,7 @@ public final class ShardOwner {
     HeldBatch batch = new HeldBatch(connection, frame, frame.messages(), messageCount);
     long startMs = batch.windowStartMs;
 
-    if (startMs >= getAcceptBeforeMs()) {
+    if (startMs >= getAcceptBeforeMs() || state.getSkippedWindows().isSkipped(startMs)) {
       batch.sendRetry();
       return;
     }
@@ -211,7 +221,7 @@ public final class ShardOwner {
   public void startAttempt(Attempt attempt, long newMaxBytes, IntPredicate isHolderIntact) {
     maxBytes = newMaxBytes;
     isOwned = batch -> attempt.ownsShard(batch.shardIndex, batch.attempt);
-    urgentWindowMs = hasLargeWindows() ? state.getNextWindowStartMs() : ClusterState.NO_WINDOW;
+    urgentWindowMs = hasLargeWindows() ? state.getNextAnalyzedWindowMs() : ClusterState.NO_WINDOW;
     for (OpenWindow window : windows.values()) {
       window.reopen();
       window.retainBatchesAndCopies(isOwned, isHolderIntact);
@@ -224,7 +234,7 @@ public final class ShardOwner {
     startSegments();
   }
 
-  /** Answers the batches of the windows that are committed. */
+  /** Answers the batches of the windows that are committed, and drops those of skipped ones. */
   public void releaseCommittedWindows() {
     while (!windows.isEmpty() && windows.firstKey() < state.getNextWindowStartMs()) {
       long startMs = windows.firstKey();
@@ -241,6 +251,12 @@ public final class ShardOwner {
       committedWindows.put(startMs, window);
       loadRejectedMessages(window, commit);
       advanceCopies();
+    }
+    while (!windows.isEmpty() && windows.firstKey() < state.getNextAnalyzedWindowMs()) {
+      OpenWindow skipped = windows.pollFirstEntry().getValue();
+      heapBytes -= skipped.getHeapBytes();
+      skipped.removeUncountedBatches(null).forEach(HeldBatch::sendRetry);
+      startSegments();
     }
   }
 
@@ -321,7 +337,7 @@ public final class ShardOwner {
 
   private long getOldestWindowMs() {
     if (state.getNextWindowStartMs() != ClusterState.NO_WINDOW) {
-      return state.getNextWindowStartMs();
+      return state.getNextAnalyzedWindowMs();
     }
     return windows.entrySet().stream()
         .filter(entry -> entry.getValue().getHeapBytes() > 0)

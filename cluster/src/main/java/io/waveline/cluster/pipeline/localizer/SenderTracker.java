@@ -49,6 +49,7 @@ public final class SenderTracker {
     long firstWindowMs = NO_TIME;
     long watermarkMs = NO_TIME;
     long highestWatermarkMs = NO_TIME;
+    long liveWatermarkMs = NO_TIME;
     List<Integer> unreachableNodeIndexes = List.of();
     int nearestNodeIndex = Frame.NO_NODE;
     boolean drained;
@@ -87,6 +88,14 @@ public final class SenderTracker {
     /** Returns whether the next attempt continues the timeouts; false for punctual senders. */
     boolean isDelayed() {
       return Math.max(usedGraceMs, stallMs) >= LIVE_TIMEOUT_MS || (stallMs > 0 && !hasDelivered);
+    }
+
+    /** A sender that has not stated a live watermark allows only windows without its records. */
+    long getSkippableMs() {
+      if (liveWatermarkMs == NO_TIME && firstWindowMs != NO_TIME) {
+        return NO_TIME;
+      }
+      return drained ? Long.MAX_VALUE : Math.max(liveWatermarkMs, watermarkMs);
     }
 
     boolean isLive() {
@@ -166,6 +175,7 @@ public final class SenderTracker {
     sender.drained = heartbeat.state() == SenderState.DRAINED;
     sender.unreachableNodeIndexes = heartbeat.unreachableNodeIndexes();
     sender.nearestNodeIndex = heartbeat.nearestNodeIndex();
+    sender.liveWatermarkMs = heartbeat.liveWatermarkMs();
     if (heartbeat.firstWindowMs() != NO_TIME) {
       sender.firstWindowMs = Windows.getStartMs(heartbeat.firstWindowMs());
     }
@@ -231,6 +241,27 @@ public final class SenderTracker {
       }
     }
     return Math.min(highestMs, lowestActiveMs);
+  }
+
+  /**
+   * Returns the time before which a live sender has its input and every sender allows windows to be
+   * skipped, or {@code NO_TIME}.
+   */
+  long findSkippableMs() {
+    long highestLiveMs = NO_TIME;
+    long lowestMs = Long.MAX_VALUE;
+    for (Sender sender : senders.values()) {
+      if (sender.isRegistered()) {
+        highestLiveMs = Math.max(highestLiveMs, sender.liveWatermarkMs);
+        lowestMs = Math.min(lowestMs, sender.getSkippableMs());
+      }
+    }
+    return Math.min(highestLiveMs, lowestMs);
+  }
+
+  boolean hasSilentSender() {
+    return senders.values().stream()
+        .anyMatch(sender -> sender.isRegistered() && !sender.drained && !sender.isLive());
   }
 
   boolean isDelivered(long endMs) {

@@ -223,7 +223,7 @@ final class StepRunner {
   }
 
   private void announceModel(long startMs, byte[] model) {
-    if (startMs > announcedWindowMs && mayWorkAhead.getAsBoolean()) {
+    if (startMs > announcedWindowMs && !isSkipped(startMs) && mayWorkAhead.getAsBoolean()) {
       announcedWindowMs = startMs;
       root.executeRequest(
           new TreeRequest(TreeRequest.Type.MODEL, attempt, startMs, model), _ -> {});
@@ -256,7 +256,7 @@ final class StepRunner {
   }
 
   private void requestPartialCounts(long startMs) {
-    if (requestsPartialCounts && announcedWindowMs >= startMs) {
+    if (requestsPartialCounts && announcedWindowMs >= startMs && !isSkipped(startMs)) {
       getCountRound(startMs).requestPartialCounts();
     }
   }
@@ -284,7 +284,7 @@ final class StepRunner {
       finishStep(window, step.getResult());
       return;
     }
-    if (isSkipped(window)) {
+    if (hasFailed(window) || isSkipped(window.getStartMs())) {
       acceptSummaries(window, step, List.of());
       return;
     }
@@ -332,6 +332,7 @@ final class StepRunner {
   private void finishStep(WindowCommit window, WindowResult result) {
     stepRunning = false;
     if (roundCount < Localizer.LONGEST_ROUND) {
+      countRounds.remove(window.getStartMs());
       handOverCheckpoint(window);
     }
 
@@ -342,14 +343,18 @@ final class StepRunner {
     offload(
         window.getStartMs(),
         () ->
-            WindowCommit.Output.encode(result, isSkipped(window) ? failures.formatReason() : null),
+            WindowCommit.Output.encode(result, hasFailed(window) ? failures.formatReason() : null),
         output -> {
           window.setOutput(output);
           next.setContent(output.checkpoint());
         });
   }
 
-  private boolean isSkipped(WindowCommit window) {
+  private boolean isSkipped(long startMs) {
+    return services.state().getSkippedWindows().isSkipped(startMs);
+  }
+
+  private boolean hasFailed(WindowCommit window) {
     return failures.getRemedy(window.getStartMs()) != StepFailures.Remedy.NONE;
   }
 

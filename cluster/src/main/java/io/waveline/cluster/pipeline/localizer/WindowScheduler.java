@@ -44,6 +44,7 @@ public final class WindowScheduler {
   private final Assignment assignment;
   private final SenderTracker senders;
   private final GapPublisher gaps;
+  private final BacklogSkipper skipper;
   private final Deque<WindowCommit> frozenWindows = new ArrayDeque<>();
   private final Set<String> proposedSenderIds = new HashSet<>();
   private final LoadTracker loads;
@@ -64,6 +65,7 @@ public final class WindowScheduler {
       TreeNode root,
       PipelineCounters counters,
       LocalizerWatchdog watchdog,
+      SkipPolicy skipPolicy,
       Assignment assignment) {
     this.watchdog = watchdog;
     this.services = services;
@@ -83,6 +85,13 @@ public final class WindowScheduler {
             assignment.attempt(),
             () -> services.loop().execute(this::onStateChanged));
 
+    this.skipper =
+        new BacklogSkipper(
+            services,
+            senders,
+            skipPolicy,
+            assignment.attempt(),
+            () -> services.loop().execute(this::onStateChanged));
     this.openWindowMs = state.getNextWindowStartMs();
     steps.start();
     // Opens the connections of the first commit while senders still resend.
@@ -101,6 +110,7 @@ public final class WindowScheduler {
         && frozenWindows.getFirst().getStartMs() < state.getNextWindowStartMs()) {
       WindowCommit committed = frozenWindows.remove();
       committed.close();
+      skipper.recordCommit(committed.getStartMs());
       counters.localizedWindowCount++;
       counters.publicationTimeMs += committed.getAgeMs();
 
@@ -199,17 +209,22 @@ public final class WindowScheduler {
               services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
       steps.start();
     }
+    skipper.measureServiceTime();
+    if (!closed && frozenWindows.isEmpty()) {
+      skipper.skipWindowsIfDue();
+    }
     for (long startMs = findOpenWindowMs(); canFreeze(startMs); startMs = openWindowMs) {
-      if (gaps.isGapLikely(startMs, senders.findDeliveredMs())) {
+      if (gaps.isGapLikely(startMs, findDeliveredMs())) {
         if (frozenWindows.isEmpty()) {
-          gaps.publishGap(senders.findDeliveredMs());
+          gaps.publishGap(findDeliveredMs());
         }
         break;
       }
       openWindowMs = startMs + Windows.LENGTH_MS;
       WindowCommit window = new WindowCommit(services, assignment.attempt(), startMs);
       frozenWindows.add(window);
-      if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE) {
+      if (assignment.stepFailures().getRemedy(startMs) == StepFailures.Remedy.NONE
+          && !isSkipped(startMs)) {
         root.executeRequest(
             TreeRequest.withoutQuery(TreeRequest.Type.FREEZE, assignment.attempt(), startMs),
             answer ->
@@ -230,7 +245,19 @@ public final class WindowScheduler {
         && frozenWindows.size() < (followsFailedAttempt() ? 1 : MAX_FROZEN_WINDOWS)
         && !state.isAttemptFenced()
         && state.isWindowRouted(startMs)
-        && senders.isDelivered(startMs + Windows.LENGTH_MS);
+        && findDeliveredMs() >= startMs + Windows.LENGTH_MS
+        && skipper.allowsFreeze(
+            startMs,
+            frozenWindows.stream().filter(window -> !isSkipped(window.getStartMs())).count());
+  }
+
+  /** Skipped windows wait for no sender. */
+  private long findDeliveredMs() {
+    return Math.max(senders.findDeliveredMs(), state.getNextAnalyzedWindowMs());
+  }
+
+  private boolean isSkipped(long startMs) {
+    return state.getSkippedWindows().isSkipped(startMs);
   }
 
   /** A later window may then be what ends the processes before the oldest is committed. */

@@ -88,7 +88,7 @@ public final class LocalAnalyses {
 
   /** Starts the work on a window that is still filling. */
   void setModel(long startMs, byte[] model) {
-    if (startMs >= services.state().getNextWindowStartMs()) {
+    if (startMs >= services.state().getNextAnalyzedWindowMs()) {
       analyses.computeIfAbsent(startMs, this::createAnalysis).setModel(model);
     }
   }

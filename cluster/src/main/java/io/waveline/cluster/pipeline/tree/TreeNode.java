@@ -209,7 +209,7 @@ public final class TreeNode {
   public void onStateChanged() {
     long nextWindowMs = services.state().getNextWindowStartMs();
     frozenWindows.headSet(nextWindowMs).clear();
-    analyses.releaseWindowsBefore(nextWindowMs);
+    analyses.releaseWindowsBefore(services.state().getNextAnalyzedWindowMs());
     answerProbes();
   }
 

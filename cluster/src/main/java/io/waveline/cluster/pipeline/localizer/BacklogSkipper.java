@@ -1,0 +1,125 @@
+package io.waveline.cluster.pipeline.localizer;
+
+import io.waveline.client.protocol.Frame;
+import io.waveline.client.protocol.SkippedSpan;
+import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.CommandResult;
+import io.waveline.common.Windows;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the live senders' backlog in one attempt, and logs what {@link SkipPolicy} decides. */
+final class BacklogSkipper {
+  private static final Logger LOG = LoggerFactory.getLogger(BacklogSkipper.class);
+
+  private final NodeServices services;
+  private final ClusterState state;
+  private final SenderTracker senders;
+  private final SkipPolicy policy;
+  private final long attempt;
+  private final Runnable onDecided;
+  private long measuredAtMs;
+  private boolean isServing;
+  private boolean isProposing;
+
+  BacklogSkipper(
+      NodeServices services,
+      SenderTracker senders,
+      SkipPolicy policy,
+      long attempt,
+      Runnable onDecided) {
+    this.services = services;
+    this.state = services.state();
+    this.senders = senders;
+    this.policy = policy;
+    this.attempt = attempt;
+    this.onDecided = onDecided;
+    policy.recordNewAttempt(attempt);
+  }
+
+  /** Accounts for the time since the previous call. Call it after every event. */
+  void measureServiceTime() {
+    long nowMs = services.loop().getMonotonicMs();
+    if (isServing) {
+      policy.addServiceTime(nowMs - measuredAtMs);
+    }
+    measuredAtMs = nowMs;
+    isServing =
+        services.membership().isReady() && !senders.hasSilentSender() && countBacklogWindows() > 0;
+  }
+
+  void recordCommit(long windowStartMs) {
+    measureServiceTime();
+    if (!state.getSkippedWindows().isSkipped(windowStartMs)) {
+      policy.recordCommit();
+    }
+    if (countBacklogWindows() == 0) {
+      policy.clearSamples();
+    }
+  }
+
+  /** {@code frozenCount} is the number of frozen windows that are not skipped. */
+  boolean allowsFreeze(long windowStartMs, long frozenCount) {
+    return state.getSkippedWindows().isSkipped(windowStartMs)
+        || (!isProposing && policy.allowsFreeze(frozenCount) && !isSkipDue(windowStartMs));
+  }
+
+  /** Requires that no window is frozen, so that the span ends as late as possible. */
+  void skipWindowsIfDue() {
+    long startMs = state.getNextWindowStartMs();
+    if (isProposing || state.isAttemptFenced() || !isSkipDue(startMs)) {
+      return;
+    }
+    long windowCount = policy.countWindowsToSkip(countBacklogWindows());
+    LOG.warn(
+        "skipping {} of {} waiting windows from {} ms on ({}), because a window takes {} ms",
+        windowCount,
+        countBacklogWindows(),
+        startMs,
+        policy.selectReason().getLabel(),
+        policy.estimateServiceTimeMs());
+    isProposing = true;
+    proposeSkip(
+        new Command.SkipWindows(
+            attempt,
+            new SkippedSpan(startMs, startMs + windowCount * Windows.LENGTH_MS),
+            policy.selectReason()));
+  }
+
+  private boolean isSkipDue(long windowStartMs) {
+    return windowStartMs >= state.getSkippedWindows().getRunEndMs()
+        && policy.countWindowsToSkip(countBacklogWindows()) > 0;
+  }
+
+  /** No window of the span may be frozen with messages until the result is known. */
+  private void proposeSkip(Command.SkipWindows command) {
+    services
+        .stateLog()
+        .propose(
+            command,
+            result -> {
+              if (result == CommandResult.UNKNOWN && state.getAttempt() == attempt) {
+                services.loop().schedule(NodeServices.TICK_MS, () -> proposeSkip(command));
+              } else {
+                isProposing = false;
+                onDecided.run();
+              }
+            });
+  }
+
+  /** Counts the uncommitted windows that have their routes, and that all senders allow to skip. */
+  private long countBacklogWindows() {
+    long startMs = state.getNextAnalyzedWindowMs();
+    long skippableMs = senders.findSkippableMs();
+    if (startMs == ClusterState.NO_WINDOW
+        || skippableMs == Frame.NO_TIME
+        || !state.isWindowRouted(startMs)) {
+      return 0;
+    }
+    long routedMs =
+        state.getRoutingWatermarkMs() - state.getSettings(startMs).computeRouteUncertaintyMs();
+    return Math.max(0, (Math.min(skippableMs, routedMs) - startMs) / Windows.LENGTH_MS);
+  }
+}

@@ -1,0 +1,102 @@
+package io.waveline.cluster.pipeline.localizer;
+
+import io.waveline.analysis.verdict.SkipReason;
+import io.waveline.common.Windows;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+
+/**
+ * Decides from the measured service time of a window how much of a backlog to skip. It belongs to
+ * the process, so that its samples outlast attempts. See journal/decisions/backlog.md.
+ */
+public final class SkipPolicy {
+  /** The part of the 120 s for naming a fault that the backlog and the fault's windows may take. */
+  private static final long DEADLINE_MS = 80_000;
+
+  /** The windows from the onset of a clear fault to its naming. */
+  private static final int EVIDENCE_WINDOW_COUNT = 4;
+
+  /** A shorter backlog is never skipped, because the surge that caused it may have ended. */
+  private static final int MIN_BACKLOG_WINDOW_COUNT = 6;
+
+  /** The service time of the newest windows, which a skip leaves. */
+  private static final long RETAINED_WORK_MS = 25_000;
+
+  /** A frozen window cannot be skipped, so no more than this service time is frozen ahead. */
+  private static final long MAX_FROZEN_WORK_MS = 10_000;
+
+  /** A decision needs this many samples, which cover {@link #MIN_MEASURED_MS}. */
+  private static final int MIN_SAMPLE_COUNT = 3;
+
+  private static final long MIN_MEASURED_MS = 15_000;
+
+  /** More than can be frozen, since frozen windows may commit in a burst. */
+  private static final int MIN_RETAINED_SAMPLE_COUNT = 8;
+
+  /** The service times of the latest windows of the present backlog. */
+  private final Deque<Long> samplesMs = new ArrayDeque<>();
+
+  private long measuredMs;
+  private long pendingSampleMs;
+  private long lastAttempt;
+
+  /** Records {@code elapsedMs} in which the next window waited only for the cluster's work. */
+  void addServiceTime(long elapsedMs) {
+    pendingSampleMs += elapsedMs;
+  }
+
+  /**
+   * Discards the time since the last commit, which a failure and not the load explains. Samples are
+   * out of date if another process was the localizer meanwhile.
+   */
+  void recordNewAttempt(long attempt) {
+    if (attempt != lastAttempt + 1) {
+      clearSamples();
+    }
+    lastAttempt = attempt;
+    pendingSampleMs = 0;
+  }
+
+  /** Records the commit of a window that was not skipped. */
+  void recordCommit() {
+    samplesMs.add(pendingSampleMs);
+    measuredMs += pendingSampleMs;
+    pendingSampleMs = 0;
+    while (samplesMs.size() > MIN_RETAINED_SAMPLE_COUNT
+        && measuredMs - samplesMs.getFirst() >= MIN_MEASURED_MS) {
+      measuredMs -= samplesMs.removeFirst();
+    }
+  }
+
+  /** Without a backlog, windows do not overlap, so their samples would overstate the time. */
+  void clearSamples() {
+    samplesMs.clear();
+    measuredMs = 0;
+  }
+
+  boolean allowsFreeze(long frozenWindowCount) {
+    long latestMs = Math.max(pendingSampleMs, samplesMs.isEmpty() ? 0 : samplesMs.getLast());
+    return frozenWindowCount * Math.max(latestMs, estimateServiceTimeMs()) < MAX_FROZEN_WORK_MS;
+  }
+
+  /** Returns how many of the oldest of {@code backlogWindowCount} waiting windows to skip. */
+  long countWindowsToSkip(long backlogWindowCount) {
+    long serviceTimeMs = estimateServiceTimeMs();
+    return backlogWindowCount < MIN_BACKLOG_WINDOW_COUNT
+            || (backlogWindowCount + EVIDENCE_WINDOW_COUNT) * serviceTimeMs <= DEADLINE_MS
+        ? 0
+        : backlogWindowCount - Math.max(1, RETAINED_WORK_MS / serviceTimeMs);
+  }
+
+  SkipReason selectReason() {
+    return estimateServiceTimeMs() > Windows.LENGTH_MS ? SkipReason.OVERLOAD : SkipReason.BACKLOG;
+  }
+
+  /** Returns the mean of the samples without the longest, which may be a pause; 0 if unknown. */
+  long estimateServiceTimeMs() {
+    return samplesMs.size() < MIN_SAMPLE_COUNT || measuredMs < MIN_MEASURED_MS
+        ? 0
+        : (measuredMs - Collections.max(samplesMs)) / (samplesMs.size() - 1);
+  }
+}

@@ -1,0 +1,133 @@
+package io.waveline.cluster.state;
+
+import io.waveline.analysis.verdict.SkipReason;
+import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.client.protocol.SkippedSpan;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The logged {@link Command.SkipWindows} decisions. A decision precedes its windows' commits. */
+public final class SkippedWindows implements SnapshotPart {
+  /**
+   * The number of consecutive windows that are analyzed after each span. They outlast an active
+   * timeout of 10 s, so that every long flow has a record in them (journal/decisions/overload.md).
+   */
+  private static final int RUN_WINDOW_COUNT = 4;
+
+  /** One decision. */
+  public record Decision(SkippedSpan span, SkipReason reason) {}
+
+  private final NavigableMap<Long, Decision> decisionsByStartMs = new TreeMap<>();
+  private final Map<SkipReason, Long> windowCounts = new EnumMap<>(SkipReason.class);
+
+  public boolean isSkipped(long windowStartMs) {
+    return findDecision(windowStartMs) != null;
+  }
+
+  /** Returns the start of the first window from {@code windowStartMs} on that is not skipped. */
+  long findAnalyzedWindowMs(long windowStartMs) {
+    Decision decision = findDecision(windowStartMs);
+    return decision == null ? windowStartMs : findAnalyzedWindowMs(decision.span().endMs());
+  }
+
+  /**
+   * Returns the end of the windows that are analyzed after the latest span, or {@code NO_WINDOW}.
+   */
+  public long getRunEndMs() {
+    Decision latest = getLatestDecision();
+    return latest == null
+        ? ClusterState.NO_WINDOW
+        : latest.span().endMs() + RUN_WINDOW_COUNT * Windows.LENGTH_MS;
+  }
+
+  public @Nullable Decision getLatestDecision() {
+    return decisionsByStartMs.isEmpty() ? null : decisionsByStartMs.lastEntry().getValue();
+  }
+
+  /** Returns the latest {@code maxCount} spans, oldest first. */
+  public List<SkippedSpan> listLatestSpans(int maxCount) {
+    return decisionsByStartMs.descendingMap().values().stream()
+        .limit(maxCount)
+        .map(Decision::span)
+        .toList()
+        .reversed();
+  }
+
+  /** Returns how many windows were ever skipped for {@code reason}. */
+  public long getWindowCount(SkipReason reason) {
+    return windowCounts.getOrDefault(reason, 0L);
+  }
+
+  /** Returns {@code line} with its reason if its window is skipped, and otherwise unchanged. */
+  WindowLine markLine(WindowLine line) {
+    Decision decision = findDecision(line.startMs());
+    return decision == null ? line : line.withSkipReason(decision.reason());
+  }
+
+  /** Returns false unless {@code span} follows all earlier spans. */
+  boolean addSpan(SkippedSpan span, SkipReason reason) {
+    Decision latest = getLatestDecision();
+    if (span.endMs() <= span.startMs()
+        || (latest != null && span.startMs() < latest.span().endMs())) {
+      return false;
+    }
+    decisionsByStartMs.put(span.startMs(), new Decision(span, reason));
+    windowCounts.merge(reason, (span.endMs() - span.startMs()) / Windows.LENGTH_MS, Long::sum);
+    return true;
+  }
+
+  void discardSpans(Predicate<SkippedSpan> isObsolete) {
+    decisionsByStartMs.values().removeIf(decision -> isObsolete.test(decision.span()));
+  }
+
+  private @Nullable Decision findDecision(long windowStartMs) {
+    Map.Entry<Long, Decision> entry = decisionsByStartMs.floorEntry(windowStartMs);
+    return entry != null && entry.getValue().span().contains(windowStartMs)
+        ? entry.getValue()
+        : null;
+  }
+
+  @Override
+  public String getPartName() {
+    return "skipped_windows";
+  }
+
+  @Override
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        decisionsByStartMs.values(),
+        (decision, _) -> {
+          decision.span().writeTo(writer);
+          writer.writeString(decision.reason().name());
+        });
+    writer.writeList(
+        windowCounts.entrySet(),
+        (count, _) -> writer.writeString(count.getKey().name()).writeVarLong(count.getValue()));
+  }
+
+  @Override
+  public void clear() {
+    decisionsByStartMs.clear();
+    windowCounts.clear();
+  }
+
+  @Override
+  public void restoreFrom(BinaryReader reader) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      SkippedSpan span = SkippedSpan.readFrom(reader);
+      decisionsByStartMs.put(
+          span.startMs(), new Decision(span, SkipReason.valueOf(reader.readString())));
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      windowCounts.put(SkipReason.valueOf(reader.readString()), reader.readVarLong());
+    }
+  }
+}
