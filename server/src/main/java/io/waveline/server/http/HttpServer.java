@@ -99,6 +99,7 @@ public final class HttpServer implements Closeable {
               new TraceEndpoints(node).register(routes);
               new WindowEndpoints(node).register(routes);
               new AlarmEndpoints(node).register(routes);
+              new MaintenanceEndpoints(node).register(routes);
               new BackupEndpoints(node).register(routes);
               for (Feed feed : Feed.values()) {
                 new FeedEndpoints(node, feed).register(routes);

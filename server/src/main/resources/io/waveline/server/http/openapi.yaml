@@ -173,6 +173,48 @@ paths:
           description: The new event.
           content: {application/json: {schema: {$ref: "#/components/schemas/AlarmEvent"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/maintenance:
+    get:
+      summary: The scheduled and active periods of maintenance, and those that ended in the last day.
+      responses:
+        "200":
+          description: The periods in the order of their creation. The body is a dataset's maintenance.jsonl.
+          content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Starts or schedules the maintenance of a link, a device or a region.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Needs exactly one of link, device and region, and exactly one of end_ms and duration_ms.
+              required: [reason]
+              additionalProperties: false
+              properties:
+                id: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$", description: With it the request is safe to repeat. A repeat returns the stored period and does not change its times.}
+                link: {type: string}
+                device: {type: string}
+                region: {type: string}
+                reason: {type: string, minLength: 1, maxLength: 1000}
+                start_ms: {type: integer, description: The default is the first window that is not yet published.}
+                end_ms: {type: integer}
+                duration_ms: {type: integer, minimum: 1, maximum: 7776000000, description: "Counts from now, or from start_ms if that is later."}
+      responses:
+        "200":
+          description: The stored period.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/maintenance/{id}:
+    delete:
+      summary: Ends a maintenance early, or cancels a scheduled one. The request is safe to repeat.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The period with its new end.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Maintenance"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/devices:
     get:
       summary: Finds devices by name or address.
@@ -443,6 +485,10 @@ components:
               open_alarm_count: {type: integer}
               last_alarm_offset: {type: integer}
               alarm_event_count: {type: integer}
+              maintenance:
+                type: array
+                description: The periods of maintenance of the latest and of the next window, without their state.
+                items: {$ref: "#/components/schemas/Maintenance"}
               muted_links:
                 type: array
                 description: Links that have not recovered since an operator closed their alarm.
@@ -467,6 +513,19 @@ components:
                     voter: {type: boolean}
                     alive: {type: boolean}
   schemas:
+    Maintenance:
+      type: object
+      description: Has one of link, device and region. It applies to the windows from start_ms up to end_ms.
+      required: [id, reason, start_ms, end_ms]
+      properties:
+        id: {type: string}
+        link: {type: string}
+        device: {type: string}
+        region: {type: string}
+        reason: {type: string}
+        start_ms: {type: integer, description: 0 if it was started before the cluster's first window.}
+        end_ms: {type: integer}
+        state: {enum: [scheduled, active, ended]}
     Monitoring:
       type: object
       properties:
@@ -598,7 +657,7 @@ components:
       type: object
       required: [state, reason]
       properties:
-        state: {enum: [alarm, advisory, silent, congested, suspect, drained, unknown, healthy]}
+        state: {enum: [alarm, advisory, maintenance, silent, congested, suspect, drained, unknown, healthy]}
         reason: {type: string}
     LinkEnd:
       type: object
