@@ -146,6 +146,7 @@ final class ClusterRun {
     injector.endAllFaults();
     waitUntil(this::isConverged, "the nodes and senders did not finish");
     int comparedCount = OfflineComparison.compareWindows(cluster);
+    cluster.maintenance.checkPublications();
     compareHistory();
     verifyRandomWindows();
     return new Result(
@@ -299,7 +300,9 @@ final class ClusterRun {
         || cluster.publications.windows.stream()
             .anyMatch(
                 line ->
-                    line.failure() != null
+                    (line.failure() != null
+                            || cluster.maintenance.isUplinkInMaintenance(
+                                cluster.workload.faultyLink, line.startMs()))
                         && line.endMs() > onsetMs
                         && line.startMs() < cluster.publications.getFirstAlarmMs())) {
       return -1;

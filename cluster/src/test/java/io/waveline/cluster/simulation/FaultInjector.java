@@ -110,6 +110,8 @@ final class FaultInjector {
       case REPLACE_MEMBER -> !hosts.isEmpty() && membership.replaceMember(hosts.getFirst());
       case RECONFIGURATION -> !hosts.isEmpty() && reconfigure(hosts.getFirst());
       case ROLLING_UPGRADE -> upgradeAnalyzers(name, hosts, 2 * size);
+      case MAINTENANCE ->
+          !hosts.isEmpty() && cluster.maintenance.startMaintenance(hosts.getFirst(), durationMs);
       case OPERATOR_SUPERSEDE -> !hosts.isEmpty() && supersedeAlarm(hosts.getFirst());
     };
   }

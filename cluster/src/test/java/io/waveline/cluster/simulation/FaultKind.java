@@ -43,6 +43,8 @@ enum FaultKind {
   RECONFIGURATION,
   /** Analyzers restart in turn on the next analysis version, and some return to the older one. */
   ROLLING_UPGRADE,
+  /** Not a fault: an operator starts a maintenance, and may end it early. */
+  MAINTENANCE,
   /** Not a fault: an operator supersedes the open alarm. */
   OPERATOR_SUPERSEDE
 }

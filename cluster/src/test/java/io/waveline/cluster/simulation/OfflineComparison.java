@@ -2,6 +2,7 @@ package io.waveline.cluster.simulation;
 
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.analysis.offline.WindowAnalyzer;
 import io.waveline.analysis.step.WindowResult;
 import io.waveline.analysis.verdict.AdvisoryEvent;
@@ -20,6 +21,7 @@ import io.waveline.fabric.routes.RouteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Analyzes the acknowledged messages in one process, and compares that with the cluster. */
@@ -71,7 +73,11 @@ final class OfflineComparison {
               VersionedSteps.markSettings(settings, state.getAnalysisVersion(published.startMs())));
       WindowResult result =
           WindowAnalyzer.analyze(
-              context, checkpoint, counted.stream().map(Message::bytes).toList());
+              context.withMaintenance(
+                  WindowMaintenance.selectPeriods(
+                      cluster.maintenance.listPeriods(), published.startMs(), settings)),
+              checkpoint,
+              counted.stream().map(Message::bytes).toList());
       WindowLine expected = result.verdict().window();
       if (published.failure() != null) {
         expected = expected.withFailure(published.failure());
@@ -136,9 +142,14 @@ final class OfflineComparison {
         windowMs,
         recordCount,
         countRecords(acknowledged));
+    Predicate<Message> isInMaintenance =
+        message -> cluster.maintenance.isRackInMaintenance(message.rack(), published.startMs());
+    long coveredCount =
+        recordCount - countRecords(acknowledged.stream().filter(isInMaintenance).toList());
+    long expectedCount = countRecords(emitted.stream().filter(isInMaintenance.negate()).toList());
     Invariant.P3_INCOMPLETE_WINDOW_IS_MARKED.require(
         published.status() == WindowLine.Status.INCOMPLETE
-            || (double) recordCount >= MAX_UNNOTICED_COVERAGE * (double) countRecords(emitted),
+            || (double) coveredCount >= MAX_UNNOTICED_COVERAGE * (double) expectedCount,
         "window %d is complete with %d of %d records",
         windowMs,
         recordCount,

@@ -39,6 +39,7 @@ final class SimulatedCluster {
   final Partitions network = new Partitions(this);
   final Publications publications = new Publications(this);
   final Ledger ledger;
+  final MaintenanceOperator maintenance = new MaintenanceOperator(this);
   final FailingSteps failingSteps;
   final Availability availability;
 
