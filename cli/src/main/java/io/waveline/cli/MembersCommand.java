@@ -18,7 +18,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "members", description = "Lists, adds or removes the analyzers of a cluster.")
+@Command(
+    name = "members",
+    description = "Lists, adds or removes the analyzers of a cluster, or verifies their disks.",
+    subcommands = VerifyDisksCommand.class)
 final class MembersCommand {
   @Spec private CommandSpec spec;
 

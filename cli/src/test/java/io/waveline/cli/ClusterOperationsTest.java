@@ -39,6 +39,13 @@ class ClusterOperationsTest {
       ProcessHandle victim = PidFile.findOwner(files.getPidFile(2)).orElseThrow();
       victim.destroyForcibly();
       victim.onExit().join();
+      assertThat(runCommand(0, "cluster", "init", "--cluster", root)).contains("Members: 3");
+      assertThat(
+              runCommand(0, "members", "verify", "--except", 2, "--cluster", root, "--json")
+                  .lines())
+          .containsExactly("{\"id\":0,\"verified\":true}", "{\"id\":1,\"verified\":true}");
+      assertThat(runCommand(1, "members", "verify", "--timeout-s", 1, "--cluster", root))
+          .contains("NOT verified: " + endpoint + ": cannot connect");
       deleteRecursively(root.resolve("node-2/data"));
       assertThat(
               runCommand(

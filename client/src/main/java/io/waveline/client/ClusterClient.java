@@ -124,11 +124,21 @@ public final class ClusterClient implements AutoCloseable {
   /** Like {@link #get}, from the one node at {@code baseUrl}, which may be any member. */
   public byte[] getFromNode(String baseUrl, String path, Duration timeout)
       throws IOException, InterruptedException {
-    return requireSuccess(
-        baseUrl,
-        http.send(
-            createRequest(baseUrl + path, HttpRequest.newBuilder().timeout(timeout)),
-            BodyHandlers.ofByteArray()));
+    return sendToNode("GET", baseUrl, path, timeout);
+  }
+
+  /** Like {@link #getFromNode}, for any {@code method} without a body. */
+  public byte[] sendToNode(String method, String baseUrl, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder template =
+        HttpRequest.newBuilder().timeout(timeout).method(method, BodyPublishers.noBody());
+    HttpResponse<byte[]> response;
+    try {
+      response = http.send(createRequest(baseUrl + path, template), BodyHandlers.ofByteArray());
+    } catch (IOException failure) {
+      throw new IOException(baseUrl + ": " + describeFailure(failure, baseUrl), failure);
+    }
+    return requireSuccess(baseUrl, response);
   }
 
   public <T> T getJson(String path, Class<T> type) throws IOException {

@@ -5,7 +5,9 @@ import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +162,24 @@ final class LocalBlobs {
           LOGGER.warn("cannot list the blob files: {}", failure.toString());
           onResult.accept(false);
         });
+  }
+
+  /** Reads the stored ones of {@code hashes}, and passes whether any is damaged and not deleted. */
+  void detectDamagedFiles(Collection<ContentHash> hashes, Consumer<Boolean> onResult) {
+    verifyNextFile(hashes.stream().filter(this::hasEntry).toList().iterator(), false, onResult);
+  }
+
+  private void verifyNextFile(
+      Iterator<ContentHash> hashes, boolean hasDamage, Consumer<Boolean> onResult) {
+    if (!hashes.hasNext()) {
+      onResult.accept(hasDamage);
+      return;
+    }
+    ContentHash hash = hashes.next();
+    read(
+        hash,
+        content ->
+            verifyNextFile(hashes, hasDamage || (content.isEmpty() && hasEntry(hash)), onResult));
   }
 
   /** Verifies the next file in turn, so that damage is found and repaired before it is read. */

@@ -66,6 +66,10 @@ final class LocalFragments {
     store.detectLostFiles(onResult);
   }
 
+  void detectDamagedFiles(Set<ContentHash> retainedBlobs, Consumer<Boolean> onResult) {
+    store.detectDamagedFiles(listFragments(retainedBlobs), onResult);
+  }
+
   void maintainFiles(Set<ContentHash> retainedBlobs, long logTimeMs, Lease longestLease) {
     store.collectGarbage(listFragments(retainedBlobs), logTimeMs, longestLease);
     entries.keySet().removeIf(hash -> !store.hasEntry(hash));

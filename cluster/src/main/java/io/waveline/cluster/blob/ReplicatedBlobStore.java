@@ -1,5 +1,6 @@
 package io.waveline.cluster.blob;
 
+import io.waveline.cluster.control.CopyStore;
 import io.waveline.cluster.control.Lease;
 import io.waveline.cluster.control.Membership;
 import io.waveline.cluster.peer.Channel;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The blob store on local files and a tree of peers, with repair and garbage collection. */
-public final class ReplicatedBlobStore implements BlobStore {
+public final class ReplicatedBlobStore implements BlobStore, CopyStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedBlobStore.class);
   private static final long MAINTENANCE_PERIOD_MS = 3_000;
   private static final int MAX_CONCURRENT_REPAIRS = 4;
@@ -70,8 +71,7 @@ public final class ReplicatedBlobStore implements BlobStore {
     ReplicatedBlobStore store = new ReplicatedBlobStore(environment, messenger, membership);
     messenger.setHandler(Channel.BLOB, store::handleMessage);
     environment.loop().scheduleRepeating(MAINTENANCE_PERIOD_MS, store::runMaintenance);
-    membership.addCopyStore(
-        onFinished -> store.reportLostFiles(() -> store.fetchMissingCopies(onFinished)));
+    membership.addCopyStore(store);
     return store;
   }
 
@@ -141,6 +141,21 @@ public final class ReplicatedBlobStore implements BlobStore {
     return localBlobs.getStoredBytes() + localFragments.getStoredBytes();
   }
 
+  @Override
+  public void fetchMissingCopies(Consumer<Boolean> onFinished) {
+    reportLostFiles(() -> startCatchUp(onFinished));
+  }
+
+  @Override
+  public void verifyCopies(Runnable onFinished) {
+    Set<ContentHash> retained =
+        new LinkedHashSet<>(retainedBlobs == null ? List.of() : retainedBlobs.get());
+    reportLoss(
+        onResult -> localBlobs.detectDamagedFiles(retained, onResult),
+        onResult -> localFragments.detectDamagedFiles(retained, onResult),
+        onFinished);
+  }
+
   private void handleMessage(PeerMessage message) {
     BinaryReader reader = message.createReader();
     int type = reader.readByte();
@@ -153,7 +168,7 @@ public final class ReplicatedBlobStore implements BlobStore {
   }
 
   /** On an intact disk, verifying the existing files is left to maintenance, as it is slow. */
-  private void fetchMissingCopies(Consumer<Boolean> onFinished) {
+  private void startCatchUp(Consumer<Boolean> onFinished) {
     Set<ContentHash> dispersed = listDispersedBlobs();
     Predicate<ContentHash> isPresent =
         membership.areCopiesMissing() ? localBlobs::isValid : localBlobs::hasFile;
@@ -177,9 +192,16 @@ public final class ReplicatedBlobStore implements BlobStore {
   }
 
   private void reportLostFiles(Runnable onFinished) {
-    localBlobs.detectLostFiles(
+    reportLoss(localBlobs::detectLostFiles, localFragments::detectLostFiles, onFinished);
+  }
+
+  private void reportLoss(
+      Consumer<Consumer<Boolean>> detectLostBlobs,
+      Consumer<Consumer<Boolean>> detectLostFragments,
+      Runnable onFinished) {
+    detectLostBlobs.accept(
         blobsLost ->
-            localFragments.detectLostFiles(
+            detectLostFragments.accept(
                 fragmentsLost -> {
                   if (blobsLost || fragmentsLost) {
                     membership.reportLostCopies();

@@ -44,6 +44,9 @@ public interface ControlLog<R> extends Membership {
   /** Returns why no cluster is founded yet, or empty if this node knows that one exists. */
   Optional<String> findFoundingObstacle();
 
+  /** Runs {@link CopyStore#verifyCopies} on each store of this node. */
+  void verifyCopies(Runnable onFinished);
+
   /** Returns the index of the last applied entry. */
   long getAppliedIndex();
 

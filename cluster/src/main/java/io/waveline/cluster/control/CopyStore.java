@@ -18,6 +18,14 @@ public interface CopyStore {
     return false;
   }
 
+  /**
+   * Reads every stored copy after this call, and then runs {@code onFinished}. A damaged copy is
+   * first passed to {@link Membership#reportLostCopies}.
+   */
+  default void verifyCopies(Runnable onFinished) {
+    onFinished.run();
+  }
+
   /** Returns how many members with complete stores it takes to read the data. */
   default int getMinSourceCount() {
     return 1;

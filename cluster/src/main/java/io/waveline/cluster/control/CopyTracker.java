@@ -60,6 +60,21 @@ final class CopyTracker {
         .orElse(1);
   }
 
+  void verifyCopies(Runnable onFinished) {
+    verifyFromStore(0, onFinished);
+  }
+
+  private void verifyFromStore(int storeIndex, Runnable onFinished) {
+    if (storeIndex == copyStores.size()) {
+      onFinished.run();
+    } else {
+      copyStores
+          .get(storeIndex)
+          .copyStore
+          .verifyCopies(() -> verifyFromStore(storeIndex + 1, onFinished));
+    }
+  }
+
   void recordLoss() {
     lossCount++;
     copyStores.forEach(progress -> progress.groupIndex = INCOMPLETE);

@@ -180,6 +180,11 @@ public final class RaftControlLog<R> implements ControlLog<R> {
   }
 
   @Override
+  public void verifyCopies(Runnable onFinished) {
+    copies.verifyCopies(onFinished);
+  }
+
+  @Override
   public long getAppliedIndex() {
     return raft.getState().lastApplied();
   }

@@ -2,22 +2,26 @@ package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.blob.BlobStore;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
+import io.waveline.cluster.pipeline.verify.InputLoader;
 import io.waveline.cluster.segment.SegmentId;
+import io.waveline.cluster.segment.SegmentStore;
 import io.waveline.cluster.segment.SegmentUsage;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Takes the segments that a committed window uses from its manifest. */
 record ManifestSegmentUsage(EventLoop loop, ClusterState state, BlobStore blobs)
     implements SegmentUsage {
   @Override
-  public void findUnusedSegments(long windowStartMs, Consumer<Predicate<SegmentId>> onResult) {
+  public void findUnusedSegments(
+      SegmentStore store, long windowStartMs, Consumer<Predicate<SegmentId>> onResult) {
     Runnable onUnknown = () -> onResult.accept(_ -> false);
     CommittedWindow commit = state.getRecentWindow(windowStartMs);
     if (commit == null) {
@@ -26,20 +30,38 @@ record ManifestSegmentUsage(EventLoop loop, ClusterState state, BlobStore blobs)
     }
     blobs.fetch(
         commit.manifestHash(),
-        encoded -> onResult.accept(createUnusedPredicate(WindowManifest.decode(encoded))),
+        encoded ->
+            findUsedHashes(
+                store,
+                windowStartMs,
+                WindowManifest.decode(encoded),
+                usedHashes -> onResult.accept(id -> !usedHashes.contains(id.hash())),
+                onUnknown),
         _ -> onUnknown.run());
   }
 
-  /** If a part was still being copied at the commit, any segment may have its messages. */
-  private static Predicate<SegmentId> createUnusedPredicate(WindowManifest manifest) {
-    if (!manifest.parts().stream().allMatch(WindowManifest.Part::wasStoredAtCommit)) {
-      return _ -> false;
-    }
-    Set<ContentHash> usedHashes =
-        manifest.parts().stream()
-            .flatMap(part -> part.segments().stream())
-            .map(segment -> segment.id().hash())
-            .collect(Collectors.toSet());
-    return id -> !usedHashes.contains(id.hash());
+  /**
+   * If a part was still being copied at the commit, any segment may have its messages. Once they
+   * are all found, the segments that could not be read are known to be unused.
+   */
+  private void findUsedHashes(
+      SegmentStore store,
+      long windowStartMs,
+      WindowManifest manifest,
+      Consumer<Set<ContentHash>> onResult,
+      Runnable onUnknown) {
+    InputLoader loader = new InputLoader(loop, store, _ -> {}, (_, _) -> onUnknown.run());
+    List<WindowManifest.Part> parts = manifest.parts();
+    loader.loadMessages(
+        windowStartMs,
+        parts.stream().filter(part -> !part.wasStoredAtCommit()).toList(),
+        () -> {
+          Set<ContentHash> usedHashes = new HashSet<>(loader.getFetchedHashes());
+          parts.stream()
+              .filter(WindowManifest.Part::wasStoredAtCommit)
+              .flatMap(part -> part.segments().stream())
+              .forEach(segment -> usedHashes.add(segment.id().hash()));
+          onResult.accept(usedHashes);
+        });
   }
 }

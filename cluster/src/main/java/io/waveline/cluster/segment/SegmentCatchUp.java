@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -39,7 +40,7 @@ final class SegmentCatchUp {
   private final SegmentTransport transport;
   private final HolderSelector selector;
   private final SegmentRepair repair;
-  private final SegmentUsage usage;
+  private final BiConsumer<Long, Consumer<Predicate<SegmentId>>> findUnusedSegments;
   private final Consumer<Result> onFinished;
 
   /** For each peer, the start of its consecutive failed listings. It is shared with the retries. */
@@ -67,7 +68,7 @@ final class SegmentCatchUp {
       SegmentTransport transport,
       HolderSelector selector,
       SegmentRepair repair,
-      SegmentUsage usage,
+      BiConsumer<Long, Consumer<Predicate<SegmentId>>> findUnusedSegments,
       Map<Integer, Long> failureStartTimesMs,
       Consumer<Result> onFinished) {
     this.failureStartTimesMs = failureStartTimesMs;
@@ -76,7 +77,7 @@ final class SegmentCatchUp {
     this.transport = transport;
     this.selector = selector;
     this.repair = repair;
-    this.usage = usage;
+    this.findUnusedSegments = findUnusedSegments;
     this.onFinished = onFinished;
   }
 
@@ -168,7 +169,7 @@ final class SegmentCatchUp {
       return;
     }
     Predicate<SegmentId> isInWindow = id -> id.windowStartMs() == firstWindowMs.getAsLong();
-    usage.findUnusedSegments(
+    findUnusedSegments.accept(
         firstWindowMs.getAsLong(),
         isUnused -> {
           absentHolderIds.keySet().removeIf(isInWindow.and(isUnused));

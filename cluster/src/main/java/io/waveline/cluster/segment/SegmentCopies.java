@@ -73,6 +73,12 @@ final class SegmentCopies implements CopyStore {
     }
   }
 
+  @Override
+  public void verifyCopies(Runnable onFinished) {
+    scrubber.restartFullPass();
+    scrubber.runAfterFullPass(onFinished);
+  }
+
   /** A member that is being added has lost no fragment. */
   @Override
   public boolean awaitsAbsentMembers() {

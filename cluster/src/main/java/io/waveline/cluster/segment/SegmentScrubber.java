@@ -41,13 +41,17 @@ final class SegmentScrubber {
   /** Does nothing during a full pass. */
   void startFullPass() {
     if (fullPassEnded) {
-      fullPassEnded = false;
-      queue.clear();
-      enqueueFiles();
-      if (timer != null) {
-        timer.cancel();
-        scheduleNextFile();
-      }
+      restartFullPass();
+    }
+  }
+
+  void restartFullPass() {
+    fullPassEnded = false;
+    queue.clear();
+    enqueueFiles();
+    if (timer != null) {
+      timer.cancel();
+      scheduleNextFile();
     }
   }
 

@@ -84,7 +84,7 @@ public final class SegmentStore {
                         transport,
                         selector,
                         repair,
-                        usage,
+                        (windowMs, onResult) -> usage.findUnusedSegments(this, windowMs, onResult),
                         failureStartTimesMs,
                         onFinished)
                     .start();

@@ -9,5 +9,6 @@ public interface SegmentUsage {
    * Passes a predicate for the window's segments of messages to {@code onResult}, never inside the
    * call. It is true only for those that are certain to be unused.
    */
-  void findUnusedSegments(long windowStartMs, Consumer<Predicate<SegmentId>> onResult);
+  void findUnusedSegments(
+      SegmentStore store, long windowStartMs, Consumer<Predicate<SegmentId>> onResult);
 }

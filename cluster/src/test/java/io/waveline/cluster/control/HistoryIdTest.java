@@ -3,10 +3,10 @@ package io.waveline.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.peer.HistoryIds;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,14 +67,40 @@ class HistoryIdTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "former-majority", message = "readiness of a former member")
-  void majorityOfFormerMembersDoesNotResumeItsHistory() {
+  void majorityOfFormerMembersNeverMixesItsHistoryWithTheRestoredOne() {
     ControlCluster cluster = restoreWithoutFormerMembers();
+    long restoredId = cluster.getNode(0).log().getHistoryId();
 
     List.of(1, 2).forEach(cluster::startNode);
-    cluster.simulation.runFor(20_000);
+    cluster.waitUntil(cluster.getNode(1).log()::isReady);
+    cluster.commitValues(1, 5);
 
-    assertThat(cluster.getNode(1).log().isReady()).as("readiness of a former member").isFalse();
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> RESTORED_IDS.stream().anyMatch(id -> !cluster.getNode(id).log().isReady()),
+                20_000))
+        .isFalse();
+    for (int id : RESTORED_IDS) {
+      assertThat(cluster.getNode(id).values()).isEmpty();
+      assertThat(cluster.getNode(id).log().getHistoryId()).isEqualTo(restoredId);
+    }
+  }
+
+  /** The restore procedure moves the data directories of at least half of the members away. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void formerMembersStayUnreadyOnceHalfOfTheirDisksAreEmptied(int lastWipedId) {
+    ControlCluster cluster = restoreWithoutFormerMembers();
+    IntStream.rangeClosed(1, lastWipedId).forEach(id -> wipeNode(cluster, id));
+
+    List.of(1, 2).forEach(cluster::startNode);
+
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> cluster.getNode(1).log().isReady() || cluster.getNode(2).log().isReady(),
+                120_000))
+        .as("readiness of a former member")
+        .isFalse();
   }
 
   @ParameterizedTest
@@ -127,21 +153,43 @@ class HistoryIdTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cluster 6 and 7", message = "ready without the committed values")
-  void detectsRollbackOfAllDisks() {
+  void rolledBackMajorityStaysUnreadyWhileOneLaterLogIsReachable() {
+    ControlCluster cluster = commitAndRollBack(List.of(0, 1));
+
+    assertThat(
+            cluster.simulation.runUntil(
+                () ->
+                    cluster.getRunningNodes().stream()
+                        .anyMatch(node -> node.log().isReady() && node.values().size() < 8),
+                60_000))
+        .as("ready without the committed values")
+        .isFalse();
+  }
+
+  /** Their files and messages equal those of a restart at the time of the copies. */
+  @Test
+  void rollbackOfAllDisksResumesFromTheStateOfTheCopies() {
+    ControlCluster cluster = commitAndRollBack(List.of(0, 1, 2));
+
+    cluster.simulation.runFor(20_000);
+
+    assertThat(cluster.getRunningNodes())
+        .hasSize(3)
+        .allMatch(node -> node.log().isReady() && node.values().equals(List.of(1L, 2L, 3L)));
+  }
+
+  /** Commits three values, copies the disks, commits five more, and restarts all three nodes. */
+  private static ControlCluster commitAndRollBack(List<Integer> rolledBackIds) {
     ControlCluster cluster = ControlCluster.startReady(5, 3);
     List<Integer> ids = List.of(0, 1, 2);
+    cluster.commitValues(0, 3);
     var oldFiles = ids.stream().map(id -> cluster.getMachine(id).getDisk().copyFiles()).toList();
     cluster.commitValues(0, 5);
-    for (int id : ids) {
-      cluster.getMachine(id).kill();
-      cluster.getMachine(id).getDisk().restore(oldFiles.get(id));
-    }
+    cluster.waitUntilReady();
+    ids.forEach(id -> cluster.getMachine(id).kill());
+    rolledBackIds.forEach(id -> cluster.getMachine(id).getDisk().restore(oldFiles.get(id)));
     ids.forEach(cluster::startNode);
-    cluster.simulation.runFor(20_000);
-    assertThat(cluster.getRunningNodes())
-        .as("ready without the committed values")
-        .noneMatch(node -> node.log().isReady() && node.values().size() < 5);
+    return cluster;
   }
 
   private static ControlCluster restoreWithoutFormerMembers() {

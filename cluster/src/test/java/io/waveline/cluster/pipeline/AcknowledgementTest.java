@@ -11,7 +11,6 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import java.util.List;
@@ -134,8 +133,7 @@ class AcknowledgementTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "regrouped-batch", message = "outcomes of regrouped repeats")
-  void acknowledgesRegroupedRepeatsWithoutAnyIndex() {
+  void regroupedRepeatsWaitUntilAnIndexHolderReturns() {
     PipelineCluster large = new PipelineCluster(7);
     TestSender sender = large.startSender();
     sender.sendWindows(0, 1);
@@ -147,9 +145,16 @@ class AcknowledgementTest {
     sender.advanceWatermark(1);
     large.simulation.runFor(30_000);
 
+    assertThat(sender.isResolved()).isFalse();
+    assertThat(sender.getOutcomeCounts()).containsOnlyKeys(ACKED);
+
+    large.startNode(2);
+
+    assertThat(large.simulation.runUntil(sender::isResolved, 15_000)).isTrue();
     assertThat(sender.getOutcomeCounts())
         .as("outcomes of regrouped repeats")
         .isEqualTo(Map.of(ACKED, TestFabric.RACK_COUNT * 3 / 2));
+    assertThat(large.getWindowLine(0).recordCount()).isEqualTo(4 * TestFabric.RACK_COUNT);
   }
 
   @Test

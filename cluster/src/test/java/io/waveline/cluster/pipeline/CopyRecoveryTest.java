@@ -8,7 +8,6 @@ import io.waveline.cluster.control.ControlLog;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.segment.Retention;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -445,7 +445,6 @@ class CopyRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "partly-stored-segment", message = "readiness of the new disk")
   void newDiskDoesNotWaitForAPartlyStoredSegmentIfCopiesFinishedAfterTheCommit() {
     PipelineCluster cluster = new PipelineCluster(7);
     TestSender sender = killOwnerOfPartlyStoredSegment(cluster);
@@ -459,6 +458,47 @@ class CopyRecoveryTest {
     assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(5)::isReady, 60_000))
         .as("readiness of the new disk")
         .isTrue();
+    removeAndStop(cluster, 0, 4);
+    assertThat(cluster.verifyWindow(0, WINDOW_COUNT + 1).status())
+        .isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void newDiskDoesNotWaitForAListedSegmentWhoseMessagesWereRepeated() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    TestSender sender = commitWindowBeforeItsCopies(cluster);
+    cluster.getMachine(6).kill();
+    List.of(3, 4).forEach(id -> cluster.getMachine(id).cutPower());
+    for (int id : List.of(3, 4)) {
+      cluster.getMachine(id).setDiskLatencyMs(1, 1);
+      cluster.startNode(id);
+    }
+    cluster.waitUntil(sender::isResolved);
+    cluster.simulation.runFor(10_000);
+
+    replaceDisk(cluster, 3);
+
+    assertThat(cluster.simulation.runUntil(cluster.getAnalyzer(3)::isReady, 60_000)).isTrue();
+    assertThat(cluster.verifyWindow(0, WINDOW_COUNT).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void newDisksWaitForASegmentThatWasAcknowledgedAfterTheCommit() {
+    PipelineCluster cluster = new PipelineCluster(7);
+    enableErasureCoding(cluster);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).setDiskLatencyMs(1_000, 1_000));
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, 1);
+    cluster.waitUntil(sender::isResolved);
+    List.of(1, 2).forEach(id -> cluster.getMachine(id).setDiskLatencyMs(1, 1));
+    cluster.getMachine(6).kill();
+
+    List.of(4, 5).forEach(id -> replaceDisk(cluster, id));
+
+    assertNodesStayUnready(cluster, List.of(4, 5));
+    cluster.startNode(6);
+    List.of(4, 5).forEach(id -> cluster.waitUntil(cluster.getAnalyzer(id)::isReady));
+    assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
   }
 
   @Test
@@ -657,8 +697,7 @@ class CopyRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unread-corruption", message = "ready with corrupt content")
-  void isUnreadyBeforeItHasReadItsCorruptSegments() {
+  void hasNoCorruptSegmentOnceItIsReadyAfterAVerification() {
     PipelineCluster cluster =
         new PipelineCluster(3, 64 << 20, new Retention(3_600_000, 56 << 10, 0));
     publishWindows(cluster);
@@ -677,9 +716,37 @@ class CopyRecoveryTest {
     cluster.startNode(1);
 
     cluster.waitUntil(cluster.getAnalyzer(1)::isReady);
+    verifyDisk(cluster, 1);
+
+    assertThat(cluster.getStatistics(1).repairedSegmentCount()).isPositive();
     assertThat(cluster.simulation.runUntil(() -> !cluster.getAnalyzer(1).isReady(), 20_000))
         .as("ready with corrupt content")
         .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"segments", "blobs"})
+  void keepsDataWhenADiskIsReplacedAfterTheCorruptOthersWereVerified(String damagedFiles) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    publishWindows(cluster);
+    cluster.simulation.runFor(5_000);
+    for (int id : List.of(1, 2)) {
+      if (damagedFiles.equals("segments")) {
+        corruptSegments(cluster, id);
+      } else {
+        Map<String, byte[]> files = cluster.getMachine(id).getDisk().copyFiles();
+        files.entrySet().stream()
+            .filter(file -> file.getKey().startsWith("blobs/"))
+            .forEach(file -> file.getValue()[1] ^= 1);
+        cluster.getMachine(id).getDisk().restore(files);
+      }
+    }
+
+    List.of(1, 2).forEach(id -> verifyDisk(cluster, id));
+    replaceDisk(cluster, 0);
+
+    cluster.waitUntil(cluster.getAnalyzer(0)::isReady);
+    assertWindowsVerify(cluster, 0);
   }
 
   @Test
@@ -793,14 +860,34 @@ class CopyRecoveryTest {
     return cluster;
   }
 
+  /** Members 3 and 4 have not synced their fragments of window {@link #WINDOW_COUNT}. */
+  private static TestSender commitWindowBeforeItsCopies(PipelineCluster cluster) {
+    enableErasureCoding(cluster);
+    TestSender sender = cluster.startSender();
+    sender.sendWindows(0, WINDOW_COUNT);
+    cluster.waitUntil(sender::isResolved);
+    List.of(3, 4).forEach(id -> cluster.getMachine(id).setDiskLatencyMs(2_500, 2_500));
+    sender.sendWindows(WINDOW_COUNT, WINDOW_COUNT + 1);
+    cluster.waitUntil(
+        () ->
+            cluster.getAnalyzer(0).getState().getNextWindowStartMs()
+                > PipelineCluster.getWindowStartMs(WINDOW_COUNT));
+    assertThat(sender.isResolved()).isFalse();
+    return sender;
+  }
+
   private static void publishErasureCodedWindows(PipelineCluster cluster) {
+    enableErasureCoding(cluster);
+    publishWindows(cluster);
+  }
+
+  private static void enableErasureCoding(PipelineCluster cluster) {
     cluster.erasureCoding = true;
     for (int id : cluster.listRunningIds()) {
       cluster.getMachine(id).kill();
       cluster.startNode(id);
     }
     cluster.simulation.runFor(20_000);
-    publishWindows(cluster);
   }
 
   private static void assertNodesStayUnready(PipelineCluster cluster, List<Integer> ids) {
@@ -809,6 +896,15 @@ class CopyRecoveryTest {
                 () -> ids.stream().map(cluster::getAnalyzer).anyMatch(Analyzer::isReady), 40_000))
         .as("one of the nodes %s became ready", ids)
         .isFalse();
+  }
+
+  private static void verifyDisk(PipelineCluster cluster, int id) {
+    AtomicBoolean isFinished = new AtomicBoolean();
+    cluster.getAnalyzer(id).getControlLog().verifyCopies(() -> isFinished.set(true));
+    assertThat(
+            cluster.simulation.runUntil(
+                () -> isFinished.get() && cluster.getAnalyzer(id).isReady(), 120_000))
+        .isTrue();
   }
 
   private static void replaceDisk(PipelineCluster cluster, int id) {

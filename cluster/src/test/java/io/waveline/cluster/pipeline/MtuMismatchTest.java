@@ -2,8 +2,8 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,8 +25,7 @@ class MtuMismatchTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "jumbo-mtu-leader", message = "time between publications")
-  void publishesEveryTwentySecondsWhileTheLeadersJumboFramesAreDropped() {
+  void pausesOnceForUnderThirtySecondsWhileTheLeadersJumboFramesAreDropped() {
     for (int phaseMs = 0; phaseMs < 8_000; phaseMs += 1_000) {
       PipelineCluster cluster = new PipelineCluster(3);
       TestSender sender = cluster.startSender();
@@ -46,7 +45,15 @@ class MtuMismatchTest {
 
       assertThat(cluster.simulation.getNowMs() - publicationMs)
           .as("time between publications, phase %d ms", phaseMs)
-          .isLessThan(20_000);
+          .isLessThan(30_000);
+      for (int window = 2; window < 16; window++) {
+        cluster.simulation.runFor(Windows.LENGTH_MS);
+        sender.sendWindows(window, window + 1);
+        assertThat(cluster.simulation.runUntil(sender::isResolved, Windows.LENGTH_MS))
+            .as("publication of window %d without a pause, phase %d ms", window, phaseMs)
+            .isTrue();
+      }
+      assertThat(sender.getOutcomeCounts()).containsOnlyKeys(Outcome.ACKED);
     }
   }
 

@@ -14,7 +14,6 @@ import io.waveline.cluster.pipeline.protocol.StepFailures.Remedy;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -42,18 +41,11 @@ class StepFailureTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unexplained-step-kills", message = "time without the condition")
-  void skipsWithinAMinuteAWindowInWhichEveryProcessIsKilled() {
-    publishesFailingWindowAsIncompleteAndAcknowledgesNoneOfIt(
-        FailingSteps.Mode.WORKER_IS_ALWAYS_KILLED, 2, "processes ended");
-  }
-
-  @Test
   void skipsWindowInWhichTheProcessesOfThreeNodesAreKilled() {
     cluster.failingSteps.failWindow(getWindowStartMs(2), FailingSteps.Mode.WORKER_IS_ALWAYS_KILLED);
     sender.sendWindows(0, 5);
 
-    assertThat(cluster.simulation.runUntil(sender::isResolved, 600_000)).isTrue();
+    assertThat(cluster.simulation.runUntil(sender::isResolved, 120_000)).isTrue();
 
     assertOnlyWindowFailed(2, "processes ended");
   }

@@ -12,8 +12,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Keeps the files of {@code bin/simulate-cluster --plant} in step with the source code. */
 class PlantedBugsTest {
-  static Stream<Path> listBugFiles() throws IOException {
-    return Files.list(Path.of("src/test/planted-bugs")).sorted();
+  static List<Path> listBugFiles() throws IOException {
+    try (Stream<Path> files = Files.list(Path.of("src/test/planted-bugs"))) {
+      return files.sorted().toList();
+    }
   }
 
   @ParameterizedTest

@@ -13,6 +13,7 @@ import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.Monitoring;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The cluster's status and membership. */
@@ -21,6 +22,7 @@ final class ClusterEndpoints {
   private static final long FOUNDING_REQUEST_TIMEOUT_MS = 5_000;
 
   private final NodeAccess node;
+  private final DiskVerification diskVerification = new DiskVerification();
   private final String clusterId;
   private final boolean secure;
 
@@ -38,6 +40,7 @@ final class ClusterEndpoints {
         "/api/v1/monitoring",
         context -> Responses.sendJson(context, ClusterMonitoring.assess(node)));
     routes.post(HttpServer.CLUSTER_INIT_PATH, this::foundCluster);
+    routes.post("/api/v1/node/verify", this::verifyDisk);
     routes.post("/api/v1/members", this::addMember);
     routes.delete("/api/v1/members/{id}", this::removeMember);
   }
@@ -60,6 +63,19 @@ final class ClusterEndpoints {
               throw new UnavailableException(reason);
             });
     sendStatus(context);
+  }
+
+  /** Damage makes the node unready until it is repaired. */
+  private void verifyDisk(Context context) {
+    long requestId =
+        Requests.parseLong(
+            "request_id", Requests.requireParameter(context, "request_id"), 0, Long.MAX_VALUE);
+    boolean isVerified =
+        node.query(
+            analyzer ->
+                diskVerification.pollRequest(requestId, analyzer.getControlLog()::verifyCopies)
+                    && analyzer.isReady());
+    Responses.sendJson(context, Map.of("verified", isVerified));
   }
 
   private void addMember(Context context) throws IOException {

@@ -373,6 +373,20 @@ paths:
                   blobs_complete: {type: boolean}
                   pipeline: {type: object, additionalProperties: {type: integer}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/node/verify:
+    post:
+      summary: Has the answering node read all its stored copies. It answers 503 while it repairs damaged ones.
+      parameters:
+        - name: request_id
+          in: query
+          required: true
+          description: A random number. Repeat the request with it until the result is true; another number reads the files again.
+          schema: {type: integer, minimum: 0}
+      responses:
+        "200":
+          description: Whether all copies have been found intact, or repaired, since the first request with this id.
+          content: {application/json: {schema: {type: object, properties: {verified: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/members:
     post:
       summary: Adds a running analyzer, or updates a member's zone and addresses.

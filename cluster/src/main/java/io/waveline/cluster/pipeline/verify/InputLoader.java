@@ -1,19 +1,22 @@
 package io.waveline.cluster.pipeline.verify;
 
-import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.segment.FetchResult;
+import io.waveline.cluster.segment.SegmentStore;
 import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.FlowMessage;
+import io.waveline.runtime.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -21,18 +24,27 @@ import java.util.function.Consumer;
  * Fetches the checkpoint and the messages of a committed window, one segment at a time. Messages
  * whose owner failed before storing them are searched for among those that senders repeated.
  */
-final class InputLoader {
-  private final NodeServices services;
+public final class InputLoader {
+  private final EventLoop loop;
+  private final SegmentStore store;
+  private final Consumer<byte[]> onMessages;
   private final BiConsumer<Verification.Status, String> onFailure;
   private final Deque<Runnable> steps = new ArrayDeque<>();
-  private final List<byte[]> messages = new ArrayList<>();
+  private final Set<ContentHash> fetchedHashes = new HashSet<>();
   private final LongSet missingIds = new LongOpenHashSet();
   private LongSet partIds = LongSet.of();
   private byte[] compressedCheckpoint = {};
   private boolean hasRepeatedMessages;
 
-  InputLoader(NodeServices services, BiConsumer<Verification.Status, String> onFailure) {
-    this.services = services;
+  /** {@code onMessages} gets the counted messages of each segment, on the compute pool. */
+  public InputLoader(
+      EventLoop loop,
+      SegmentStore store,
+      Consumer<byte[]> onMessages,
+      BiConsumer<Verification.Status, String> onFailure) {
+    this.loop = loop;
+    this.store = store;
+    this.onMessages = onMessages;
     this.onFailure = onFailure;
   }
 
@@ -40,8 +52,9 @@ final class InputLoader {
     return compressedCheckpoint;
   }
 
-  List<byte[]> getMessages() {
-    return messages;
+  /** Returns the hashes of the segments that were read. */
+  public Set<ContentHash> getFetchedHashes() {
+    return fetchedHashes;
   }
 
   boolean hasRepeatedMessages() {
@@ -50,7 +63,12 @@ final class InputLoader {
 
   void loadInputs(long windowStartMs, WindowManifest manifest, Runnable onLoaded) {
     addFetch(manifest.checkpoint(), true, content -> compressedCheckpoint = content);
-    for (WindowManifest.Part part : manifest.parts()) {
+    loadMessages(windowStartMs, manifest.parts(), onLoaded);
+  }
+
+  /** Runs {@code onLoaded} if every message of {@code parts} was read. */
+  public void loadMessages(long windowStartMs, List<WindowManifest.Part> parts, Runnable onLoaded) {
+    for (WindowManifest.Part part : parts) {
       addFetch(
           part.index(),
           true,
@@ -66,9 +84,7 @@ final class InputLoader {
           if (missingIds.isEmpty()) {
             onLoaded.run();
           } else {
-            services
-                .segments()
-                .findSegments(windowStartMs, found -> searchSegments(found, onLoaded));
+            store.findSegments(windowStartMs, found -> searchSegments(found, onLoaded));
           }
         });
     steps.remove().run();
@@ -96,14 +112,13 @@ final class InputLoader {
     Consumer<FetchResult> onResult =
         result -> {
           if (result instanceof FetchResult.Found(byte[] content)) {
-            services
-                .loop()
-                .offload(
-                    () -> {
-                      onContent.accept(content);
-                      return content;
-                    },
-                    _ -> steps.remove().run());
+            fetchedHashes.add(segment.id().hash());
+            loop.offload(
+                () -> {
+                  onContent.accept(content);
+                  return content;
+                },
+                _ -> steps.remove().run());
           } else if (!isRequired) {
             steps.remove().run();
           } else if (result instanceof FetchResult.Expired) {
@@ -116,7 +131,7 @@ final class InputLoader {
                     .formatted(segment.id().hash(), segment.holderIds()));
           }
         };
-    steps.add(() -> services.segments().fetch(segment, onResult));
+    steps.add(() -> store.fetch(segment, onResult));
   }
 
   /** A segment can also have messages of shards that moved away after it was stored. */
@@ -144,6 +159,6 @@ final class InputLoader {
             message.writeTo(selected);
           }
         });
-    messages.add(selected.toByteArray());
+    onMessages.accept(selected.toByteArray());
   }
 }

@@ -11,6 +11,7 @@ import io.waveline.cluster.pipeline.verify.Verification.Status;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Compression;
 import io.waveline.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -52,7 +53,9 @@ public final class WindowVerifier {
   private final class Run {
     private final CommittedWindow commit;
     private final Consumer<Verification> callback;
-    private final InputLoader inputs = new InputLoader(services, this::fail);
+    private final List<byte[]> messages = new ArrayList<>();
+    private final InputLoader inputs =
+        new InputLoader(services.loop(), services.segments(), messages::add, this::fail);
     private boolean finished;
 
     Run(CommittedWindow commit, Consumer<Verification> callback) {
@@ -127,7 +130,7 @@ public final class WindowVerifier {
                   context,
                   Compression.decompress(inputs.getCompressedCheckpoint()),
                   Parallelism.NONE);
-      WindowWorker worker = new WindowWorker(context, inputs.getMessages());
+      WindowWorker worker = new WindowWorker(context, messages);
       while (!localizer.isDone()) {
         localizer.accept(List.of(worker.answer(localizer.getQuery())));
       }
