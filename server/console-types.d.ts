@@ -133,6 +133,7 @@ interface Health {
     | "silent"
     | "congested"
     | "suspect"
+    | "maintenance"
     | "drained"
     | "unknown"
     | "healthy";

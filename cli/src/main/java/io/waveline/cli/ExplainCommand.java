@@ -2,6 +2,7 @@ package io.waveline.cli;
 
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.LinkExplanation;
+import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
@@ -189,12 +190,23 @@ final class ExplainCommand implements Callable<Integer> {
     if (status.window() != null) {
       fields.printField("Window", "ends " + Instant.ofEpochMilli(status.window().endMs()));
     }
-    printExplanation(
-        fields,
-        status.explanation(),
-        status.window() == null
-            ? "no window has been published"
-            : "not among the links with evidence of a fault");
+    printExplanation(fields, status.explanation(), describeMissingEvidence(status));
+  }
+
+  private static String describeMissingEvidence(LinkStatus status) {
+    if (status.window() == null) {
+      return "no window has been published";
+    }
+    String reason =
+        (status.window().status() == WindowLine.Status.INCOMPLETE
+                || status.window().recordCount() == 0)
+            ? "this window lacks the flow records to judge the link"
+            : (status.openAlarm() == null && status.openAdvisories().isEmpty())
+                ? "not among the links with evidence of a fault"
+                : "this window keeps details only for the links with the most evidence";
+    return status.openAlarm() == null
+        ? reason
+        : reason + "; --alarm " + status.openAlarm().sequence() + " shows the alarm's evidence";
   }
 
   private static void printCaveat(FieldList fields, @Nullable AlarmEvent alarm) {

@@ -17,4 +17,16 @@ final class TransitSearchTest {
 
     assertThat(new TransitSearch(fabric.createView()).isOnAnyPath(spine)).isFalse();
   }
+
+  @Test
+  void routedLinkIsOnAPathOnlyIfTrafficForItsDestinationsReachesIt() {
+    LeafSpine fabric = new LeafSpine(EcmpHash.OPAQUE);
+    int downlink = fabric.topology.findIngressLink(fabric.topology.findDevice("t2"), 12);
+    assertThat(new TransitSearch(fabric.createView()).isLinkOnAnyPath(downlink)).isTrue();
+
+    fabric.addRoute(1, "t1", "0.0.0.0/0", 11);
+
+    assertThat(fabric.createView().isRouted(downlink)).isTrue();
+    assertThat(new TransitSearch(fabric.createView()).isLinkOnAnyPath(downlink)).isFalse();
+  }
 }

@@ -279,6 +279,28 @@ class ConsoleTest {
     }
   }
 
+  @Test
+  void showsThePastStateOfAWindowAndTheStoredEvidenceOfAnAlarm() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
+      cluster.send("POST", "/api/v1/routes", WATERMARK);
+      cluster.publishWindow(0, raise("edge0"));
+      cluster.publishWindow(1, TestCluster.recover("edge0"), raise("edge1"));
+      String pastWindow = "window_ms=" + TestCluster.FIRST_WINDOW_MS;
+
+      browser.get("http://127.0.0.1:" + cluster.getHttpPort(0) + "/#/?" + pastWindow);
+      waitForText("Open alarms at");
+      assertThat(browser.findElement(By.tagName("table")).getText())
+          .contains("edge0")
+          .doesNotContain("edge1");
+      browser.executeScript("location.hash = '#/link?id=edge0&" + pastWindow + "'");
+      waitForText("Link edge0 alarm", "State at");
+      browser.executeScript("location.hash = '#/link?id=edge1'");
+      waitForText("Link edge1 alarm", "Evidence when the alarm was raised");
+      assertThat(browser.findElement(By.tagName("body")).getText())
+          .doesNotContain("no notable evidence");
+    }
+  }
+
   private static void sendRoutes(String origin, Credentials writer, String lines) throws Exception {
     try (HttpClient client = HttpClient.newBuilder().sslContext(writer.getSslContext()).build()) {
       HttpRequest request =

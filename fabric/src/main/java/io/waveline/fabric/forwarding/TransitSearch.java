@@ -26,11 +26,19 @@ public final class TransitSearch {
 
   /** Returns whether a path between two hosts includes {@code device} at the end of the view. */
   public boolean isOnAnyPath(int device) {
+    return routing.getForwarding().classes().getAttachedClasses(device).length > 0
+        || isReachedByHosts(device, Topology.NONE);
+  }
+
+  /** Like {@link #isOnAnyPath}, for one direction of a link between switches. */
+  public boolean isLinkOnAnyPath(int directedLink) {
+    return isReachedByHosts(routing.getTopology().getTargetDevice(directedLink), directedLink);
+  }
+
+  /** The traffic must enter {@code device} by {@code lastLink}, unless that is none. */
+  private boolean isReachedByHosts(int device, int lastLink) {
     Topology topology = routing.getTopology();
     DestinationClasses classes = routing.getForwarding().classes();
-    if (classes.getAttachedClasses(device).length > 0) {
-      return true;
-    }
     BitSet allClasses = new BitSet();
     allClasses.set(0, classes.size());
     Int2ObjectMap<BitSet> visited = new Int2ObjectOpenHashMap<>();
@@ -40,7 +48,9 @@ public final class TransitSearch {
       for (int port = 0; port < topology.getPortCount(step.device); port++) {
         int ingressLink = topology.getEgressLink(step.device, port) ^ 1;
         int neighbor = topology.getSourceDevice(ingressLink);
-        if (!routing.isRouted(ingressLink) || !isReachable(neighbor)) {
+        boolean isExcluded =
+            step.device == device && lastLink != Topology.NONE && ingressLink != lastLink;
+        if (isExcluded || !routing.isRouted(ingressLink) || !isReachable(neighbor)) {
           continue;
         }
         BitSet forwarded = findForwardedClasses(routing.getForwarding(), neighbor, ingressLink);

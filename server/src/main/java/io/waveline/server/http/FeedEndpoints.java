@@ -7,6 +7,7 @@ import io.waveline.common.Json;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.Feed;
+import io.waveline.server.views.PastEvents;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -45,7 +46,11 @@ final class FeedEndpoints {
   }
 
   private void listOpenEvents(Context context) throws IOException {
-    List<FeedEvent> events = node.query(analyzer -> feed.getOpenEvents(analyzer.getState()));
+    List<FeedEvent> events =
+        context.queryParam("window_ms") == null
+            ? node.query(analyzer -> feed.getOpenEvents(analyzer.getState()))
+            : PastEvents.loadOpenEvents(
+                node, feed, Requests.getLong(context, "window_ms", 0, 0, Long.MAX_VALUE));
     Responses.sendLines(context, events.stream().map(selectView(context)).toList());
   }
 

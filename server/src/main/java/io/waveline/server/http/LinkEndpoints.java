@@ -33,7 +33,7 @@ public final class LinkEndpoints {
   private final NodeAccess node;
 
   /**
-   * A link's present state.
+   * A link's state at present, or in a past window.
    *
    * @param routed whether routes forward over it; absent without a recent window
    * @param safeToDrain absent if the routes or the load are not known; {@code drainReason} says why
@@ -137,18 +137,27 @@ public final class LinkEndpoints {
     String id = context.pathParam("id");
     Topology topology = loadCurrentTopology(node);
     int link = requireLink(topology, id);
-    FabricSnapshot snapshot = FabricSnapshot.load(node);
+    String windowMs = context.queryParam("window_ms");
+    FabricSnapshot snapshot =
+        windowMs == null
+            ? FabricSnapshot.load(node)
+            : FabricSnapshot.loadPast(node, WindowEndpoints.findRecentWindow(node, windowMs));
     FabricHealth health = new FabricHealth(topology, snapshot);
     // The advice for a host's link depends on neither routes nor load.
     GapCause staleCause = topology.isHostLink(link) ? null : snapshot.staleCause();
     Optional<RoutingView> routing =
         Optional.ofNullable(snapshot.routing())
             .filter(view -> staleCause == null && view.getTopology().findLink(id) != Topology.NONE);
-    Optional<DrainSafety.Advice> advice =
-        routing.flatMap(view -> adviseDrain(view, id, health, snapshot.verdict()));
-    String windowMs = context.queryParam("window_ms");
-    Verdict verdict =
-        windowMs == null ? snapshot.verdict() : WindowEndpoints.loadVerdict(node, windowMs);
+    DrainStatus drain;
+    if (windowMs != null) {
+      drain = new DrainStatus(null, "Drain advice is given only for the present.");
+    } else if (staleCause != null) {
+      drain = new DrainStatus(null, FabricHealth.formatStaleReason(staleCause));
+    } else if (routing.isEmpty()) {
+      drain = new DrainStatus(null, "No published window has the routes of this link.");
+    } else {
+      drain = describeDrain(routing.get(), id, health, snapshot.verdict());
+    }
     Responses.sendJson(
         context,
         new LinkStatus(
@@ -160,20 +169,28 @@ public final class LinkEndpoints {
             snapshot.openAdvisories().stream()
                 .filter(advisory -> advisory.links().contains(id))
                 .toList(),
-            routing.map(view -> view.hasAnyRoute(view.getTopology().findLink(id))).orElse(null),
-            advice.map(DrainSafety.Advice::isSafe).orElse(null),
-            advice
-                .map(DrainSafety.Advice::reason)
-                .orElse(
-                    staleCause != null
-                        ? FabricHealth.formatStaleReason(staleCause)
-                        : routing.isEmpty()
-                            ? "No published window has the routes of this link."
-                            : "At least two healthy links would remain. Check their load: it is tracked only for links with evidence of a fault."),
-            verdict == null
-                ? null
-                : windowMs == null ? snapshot.recentWindows().getFirst() : verdict.window(),
-            findExplanation(verdict, id).orElse(null)));
+            routing.map(_ -> !health.isDrained(id)).orElse(null),
+            drain.isSafe,
+            drain.reason,
+            snapshot.recentWindows().stream().findFirst().orElse(null),
+            findExplanation(snapshot.verdict(), id).orElse(null)));
+  }
+
+  private record DrainStatus(@Nullable Boolean isSafe, String reason) {}
+
+  private static DrainStatus describeDrain(
+      RoutingView routing, String id, FabricHealth health, @Nullable Verdict latest) {
+    if (health.isDrained(id) && routing.hasAnyRoute(routing.getTopology().findLink(id))) {
+      return new DrainStatus(
+          null,
+          "It is drained already. One end keeps a route over it, which only traffic from outside the inventory could reach.");
+    }
+    return adviseDrain(routing, id, health, latest)
+        .map(advice -> new DrainStatus(advice.isSafe(), advice.reason()))
+        .orElse(
+            new DrainStatus(
+                null,
+                "At least two healthy links would remain. Check their load: it is tracked only for links with evidence of a fault."));
   }
 
   /** Only the detector knows the loads, so its advice applies unless the routes alone decide. */

@@ -71,7 +71,7 @@ final class WindowEndpoints {
         verdict.exporters());
   }
 
-  private static CommittedWindow findRecentWindow(NodeAccess node, String text) {
+  static CommittedWindow findRecentWindow(NodeAccess node, String text) {
     long startMs =
         text.equals(LATEST) ? 0 : Requests.parseLong("start_ms", text, 0, Long.MAX_VALUE);
     return node.query(

@@ -12,6 +12,7 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.forwarding.TransitSearch;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.views.Health.State;
@@ -20,19 +21,21 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Derives the state of any link or device from the latest published results. */
+/** Derives the state of any link or device from published results. */
 public final class FabricHealth {
   private static final String MUTED_REASON =
       "An operator closed its alarm, and it has not recovered.";
 
   private final Topology topology;
   private final @Nullable RoutingView routing;
+  private final @Nullable TransitSearch transitSearch;
   private final Health defaultHealth;
   private final MaintenanceHealth maintenance;
   private final Map<String, Health> healthByLink = new HashMap<>();
@@ -47,6 +50,7 @@ public final class FabricHealth {
   public FabricHealth(Topology topology, FabricSnapshot snapshot) {
     this.topology = topology;
     routing = snapshot.staleCause() == null ? snapshot.routing() : null;
+    transitSearch = routing == null ? null : new TransitSearch(routing);
     defaultHealth = createDefaultHealth(topology, snapshot);
     maintenance = new MaintenanceHealth(topology, snapshot.maintenance());
     for (AlarmEvent alarm : snapshot.openAlarms()) {
@@ -83,7 +87,8 @@ public final class FabricHealth {
     }
     health = Health.selectWorse(health, maintenance.findLinkHealth(link).orElse(health));
     return isDrained(id)
-        ? Health.selectWorse(health, new Health(State.DRAINED, "No route uses this link."))
+        ? Health.selectWorse(
+            health, new Health(State.DRAINED, "The routes lead no traffic over this link."))
         : health;
   }
 
@@ -130,12 +135,22 @@ public final class FabricHealth {
         || healthByLink.getOrDefault(linkId, defaultHealth).state().compareTo(State.ADVISORY) <= 0;
   }
 
-  private boolean isDrained(String linkId) {
+  /**
+   * A drain often withdraws one end's routes only, and the other end keeps a route that no traffic
+   * reaches.
+   */
+  public boolean isDrained(String linkId) {
     if (routing == null) {
       return false;
     }
     int link = routing.getTopology().findLink(linkId);
-    return link != Topology.NONE && !routing.hasAnyRoute(link);
+    if (link == Topology.NONE || (routing.isRouted(2 * link) && routing.isRouted(2 * link + 1))) {
+      return false;
+    }
+    return routing.isRoutedEitherWay(link)
+        ? !Objects.requireNonNull(transitSearch)
+            .isLinkOnAnyPath(2 * link + (routing.isRouted(2 * link) ? 0 : 1))
+        : !routing.hasAnyRoute(link);
   }
 
   private static Health createDefaultHealth(Topology topology, FabricSnapshot snapshot) {

@@ -53,8 +53,29 @@ public record FabricSnapshot(
       Set<GapCause> outages) {}
 
   public static FabricSnapshot load(NodeAccess node) {
-    Published published =
-        node.query(analyzer -> readState(analyzer.getState(), node.getPublication()));
+    return loadDetails(
+        node, node.query(analyzer -> readState(analyzer.getState(), node.getPublication())));
+  }
+
+  /** Returns the results as of {@code window}. Its verdict has the muted links of that time. */
+  public static FabricSnapshot loadPast(NodeAccess node, CommittedWindow window) {
+    long startMs = window.line().startMs();
+    return loadDetails(
+        node,
+        new Published(
+            PastEvents.loadOpenEvents(node, Feed.ALARMS, startMs).stream()
+                .map(AlarmEvent.class::cast)
+                .toList(),
+            List.of(),
+            PastEvents.loadOpenEvents(node, Feed.ADVISORIES, startMs).stream()
+                .map(AdvisoryEvent.class::cast)
+                .toList(),
+            node.query(analyzer -> analyzer.getState().getMaintenance().listPeriods(startMs)),
+            node.query(analyzer -> listRecentWindows(analyzer.getState(), window)),
+            Set.of()));
+  }
+
+  private static FabricSnapshot loadDetails(NodeAccess node, Published published) {
     List<CommittedWindow> windows = published.windows;
     Verdict verdict = null;
     RoutingView routing = null;
@@ -102,13 +123,14 @@ public record FabricSnapshot(
         state.getMutedAlarms(),
         state.getOpenAdvisories(),
         state.listActiveMaintenance(),
-        listRecentWindows(state),
+        listRecentWindows(state, state.getLastWindow()),
         ClusterMonitoring.findOutages(state, publication, System.nanoTime()).keySet());
   }
 
-  private static List<CommittedWindow> listRecentWindows(ClusterState state) {
+  private static List<CommittedWindow> listRecentWindows(
+      ClusterState state, @Nullable CommittedWindow latest) {
     List<CommittedWindow> windows = new ArrayList<>();
-    for (CommittedWindow window = state.getLastWindow();
+    for (CommittedWindow window = latest;
         window != null && windows.size() < RECENT_SPAN_MS / Windows.LENGTH_MS;
         window = state.getRecentWindow(window.line().startMs() - Windows.LENGTH_MS)) {
       windows.add(window);

@@ -42,7 +42,7 @@ export async function renderLink(parameters) {
   const last = events.at(-1);
   return [
     createElement("h1", {}, `Link ${id} `, status ? createBadge(status.link.health) : []),
-    status ? createState(status) : createNote("This link is no longer in the inventory."),
+    status ? createState(status, windowMs) : createNote("This link is no longer in the inventory."),
     selected
       ? createStoredEvidence(
           selected,
@@ -87,10 +87,12 @@ async function loadStatus(path, windowMs) {
   }
 }
 
-/** @type {(status: LinkStatus) => Content} */
-const createState = (status) => [
+/** @type {(status: LinkStatus, windowMs: string | null) => Content} */
+const createState = (status, windowMs) => [
   createHalfSection(
-    "State now",
+    status.window && String(status.window.start_ms) === windowMs
+      ? `State at ${formatTime(status.window.end_ms)}`
+      : "State now",
     createElement("p", {}, status.link.health.reason),
     createCaveat(status.open_alarm),
     createElement("p", {}, "Safe to drain: ", describeDrainAdvice(status)),
@@ -108,7 +110,7 @@ const createState = (status) => [
   createHalfSection("Position", createPosition(status.link, status.open_alarm ? "bad" : "muted")),
 ];
 
-/** @type {(alarm: AlarmEvent, isOpen: boolean, latestAnchor: HTMLElement) => Content} */
+/** @type {(alarm: AlarmEvent, isOpen: boolean, latestAnchor: Content) => Content} */
 const createStoredEvidence = (alarm, isOpen, latestAnchor) => [
   createSection(
     "Evidence when the alarm was raised",
@@ -125,7 +127,8 @@ const createStoredEvidence = (alarm, isOpen, latestAnchor) => [
 ];
 
 /** @type {(status: LinkStatus, windowMs: string | null, latestAnchor: HTMLElement) => Content} */
-function createWindowEvidence({ window: line, explanation }, windowMs, latestAnchor) {
+function createWindowEvidence(status, windowMs, latestAnchor) {
+  const { window: line, explanation, open_alarm: alarm } = status;
   if (line === undefined) return [];
   const selection =
     String(line.start_ms) === windowMs
@@ -140,10 +143,21 @@ function createWindowEvidence({ window: line, explanation }, windowMs, latestAnc
       ]),
       explanation
         ? summarizeExplanation(explanation)
-        : createElement("p", {}, "The detector has no notable evidence about this link."),
+        : createElement("p", {}, describeMissingEvidence(status)),
     ),
     explanation ? createExplanationDetails(explanation) : [],
+    alarm && !explanation ? createStoredEvidence(alarm, true, []) : [],
   ];
+}
+
+/** @type {(status: LinkStatus) => string} */
+function describeMissingEvidence(status) {
+  if (status.window?.status !== "complete" || status.window.record_count === 0) {
+    return "This window lacks the flow records to judge the link.";
+  }
+  return status.open_alarm || status.open_advisories.length > 0
+    ? "This window keeps details only for the links with the most evidence."
+    : "The detector has no notable evidence about this link.";
 }
 
 /** @type {(event: AlarmEvent) => Content[]} */

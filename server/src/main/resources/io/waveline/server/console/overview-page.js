@@ -40,8 +40,10 @@ export async function renderOverview(parameters, cluster) {
     getJsonLines(
       `windows?limit=${TIMELINE_WINDOW_COUNT}&from_ms=${lastMs - (TIMELINE_WINDOW_COUNT - 1) * WINDOW_MS}`,
     ),
-    loadOpenAlarms(cluster.monitoring.stale),
-    getJsonLines("advisories/open?describe=true"),
+    selectedMs === null ? loadOpenAlarms(cluster.monitoring.stale) : loadPastAlarms(lastMs),
+    getJsonLines(
+      `advisories/open?describe=true${selectedMs === null ? "" : `&window_ms=${lastMs}`}`,
+    ),
     loadFeedPage("alarms", cluster.alarm_event_count),
     loadFeedPage("advisories", cluster.advisory_event_count),
   ]);
@@ -51,6 +53,7 @@ export async function renderOverview(parameters, cluster) {
     selectedMs === null && !(cluster.monitoring.stale && cluster.last_window)
       ? "in the last 5 minutes"
       : `in the 5 minutes up to ${formatTime(lastMs + WINDOW_MS)}`;
+  const timeSuffix = selectedMs === null ? "" : ` at ${formatTime(lastMs + WINDOW_MS)}`;
   const reportedLinks = new Set([
     ...openAlarms.map((alarm) => alarm.link),
     ...openAdvisories.flatMap((advisory) => advisory.links),
@@ -61,9 +64,11 @@ export async function renderOverview(parameters, cluster) {
     createFindingTable("congestion", latestFirst, listCongestion),
   ]);
   return [
-    createSummary(cluster, openAlarms.length, openAdvisories.length),
-    createSection("Open alarms", createOpenAlarmTable(openAlarms)),
-    cluster.muted_links.length === 0
+    selectedMs === null
+      ? createSummary(cluster, openAlarms.length, openAdvisories.length)
+      : createPastHeading(lastMs),
+    createSection(`Open alarms${timeSuffix}`, createOpenAlarmTable(openAlarms)),
+    cluster.muted_links.length === 0 || selectedMs !== null
       ? []
       : createSection(
           "Muted links",
@@ -78,17 +83,8 @@ export async function renderOverview(parameters, cluster) {
             "",
           ),
         ),
-    createSection("Open advisories", createOpenAdvisoryTable(openAdvisories)),
-    createSection(
-      "Windows",
-      selectedMs === null
-        ? []
-        : createNote([
-            `Up to ${formatTime(lastMs)}. `,
-            createElement("a", { href: "#/" }, "Show the latest"),
-          ]),
-      createTimeline(windows, [...events, ...openAlarms]),
-    ),
+    createSection(`Open advisories${timeSuffix}`, createOpenAdvisoryTable(openAdvisories)),
+    createSection("Windows", createTimeline(windows, [...events, ...openAlarms])),
     createHalfSection(`Suspects ${period}`, suspectTable),
     createHalfSection(`Congestion ${period}`, congestionTable),
     createFeedSection("Alarm history", "alarms", events, cluster.alarm_event_count),
@@ -99,6 +95,23 @@ export async function renderOverview(parameters, cluster) {
       cluster.advisory_event_count,
     ),
   ];
+}
+
+/** @type {(windowMs: number) => Content} */
+const createPastHeading = (windowMs) => [
+  createElement("h1", {}, `Overview at ${formatTime(windowMs + WINDOW_MS)}`),
+  createNote(["This is a past window. ", createElement("a", { href: "#/" }, "Show the latest")]),
+];
+
+/** @type {(windowMs: number) => Promise<AlarmEvent[]>} */
+async function loadPastAlarms(windowMs) {
+  /** @type {AlarmEvent[]} */
+  const alarms = await getJsonLines(`alarms/open?describe=true&window_ms=${windowMs}`);
+  return alarms.map((alarm) => ({
+    ...alarm,
+    safe_to_drain: undefined,
+    drain_reason: "Drain advice is given only for the present.",
+  }));
 }
 
 /**

@@ -88,7 +88,7 @@ paths:
   /api/v1/alarms/open:
     get:
       summary: The raised events that are not superseded, ordered by link.
-      parameters: [{$ref: "#/components/parameters/Describe"}]
+      parameters: [{$ref: "#/components/parameters/Describe"}, {$ref: "#/components/parameters/OpenAt"}]
       responses:
         "200": {$ref: "#/components/responses/AlarmEvents"}
         default: {$ref: "#/components/responses/Error"}
@@ -106,7 +106,7 @@ paths:
   /api/v1/advisories/open:
     get:
       summary: The raised advisories that are not superseded, oldest first.
-      parameters: [{$ref: "#/components/parameters/Describe"}]
+      parameters: [{$ref: "#/components/parameters/Describe"}, {$ref: "#/components/parameters/OpenAt"}]
       responses:
         "200": {$ref: "#/components/responses/AdvisoryEvents"}
         default: {$ref: "#/components/responses/Error"}
@@ -127,7 +127,7 @@ paths:
       summary: A link's position, state, open alarm and advisories, and explanation.
       parameters:
         - {$ref: "#/components/parameters/LinkId"}
-        - {name: window_ms, in: query, description: The start of the window to explain; the latest by default., schema: {type: integer}}
+        - {name: window_ms, in: query, description: "The start of a retained window. The whole response then describes that window, without drain advice.", schema: {type: integer}}
       responses:
         "200":
           description: The link's state.
@@ -422,6 +422,7 @@ components:
     After: {name: after, in: query, description: Only events with a higher offset., schema: {type: integer, default: 0}}
     Skip: {name: skip, in: query, description: Leaves out this many events from the start of the feed., schema: {type: integer, default: 0}}
     FeedLimit: {name: limit, in: query, description: No limit by default., schema: {type: integer, minimum: 0}}
+    OpenAt: {name: window_ms, in: query, description: "Selects the events that were open after the window with this start, in order of offset.", schema: {type: integer}}
     Describe:
       name: describe
       in: query

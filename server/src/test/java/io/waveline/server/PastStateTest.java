@@ -1,0 +1,76 @@
+package io.waveline.server;
+
+import static io.waveline.server.TestCluster.raise;
+import static io.waveline.server.TestCluster.recover;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Json;
+import io.waveline.common.Windows;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Link edge0 has an alarm in windows 1 and 2 and from 4 on, and edge1 from 3 on. */
+class PastStateTest {
+  private TestCluster cluster;
+
+  @BeforeEach
+  void publishWindows(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1, "").start(0);
+    cluster.send(
+        "POST", "/api/v1/routes", "{\"time_ms\":%d,\"watermark\":true}".formatted(getStartMs(20)));
+    cluster.publishWindow(0);
+    cluster.publishWindow(1, raise("edge0"));
+    cluster.publishWindow(2);
+    cluster.publishWindow(3, recover("edge0"), raise("edge1"));
+    cluster.publishWindow(4, raise("edge0"));
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void listsTheAlarmsThatWereOpenInAWindow() throws Exception {
+    assertThat(listOpenAlarms(0)).isEmpty();
+    assertThat(listOpenAlarms(2)).containsExactly("edge0 1");
+    assertThat(listOpenAlarms(3)).containsExactly("edge1 1");
+    assertThat(listOpenAlarms(4)).containsExactly("edge1 1", "edge0 3");
+  }
+
+  @Test
+  void describesALinkAsOfAWindowWithoutDrainAdvice() throws Exception {
+    assertThat(getLink("edge1", 2).has("open_alarm")).isFalse();
+    assertThat(getLink("edge0", 3).at("/link/health/state").asString()).isNotEqualTo("alarm");
+    JsonNode alarmed = getLink("edge0", 2);
+    assertThat(alarmed.at("/link/health/state").asString()).isEqualTo("alarm");
+    assertThat(alarmed.at("/open_alarm/sequence").asInt()).isEqualTo(1);
+    assertThat(alarmed.has("safe_to_drain")).isFalse();
+    assertThat(cluster.get("/api/v1/links/edge0?window_ms=" + getStartMs(5)).statusCode())
+        .isEqualTo(404);
+  }
+
+  private List<String> listOpenAlarms(int window) throws Exception {
+    return cluster
+        .get("/api/v1/alarms/open?window_ms=" + getStartMs(window))
+        .body()
+        .lines()
+        .map(Json.MAPPER::readTree)
+        .map(alarm -> alarm.path("link").asString() + " " + alarm.path("sequence").asInt())
+        .toList();
+  }
+
+  private JsonNode getLink(String id, int window) throws Exception {
+    return Json.MAPPER.readTree(
+        cluster.get("/api/v1/links/" + id + "?window_ms=" + getStartMs(window)).body());
+  }
+
+  private static long getStartMs(int window) {
+    return TestCluster.FIRST_WINDOW_MS + window * Windows.LENGTH_MS;
+  }
+}
