@@ -134,6 +134,10 @@ final class SiblingEvidence {
     for (int group = 0; group < sums.length; group++) {
       sums[group] = new float[reader.readVarInt()];
       Codecs.readFloats(reader, sums[group]);
+      if (sums[group].length > Siblings.MAX_GROUP_SIZE) {
+        // Up to analysis version 7, a large group was not sampled and had other indexes.
+        sums[group] = new float[0];
+      }
     }
   }
 }

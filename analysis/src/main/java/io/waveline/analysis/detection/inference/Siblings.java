@@ -61,6 +61,9 @@ final class Siblings {
 
   private static final int MAX_SAMPLED_HOST_COUNT = 2000;
 
+  /** A sample of this many links decides the vote of a larger group, which bounds its cost. */
+  static final int MAX_GROUP_SIZE = 1024;
+
   private final Watchlist watchlist;
   private final Observation observation;
   private final Topology topology;
@@ -163,11 +166,12 @@ final class Siblings {
    */
   static int[] listSiblings(Topology topology, int link, int group) {
     if (group == PARALLEL_GROUP) {
-      return ParallelLinks.of(topology).getSet(2 * link);
+      int[] parallel = ParallelLinks.of(topology).getSet(2 * link);
+      return sampleIndexes(parallel.length).map(index -> parallel[index]).toArray();
     }
     int device = getEndDevice(topology, link, group);
     int neighborTier = topology.getTier(getEndDevice(topology, link, 1 - group));
-    return IntStream.range(0, topology.getPortCount(device))
+    return sampleIndexes(topology.getPortCount(device))
         .map(port -> topology.getEgressLink(device, port))
         .map(
             egress ->
@@ -175,6 +179,12 @@ final class Siblings {
                     ^ group
                     ^ (topology.getTier(topology.getTargetDevice(egress)) == neighborTier ? 0 : 1))
         .toArray();
+  }
+
+  /** Returns up to {@link #MAX_GROUP_SIZE} evenly spaced indexes below {@code count}. */
+  private static IntStream sampleIndexes(int count) {
+    int size = Math.min(count, MAX_GROUP_SIZE);
+    return IntStream.range(0, size).map(index -> (int) ((long) index * count / size));
   }
 
   /** Returns whether {@code sibling} takes part in the tests of {@code link}. */

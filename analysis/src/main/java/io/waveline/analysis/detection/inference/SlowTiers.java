@@ -39,12 +39,14 @@ public final class SlowTiers {
    */
   static Vote countVotes(Candidate candidate, int end, boolean isSameTier, Topology topology) {
     int device = Siblings.getEndDevice(topology, candidate.link, end);
+    int[] siblings = Siblings.listSiblings(topology, candidate.link, end);
     int tier = topology.getTier(Siblings.getEndDevice(topology, candidate.link, 1 - end));
     return candidate.episode.siblings.countVotes(
         end,
-        port ->
-            isSameTier
-                == (topology.getTier(topology.getTargetDevice(topology.getEgressLink(device, port)))
-                    == tier));
+        index -> {
+          int source = topology.getSourceDevice(siblings[index]);
+          int neighbor = source == device ? topology.getTargetDevice(siblings[index]) : source;
+          return isSameTier == (topology.getTier(neighbor) == tier);
+        });
   }
 }

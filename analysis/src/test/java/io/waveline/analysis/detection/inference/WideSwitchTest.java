@@ -2,7 +2,6 @@ package io.waveline.analysis.detection.inference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 class WideSwitchTest {
   /** Each sibling costs one likelihood test for each candidate and window. */
   @Test
-  @ExpectedFailure(bug = "cluster 27", message = "siblings of one candidate")
   void costOfACandidateStopsGrowingWithThePortsOfItsSwitch() {
     assertThat(countSiblings(25_000))
         .as("siblings of one candidate")
