@@ -90,6 +90,10 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d switches report interfaces that contradict links.csv or the routes, so faults on their paths raise advisories instead of alarms",
               "%s in %3$.0f%% of records",
               "Compare a_ifindex and b_ifindex of their links and their neighbors' with the switches' ifIndex and LLDP tables. If those agree, check ecmp_seed and the order of next_hops on the switches before them.");
+      case CONTRADICTED_HOSTS ->
+          new InputAdvice(
+              "%,d hosts have flows on a port or a switch to which links.csv does not attach them, so a fault of their links raises an advisory, or an alarm with a caveat",
+              "%s", "Compare their rows in links.csv with the switches' LLDP tables.");
       case UNCONFIRMED_ECMP_ORDER ->
           new InputAdvice(
               "%,d switches have ECMP groups in which no reported interface confirms a link's position",

@@ -315,8 +315,16 @@ public final class Detector {
     model.setLevelRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
 
     state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());
+    state
+        .attachments()
+        .learnWindow(
+            window.statistics,
+            observation.counts(),
+            state.watchlist().ports.findContradictedSwitches().keySet(),
+            context.topology());
     Positions positions =
-        new Positions(context.routing(), state.watchlist().ports, window.statistics);
+        new Positions(
+            context.routing(), state.watchlist().ports, state.attachments(), window.statistics);
     state
         .watchlist()
         .switches

@@ -17,6 +17,7 @@ import io.waveline.analysis.detection.inference.SlowHosts;
 import io.waveline.analysis.detection.inference.SwitchEvidence;
 import io.waveline.analysis.detection.inference.Watchlist;
 import io.waveline.analysis.detection.lifecycle.Advisories;
+import io.waveline.analysis.detection.localization.HostAttachments;
 import io.waveline.analysis.detection.observation.TopologyChange;
 import io.waveline.analysis.detection.scoring.PeerModel;
 import io.waveline.analysis.detection.scoring.ServicePorts;
@@ -38,7 +39,8 @@ record DetectorState(
     LinkBaselines baselines,
     ReferenceBaselines references,
     RemovedBaselines removed,
-    StoppedLinks stopped) {
+    StoppedLinks stopped,
+    HostAttachments attachments) {
 
   private static final Section PORTS = new Section("service_ports", 1);
   private static final Section TRAFFIC = new Section("recent_traffic", 1);
@@ -52,6 +54,7 @@ record DetectorState(
   private static final Section HOSTS = new Section("host_offsets", 1);
   private static final Section REFERENCES = new Section("reference_baselines", 2);
   private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
+  private static final Section ATTACHMENTS = new Section("host_attachments", 1);
   private static final Section AUDITS = new Section("host_audits", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 3);
@@ -100,7 +103,10 @@ record DetectorState(
                 .orElseGet(RemovedBaselines::new),
             checkpoint
                 .readAnyVersion(STOPPED, StoppedLinks::readFrom)
-                .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())));
+                .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
+            checkpoint
+                .readSection(ATTACHMENTS, HostAttachments::readFrom)
+                .orElseGet(HostAttachments::new));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
     state.watchlist.slowHosts =
@@ -139,6 +145,7 @@ record DetectorState(
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);
+    checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
     checkpoint.writeSection(HOSTS, hosts::writeTo);
     checkpoint.writeSection(REFERENCES, references::writeTo);
     parallelism.runTasks(
@@ -156,6 +163,7 @@ record DetectorState(
     TopologyChange change = new TopologyChange(previous, current);
     exports.renumberSwitches(change::mapSwitch);
     watchlist.changeTopology(change);
+    attachments.changeTopology(change);
     return new DetectorState(
         traffic,
         ports,
@@ -167,6 +175,7 @@ record DetectorState(
         moved.baselines(),
         references.changeTopology(previous, current, moved.hosts()),
         removed,
-        stopped.changeTopology(previous, current));
+        stopped.changeTopology(previous, current),
+        attachments);
   }
 }

@@ -70,7 +70,8 @@ final class DiagnosticsBuilder {
             new BitSet(),
             state.watchlist().switches.ports.findOverstatedLinks(topology))
         .addProblems(problems);
-    Positions positions = new Positions(context.routing(), state.watchlist().ports, statistics);
+    Positions positions =
+        new Positions(context.routing(), state.watchlist().ports, state.attachments(), statistics);
     if (observation != null) {
       positions.addProblems(problems);
     }

@@ -40,6 +40,7 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     IDLE_FABRIC,
     /** The value is the recent share of records. */
     CONTRADICTED_PORTS,
+    CONTRADICTED_HOSTS,
     UNCONFIRMED_ECMP_ORDER,
     IRREGULAR_UPLINKS,
     SEQUENCE_NUMBERS,

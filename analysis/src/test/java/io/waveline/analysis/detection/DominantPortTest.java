@@ -6,7 +6,7 @@ import static io.waveline.analysis.detection.TestFabric.slowFlows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.TestFabric.Flow;
-import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.analysis.verdict.Findings;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,13 +46,15 @@ class DominantPortTest {
         .containsExactly(ADVISORY);
   }
 
-  /** These are exactly the records of a slow service, for which W69 forbids an advisory. */
+  /** A fault of that direction has exactly the records of a slow service. */
   @Test
-  @ExpectedFailure(bug = "W64", message = "advisories for a slow direction with one port")
-  void namesTheLinkIfTheSlowDirectionHasOnlyOnePort() {
-    assertThat(listAdvisoryChanges(runFabric(0, DOWNWARD_FAULT)))
-        .as("advisories for a slow direction with one port")
-        .containsExactly(ADVISORY);
+  void reportsOnlyAFindingIfTheSlowDirectionHasOnlyOnePort() {
+    TestFabric fabric = runFabric(0, DOWNWARD_FAULT);
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(listAdvisoryChanges(fabric)).isEmpty();
+    assertThat(fabric.verdicts.getLast().window().findings().services())
+        .containsExactly(new Findings.SlowService("host20", SERVICE_PORTS[0]));
   }
 
   /** The other ports keep {@code otherPortPercent} of their flows toward the host. */

@@ -28,10 +28,11 @@ class OpenMemoryBugsTest {
 
   /** These are the records of the slow network stack in {@link HostAuditTest}. */
   @Test
-  @ExpectedFailure(bug = "detector A8", message = NO_ALARM)
-  void namesAHostLinkThatHasAShortDelayFromTheStart() {
+  void reportsASlowHostWithoutAnAlarmForAShortDelayFromTheStart() {
     fabric.runWindows(24, delayFlows(5, flow -> flow.hasHost(HOST)));
-    assertAlarm(HOST_LINK);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.verdicts.getLast().details().diagnostics().slowHosts())
+        .containsExactly(HOST_LINK);
   }
 
   @Test
@@ -71,13 +72,14 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rare-flaps", message = NO_ALARM)
-  void namesAHostLinkThatIsDownForFiveSecondsInEverySeventy() {
+  void raisesAnAdvisoryForAHostLinkThatIsDownForFiveSecondsInEverySeventy() {
     fabric.runWindows(24, HEALTHY);
     for (int flap = 0; flap < 4; flap++) {
       RareOutagesTest.runPeriod(fabric, 14);
     }
-    assertAlarm(HOST_LINK);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .containsExactly("HOST_OR_LINK [host20] raised");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.LinkExplanation;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -119,6 +118,23 @@ class OtherEventsTest {
   }
 
   @Test
+  void reportsTheLoadedDirectionOfAnIncastThatSlowsOnlyTheOppositeFlows() {
+    for (int window = 0; window < 8; window++) {
+      for (int sender = 0; sender < 200; sender++) {
+        TestFabric.Flow block = fabric.new Flow(sender % HOST, HOST);
+        block.octets = 30_000_000;
+        block.durationMs = 240;
+        fabric.extraFlows.add(block);
+      }
+      fabric.runWindows(1, TestFabric.delayFlows(flow -> flow.source == HOST));
+    }
+    assertThat(fabric.verdicts.getLast().details().links())
+        .filteredOn(link -> link.link().equals(HOST_LINK))
+        .extracting(LinkExplanation::direction)
+        .containsExactly("rack3 -> host20");
+  }
+
+  @Test
   void ignoresFlowsThatAWrongRouteCouldHaveSentIntoCongestion() {
     String sibling = TestFabric.getUplinkId(RACK, 2);
     runCongestedUplink(
@@ -127,12 +143,10 @@ class OtherEventsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "faults-on-some-ports", message = "alarm and advisory changes")
-  void reportsAHostLinkOnWhichTwoServicesSlowTogether() {
+  void reportsOnlyAFindingForAFaultThatSlowsTwoPorts() {
     fabric.runWindows(8, slowService(0).andThen(slowService(1)));
-    assertThat(fabric.listAlarmChanges().size() + AdvisoryTest.listAdvisoryChanges(fabric).size())
-        .as("alarm and advisory changes")
-        .isPositive();
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.verdicts.getLast().window().findings().toString()).contains(HOST_LINK);
   }
 
   @ParameterizedTest

@@ -5,23 +5,30 @@ import static io.waveline.analysis.detection.TestFabric.delayFlows;
 import static io.waveline.analysis.detection.TestFabric.getUplinkId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class SimultaneousUplinkFaultsTest {
   @Test
   void namesDifferentFaultsOnAllUplinksOfASwitch() {
-    assertAlarmOnEachUplink(spine -> 10 << spine);
+    assertThat(delayEachUplink(spine -> 10 << spine).listAlarmChanges())
+        .hasSize(TestFabric.SPINE_COUNT);
   }
 
+  /** A failing rack switch slows nearly the same flows. */
   @Test
-  @ExpectedFailure(bug = "detector G4", message = "alarms for independent faults")
-  void namesEqualFaultsOnAllUplinksOfASwitch() {
-    assertAlarmOnEachUplink(_ -> 20);
+  void raisesOneAdvisoryForEqualFaultsOnAllUplinksOfASwitch() {
+    TestFabric fabric = delayEachUplink(_ -> 20);
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .singleElement()
+        .asString()
+        .startsWith("SWITCH")
+        .endsWith("rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3] raised");
   }
 
-  private static void assertAlarmOnEachUplink(IntUnaryOperator delayMsBySpine) {
+  private static TestFabric delayEachUplink(IntUnaryOperator delayMsBySpine) {
     TestFabric fabric = new TestFabric().runWindows(12, HEALTHY);
     fabric.runWindows(
         10,
@@ -32,8 +39,6 @@ class SimultaneousUplinkFaultsTest {
                 .accept(flow);
           }
         });
-    assertThat(fabric.listAlarmChanges())
-        .withFailMessage("alarms for independent faults: %s", fabric.listAlarmChanges())
-        .hasSize(TestFabric.SPINE_COUNT);
+    return fabric;
   }
 }

@@ -6,6 +6,7 @@ import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.analysis.offline.WindowAnalyzer;
 import io.waveline.analysis.step.WindowResult;
+import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 
@@ -71,6 +73,11 @@ final class TestFabric {
 
   /** How the racks export a record. */
   RecordExport rackExport = (_, record, writer) -> writer.addRecord(record);
+
+  ToIntFunction<Flow> exportingRack = flow -> flow.source / HOSTS_PER_RACK;
+
+  /** The ingress interface that every record of a flow reports, or 0. */
+  ToIntFunction<Flow> ingressIfindex = _ -> 0;
 
   /** A rack whose records are not delivered, or -1. */
   int silentRack = -1;
@@ -214,6 +221,15 @@ final class TestFabric {
         .toList();
   }
 
+  /** Returns the subjects of the latest window's input problem of {@code kind}. */
+  List<String> listProblemSubjects(InputProblem.Kind kind) {
+    return verdicts.getLast().details().diagnostics().inputProblems().stream()
+        .filter(problem -> problem.kind() == kind)
+        .flatMap(problem -> problem.subjects().stream())
+        .map(InputProblem.Subject::name)
+        .toList();
+  }
+
   /** Routes a rack around one spine, or over all for -1, from the middle of the next window. */
   void drainUplink(int rack, int spine) {
     routeRack(rack, spine, getWindowStartMs() + 2500);
@@ -341,7 +357,7 @@ final class TestFabric {
           continue;
         }
         int spine = selectSpine(rack, flow.key);
-        if (exporter == rack) {
+        if (exporter == exportingRack.applyAsInt(flow)) {
           rackExport.exportRecord(
               rack,
               createRecord(flow, rack == targetRack ? 0 : FIRST_UPLINK_IFINDEX + spine),
@@ -370,6 +386,7 @@ final class TestFabric {
     record.timeResolutionUs = FlowRecord.MICROSECONDS;
     record.endUs = flow.endMs * 1000;
     record.startUs = record.endUs - (long) (1000 * (flow.isStalled ? 3000 : flow.durationMs));
+    record.ingressIfindex = ingressIfindex.applyAsInt(flow);
     record.egressIfindex = reportsInterfaces ? egressIfindex : 0;
     return record;
   }

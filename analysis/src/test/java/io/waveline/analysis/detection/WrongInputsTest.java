@@ -31,7 +31,8 @@ class WrongInputsTest {
     assertThat(listAdvisoryChanges(fabric))
         .containsExactly(
             "LINK_SET [rack2-spine0, rack2-spine1, rack2-spine2, rack2-spine3] raised");
-    assertThat(listSubjects(InputProblem.Kind.CONTRADICTED_PORTS)).containsExactly("rack2");
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.CONTRADICTED_PORTS))
+        .containsExactly("rack2");
   }
 
   @Test
@@ -50,7 +51,7 @@ class WrongInputsTest {
     renumberEgress(ifindex -> ifindex + 5000);
     assertThat(fabric.runWindows(12, HEALTHY).runWindows(4, slowLink(UPLINK)).listAlarmChanges())
         .containsExactly(UPLINK + " raised");
-    assertThat(listSubjects(InputProblem.Kind.CONTRADICTED_PORTS)).isEmpty();
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.CONTRADICTED_PORTS)).isEmpty();
   }
 
   @Test
@@ -58,7 +59,7 @@ class WrongInputsTest {
     fabric.reportsInterfaces = false;
     assertThat(raiseAlarm().caveat())
         .contains("ECMP group", "rack2-spine0, rack2-spine2, rack2-spine3.");
-    assertThat(listSubjects(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER))
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER))
         .hasSize(TestFabric.RACK_COUNT);
   }
 
@@ -103,7 +104,7 @@ class WrongInputsTest {
   @Test
   void hasNoCaveatForAReportedLink() {
     assertThat(raiseAlarm().caveat()).isNull();
-    assertThat(listSubjects(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER)).isEmpty();
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER)).isEmpty();
   }
 
   @Test
@@ -249,14 +250,6 @@ class WrongInputsTest {
               rack == 2 ? mapping.applyAsInt(record.egressIfindex) : record.egressIfindex;
           writer.addRecord(record);
         };
-  }
-
-  private List<String> listSubjects(InputProblem.Kind kind) {
-    return fabric.verdicts.getLast().details().diagnostics().inputProblems().stream()
-        .filter(problem -> problem.kind() == kind)
-        .flatMap(problem -> problem.subjects().stream())
-        .map(InputProblem.Subject::name)
-        .toList();
   }
 
   private static void stallUpwardFlow(TestFabric.Flow flow) {

@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.inference;
 import io.waveline.analysis.detection.attribution.causes.Suspect;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
+import io.waveline.analysis.detection.observation.Incasts;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.FabricLayout;
@@ -58,6 +59,14 @@ final class NearbyQueues {
               new Queue(candidate.link, getOutlierShare(candidate.link, direction)),
               (first, second) -> first.slowShare >= second.slowShare ? first : second);
         }
+      }
+    }
+    // Links that an incast fills together share its slow flows, so none of them need be a cause.
+    for (int link = 2 * topology.getHostCount();
+        !candidates.isEmpty() && link < topology.getDirectedLinkCount();
+        link++) {
+      if (Incasts.isFilledBySurge(link, observation)) {
+        fullLinks.set(link);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.attribution.causes.Cause.Category;
+import io.waveline.analysis.detection.attribution.causes.CountCause;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.localization.WindowEvidence.Member;
 import io.waveline.analysis.detection.observation.Incasts;
@@ -184,7 +185,8 @@ public final class Reports {
     if (candidate.isCongested() && candidate.isCause) {
       return Status.CONGESTED;
     }
-    if (assessment.attribution().isEmpty()) {
+    if (assessment.attribution().isEmpty()
+        || (assessment.hasObjection(Category.SWITCH) && mayBeNearbyCongestion(assessment))) {
       return Status.WATCHED;
     }
     if (assessment.hasObjection(Category.SWITCH) && assessment.revision().isPresent()) {
@@ -194,6 +196,12 @@ public final class Reports {
             .anyMatch(assessment::hasObjection)
         ? Status.EXPLAINED
         : Status.SUSPECT;
+  }
+
+  /** Flows toward a full link are slow on all links of the switches that they pass. */
+  private static boolean mayBeNearbyCongestion(Assessment assessment) {
+    return assessment.attribution().orElseThrow().alternatives().stream()
+        .anyMatch(other -> other.cause() == CountCause.NEARBY_CONGESTION && !other.isRuledOut());
   }
 
   private int countSlowSiblings(Candidate candidate, int device) {
@@ -241,16 +249,32 @@ public final class Reports {
         candidate.alarm == null ? assessment.describeAlternatives() : candidate.alarmAlternatives);
   }
 
-  /** On a host link, slow flows in both directions can also be one direction's data and ACKs. */
+  /**
+   * Returns the direction of the load, if there is one: an incast's own flows are a peer group
+   * without outliers, so its slow flows are those whose ACKs meet it. On a host link, slow flows in
+   * both directions can also be one direction's data and ACKs.
+   */
   private String describeDirection(Candidate candidate) {
-    boolean isUpward = Hypotheses.hasDirection(candidate.getPattern(), 0);
-    boolean isDownward = Hypotheses.hasDirection(candidate.getPattern(), 1);
+    boolean isUpward = hasExcessLoad(candidate, 2 * candidate.link);
+    boolean isDownward = hasExcessLoad(candidate, 2 * candidate.link + 1);
+    if (candidate.alarm != null || !(isUpward || isDownward || candidate.isCongested())) {
+      isUpward = Hypotheses.hasDirection(candidate.getPattern(), 0);
+      isDownward = Hypotheses.hasDirection(candidate.getPattern(), 1);
+    } else if (!isUpward && !isDownward) {
+      return "unknown";
+    }
     int directedLink = 2 * candidate.link + (isUpward ? 0 : 1);
     return isUpward && isDownward
         ? "both"
         : topology.getDeviceName(topology.getSourceDevice(directedLink))
             + " -> "
             + topology.getDeviceName(topology.getTargetDevice(directedLink));
+  }
+
+  private boolean hasExcessLoad(Candidate candidate, int directedLink) {
+    return Incasts.isFlooded(directedLink, observation.getUtilization(directedLink), observation)
+        || (candidate.isCongested()
+            && observation.getUtilization(directedLink) >= Incasts.FLOOD_UTILIZATION);
   }
 
   private SampleFlow describeFlow(OutlierFlow record) {

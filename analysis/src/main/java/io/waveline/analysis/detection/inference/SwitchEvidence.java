@@ -43,7 +43,7 @@ public final class SwitchEvidence {
   static final double BUSY_RISE = 0.25;
 
   private static final Section DEFICITS = new Section("packet_deficits", 1);
-  private static final Section PORTS = new Section("port_counters", 4);
+  private static final Section PORTS = new Section("port_counters", 5);
 
   private static final Section LOADS = new Section("lossy_link_loads", 1);
 

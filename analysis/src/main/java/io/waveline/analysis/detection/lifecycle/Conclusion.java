@@ -49,6 +49,10 @@ public record Conclusion(
     return new Conclusion(newKind, symptom, onsetMs, device, description, measurement);
   }
 
+  Conclusion withDescription(String newDescription) {
+    return new Conclusion(kind, symptom, onsetMs, device, newDescription, measurement);
+  }
+
   boolean isTraced() {
     return measurement.map(Measurement::isTraced).orElse(true);
   }

@@ -104,6 +104,12 @@ public final class Lifecycle {
       // Wrong paths spread one link's slow flows over the links of a healthy switch.
       kind = (kind == Kind.SWITCH && !widened.equals(location)) ? Kind.LINK_FAULT : kind;
       location = widened;
+      if (kind == Kind.LINK_FAULT && positions.hasUnlistedAlternative(candidate.link)) {
+        kind = Kind.HOST_OR_LINK;
+        conclusion =
+            conclusion.withDescription(
+                "the host also has flows on a link that links.csv lacks, and the fault may be there");
+      }
     }
     if (kind != Kind.SWITCH
         && location.links().stream()

@@ -32,10 +32,13 @@ public final class Positions {
   private final Topology topology;
   private final RoutingView routing;
   private final PossiblePaths paths;
+  private final HostAttachments hosts;
   private final CounterMap statistics;
   private final Map<Integer, Double> contradictedSwitches;
 
-  public Positions(RoutingView routing, PortProfile ports, CounterMap statistics) {
+  public Positions(
+      RoutingView routing, PortProfile ports, HostAttachments hosts, CounterMap statistics) {
+    this.hosts = hosts;
     this.statistics = statistics;
     this.routing = routing;
     topology = routing.getTopology();
@@ -80,11 +83,21 @@ public final class Positions {
         "the interfaces that switches report contradict links.csv or the routes (see 'waveline doctor'), so the link is uncertain");
   }
 
+  /** Returns whether the slow flows of a host link may have taken a link that is not listed. */
+  public boolean hasUnlistedAlternative(int link) {
+    return hosts.hasUnlistedLink(link);
+  }
+
   /**
-   * Returns a warning if the candidate's link rests on routes that no reported interface confirms.
+   * Returns a warning if the candidate's link rests on routes that no reported interface confirms,
+   * or on a port that the records contradict.
    */
   public Optional<String> findCaveat(WindowEvidence evidence) {
     int link = evidence.candidate.link;
+    if (hosts.usesForeignPort(link)) {
+      return Optional.of(
+          "The host's flows enter its switch by a port that links.csv gives to another host, so the listed port is wrong.");
+    }
     int[] links =
         topology.isHostLink(link)
             ? new int[0]
@@ -116,6 +129,7 @@ public final class Positions {
         (device, share) ->
             problems.addSubject(
                 InputProblem.Kind.CONTRADICTED_PORTS, topology.getDeviceName(device), share));
+    hosts.addProblems(problems, topology);
     for (int device : UplinkOrders.findIrregularSwitches(topology)) {
       problems.addSubject(InputProblem.Kind.IRREGULAR_UPLINKS, topology.getDeviceName(device), 0);
     }

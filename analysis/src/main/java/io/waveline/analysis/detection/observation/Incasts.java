@@ -40,6 +40,12 @@ public final class Incasts {
             observation.getExpectedArrivalCount(directedLink));
   }
 
+  /** Returns whether a surge of new flows fills {@code directedLink}. */
+  public static boolean isFilledBySurge(int directedLink, Observation observation) {
+    return observation.getUtilization(directedLink) >= FULL_UTILIZATION
+        && hasSurge(directedLink, observation);
+  }
+
   /**
    * Returns the utilization of the links that a surge fills, and of the host links that it may fill
    * in bursts. Its flows can be a peer group of their own, in which none is an outlier, so these
@@ -57,7 +63,8 @@ public final class Incasts {
     return utilizations;
   }
 
-  private static boolean isFlooded(int directedLink, double utilization, Observation observation) {
+  /** Returns whether a surge fills {@code directedLink}, be it only in bursts. */
+  public static boolean isFlooded(int directedLink, double utilization, Observation observation) {
     if (utilization >= FLOOD_UTILIZATION && hasSurge(directedLink, observation)) {
       return true;
     }

@@ -60,6 +60,11 @@ final class CompactReading {
             counters.outputErrors()));
   }
 
+  /** Returns the age of {@code encoded} at {@code nowMs}, modulo 128 s. */
+  static long computeAgeMs(long encoded, long nowMs) {
+    return subtractTimesMs(encoded, (nowMs / TIME_UNIT_MS) << Integer.SIZE);
+  }
+
   static long subtractTimesMs(long earlier, long later) {
     return TIME_UNIT_MS * (((later >> Integer.SIZE) - (earlier >> Integer.SIZE)) & TIME_MASK);
   }

@@ -12,7 +12,7 @@ import java.util.Optional;
  *     of the receiving port, as far as they are known
  * @param usualUtilizations for each direction: the ports' long-term mean, or 0 if unknown
  * @param lastingErrors the latest interval of a port that received too many damaged frames in it
- *     and in the one before
+ *     and in the one before, unless the sending switch may have forwarded them
  * @param faults a bit mask: for each port, one bit for a reduced speed and one for errors in the
  *     latest interval
  * @param refutedFaults the bits of {@code faults} that the latest samples rule out

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -48,6 +49,9 @@ public final class PortMonitor {
   private final StatedSpeeds statedSpeeds = new StatedSpeeds();
   private UsualLoads usualLoads = new UsualLoads(0);
 
+  /** The end of the latest window. */
+  private long nowMs;
+
   static boolean hasFullSpeed(PortReading reading, Topology topology) {
     return reading.isUp()
         && reading.counters().speedBps() != 0
@@ -73,6 +77,7 @@ public final class PortMonitor {
       IntPredicate isCandidateLink,
       IntPredicate isActiveLink,
       long endMs) {
+    nowMs = endMs;
     BitSet reportedPorts = new BitSet();
     summary.sortEntries();
     for (PortReading reading : summary.readings) {
@@ -107,7 +112,9 @@ public final class PortMonitor {
             isBelowInventorySpeed(reading, topology)
                 ? reading
                 : CompactReading.decode(getFullSpeedReading(port), previousErrorCount, reading);
-        trackedPorts.put(port, new TrackedPort(previous, previous, reading, reading.timeMs(), 0));
+        trackedPorts.put(
+            port,
+            new TrackedPort(previous, previous, reading, reading.timeMs(), 0, reading.timeMs()));
       } else {
         trackedPorts.remove(port);
       }
@@ -222,11 +229,7 @@ public final class PortMonitor {
     int refutedFaults = 0;
     for (TrackedPort end : ends) {
       PortReading latest = end.latest();
-      faults |=
-          encodeFaults(
-              latest.port(),
-              slowEnds.contains(end),
-              end.computeTraffic(false).filter(PortTraffic::hasExcessErrors).isPresent());
+      faults |= encodeFaults(latest.port(), slowEnds.contains(end), end.hasExcessErrors());
       refutedFaults |=
           encodeFaults(
               latest.port(),
@@ -244,10 +247,37 @@ public final class PortMonitor {
         List.of(listTraffic(2 * link), listTraffic(2 * link + 1)),
         List.of(usualLoads.getUtilization(2 * link), usualLoads.getUtilization(2 * link + 1)),
         ends.stream()
-            .flatMap(end -> end.findLastingErrors().stream())
+            .flatMap(end -> findOwnErrors(end, topology).stream())
             .max(Comparator.comparingDouble(PortTraffic::computeErrorRate)),
         faults,
         refutedFaults);
+  }
+
+  /** Returns the lasting input errors of {@code end}, unless another link may be their cause. */
+  private Optional<PortTraffic> findOwnErrors(TrackedPort end, Topology topology) {
+    return end.findLastingErrors()
+        .filter(
+            errors ->
+                !new ForwardedErrors(topology, new PortSamples(), nowMs)
+                    .mayBeForwarded(errors, end.errorsSinceMs()));
+  }
+
+  private final class PortSamples implements ForwardedErrors.Samples {
+    @Override
+    public Optional<PortTraffic> findInput(int port) {
+      return Optional.ofNullable(trackedPorts.get(port)).flatMap(end -> end.computeTraffic(false));
+    }
+
+    @Override
+    public Optional<Long> findSampleAgeMs(int port, long timeMs) {
+      long reading = getFullSpeedReading(port);
+      // A full table may have refused the port, whose new errors are then unknown.
+      boolean mayBeRefused =
+          trackedPorts.size() >= MAX_TRACKED_PORT_COUNT && errorCounts.containsKey(port);
+      return (reading == CompactReading.NONE || mayBeRefused)
+          ? Optional.empty()
+          : Optional.of(CompactReading.computeAgeMs(reading, timeMs));
+    }
   }
 
   private static int encodeFaults(int port, boolean includesSpeed, boolean includesErrors) {
@@ -275,6 +305,7 @@ public final class PortMonitor {
     writer.writeList(trackedPorts.values(), TrackedPort::writeTo);
     usualLoads.writeTo(writer);
     statedSpeeds.writeTo(writer);
+    writer.writeVarLong(nowMs);
   }
 
   public static PortMonitor readFrom(BinaryReader reader, int version) {
@@ -294,6 +325,7 @@ public final class PortMonitor {
     if (version > 2) {
       monitor.statedSpeeds.readSpeeds(reader);
     }
+    monitor.nowMs = version > 4 ? reader.readVarLong() : 0;
     return monitor;
   }
 }

@@ -74,8 +74,17 @@ public record PortTraffic(
 
   /** Returns the utilization after {@code onsetMs}, if it was {@code usualUtilization} before. */
   public double estimateUtilizationSince(long onsetMs, double usualUtilization, double speedGbps) {
-    double coveredShare = (double) (toMs - Math.max(fromMs, onsetMs)) / (double) (toMs - fromMs);
-    return usualUtilization + (computeUtilization(speedGbps) - usualUtilization) / coveredShare;
+    return usualUtilization
+        + (computeUtilization(speedGbps) - usualUtilization) / computeShareSince(onsetMs);
+  }
+
+  /** Returns the share of the interval that follows {@code onsetMs}. */
+  double computeShareSince(long onsetMs) {
+    return (double) (toMs - Math.max(fromMs, onsetMs)) / (double) (toMs - fromMs);
+  }
+
+  double computeErrorsPerMs() {
+    return (double) errorCount / (double) (toMs - fromMs);
   }
 
   boolean hasExcessErrors() {

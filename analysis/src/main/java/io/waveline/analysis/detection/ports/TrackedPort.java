@@ -11,13 +11,16 @@ import java.util.stream.Stream;
  * @param speedSinceMs the time of the first consecutive sample with the latest speed and status
  * @param excessMs the octets beyond the stated speed, as their transmission time at that speed. It
  *     is a leaky bucket
+ * @param errorsSinceMs the time of the first sample of the present series with excess input errors;
+ *     without one, that of the latest sample
  */
 record TrackedPort(
     PortReading oldest,
     PortReading previous,
     PortReading latest,
     long speedSinceMs,
-    long excessMs) {
+    long excessMs,
+    long errorsSinceMs) {
   /** Samples are timed by their arrival, so a full port can show this utilization. */
   private static final double MAX_UTILIZATION = 1.25;
 
@@ -40,7 +43,12 @@ record TrackedPort(
         /* previous= */ latest,
         /* latest= */ reading,
         reading.hasSameSpeed(latest) ? speedSinceMs : reading.timeMs(),
-        reading.hasSameSpeed(latest) ? computeExcessMs(reading) : 0);
+        reading.hasSameSpeed(latest) ? computeExcessMs(reading) : 0,
+        hasExcessErrors() ? errorsSinceMs : reading.timeMs());
+  }
+
+  boolean hasExcessErrors() {
+    return computeTraffic(false).filter(PortTraffic::hasExcessErrors).isPresent();
   }
 
   private long computeExcessMs(PortReading reading) {
@@ -68,7 +76,8 @@ record TrackedPort(
         previous.withPort(port),
         latest.withPort(port),
         speedSinceMs,
-        excessMs);
+        excessMs,
+        errorsSinceMs);
   }
 
   Optional<PortTraffic> computeTraffic(boolean isOutput) {
@@ -115,7 +124,7 @@ record TrackedPort(
     previous.writeTo(writer);
     latest.writeTo(writer);
     oldest.writeTo(writer);
-    writer.writeVarLong(speedSinceMs).writeVarLong(excessMs);
+    writer.writeVarLong(speedSinceMs).writeVarLong(excessMs).writeVarLong(errorsSinceMs);
   }
 
   static TrackedPort readFrom(BinaryReader reader, int version) {
@@ -130,6 +139,7 @@ record TrackedPort(
         previous,
         latest,
         reader.readVarLong(),
-        version > 3 ? reader.readVarLong() : 0);
+        version > 3 ? reader.readVarLong() : 0,
+        version > 4 ? reader.readVarLong() : previous.timeMs());
   }
 }

@@ -40,7 +40,16 @@ public enum Statistic {
    */
   EXCLUDED,
   /** An estimate of the {@link #SCORED} records that would be excluded if they had been traced. */
-  EXCLUDED_UNTRACED;
+  EXCLUDED_UNTRACED,
+
+  /** Outliers that entered their sender's switch by no host's port, by host link. */
+  UNLISTED_HOST_PORT,
+
+  /** Outliers that entered their sender's switch by another host's port, by host link. */
+  FOREIGN_HOST_PORT,
+
+  /** Outliers that a rack switch off their path exported, by the link of each possible host. */
+  UNLISTED_HOST_SWITCH;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

@@ -23,6 +23,7 @@ final class InterfaceScan {
   private final RecordScorer scorer;
   private final TracedRecords traced;
   private final HopReports reports;
+  private final AttachmentScan attachments;
   private final boolean hasOpaqueSwitch;
   private final int[] outlierFlows = new int[FlowBatch.CAPACITY];
 
@@ -42,6 +43,7 @@ final class InterfaceScan {
     this.scorer = scorer;
     this.traced = traced;
     this.reports = reports;
+    attachments = new AttachmentScan(topology);
     hasOpaqueSwitch =
         IntStream.range(0, topology.getSwitchCount()).anyMatch(traced.tracer::isOpaque);
     checkCounts = new int[topology.getSwitchCount() * PortCheck.COUNTER_COUNT];
@@ -76,6 +78,7 @@ final class InterfaceScan {
         statistics.add(Statistic.PORT_CHECK.getKey(index), checkCounts[index]);
       }
     }
+    attachments.addStatistics(statistics);
     return statistics;
   }
 
@@ -119,6 +122,16 @@ final class InterfaceScan {
     int egressLink = traced.pinnedLinks[flow];
     if (chunks.columns.egressIfindex[row] != 0 && exporter != destinationSwitch) {
       checkCounts[PortCheck.CORE_EGRESS.getIndex(exporter, egressLink != Topology.NONE)]++;
+    }
+    int sourceLink = (isAckOnly ? traits.receiverLinks : traits.senderLinks)[row] >> 1;
+    if (exporter != sourceSwitch && exporter != destinationSwitch) {
+      int destinationLink = (isAckOnly ? traits.senderLinks : traits.receiverLinks)[row] >> 1;
+      attachments.addRemoteEnd(exporter, sourceLink, ingressLink);
+      attachments.addRemoteEnd(exporter, destinationLink, egressLink);
+    } else if (exporter == sourceSwitch
+        && chunks.columns.ingressIfindex[row] != 0
+        && ingressLink != 2 * sourceLink) {
+      attachments.addWrongIngress(sourceLink, ingressLink);
     }
     if (ingressLink == Topology.NONE) {
       return;

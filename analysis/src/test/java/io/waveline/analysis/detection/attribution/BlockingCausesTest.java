@@ -95,20 +95,6 @@ class BlockingCausesTest {
         .isGreaterThan(Math.log(Cause.MIN_ODDS));
   }
 
-  /** These are the records of the next test. */
-  @Test
-  @ExpectedFailure(bug = "flapping-server", message = "link fault without retransmissions")
-  void findsFlappingOfAHostThatRetransmitsNoFlows() {
-    silenceHostRepeatedly();
-
-    assertThat(link.attributeCause().isLinkFault())
-        .as("link fault without retransmissions")
-        .isTrue();
-    assertFault(Symptom.FLAPPING);
-    assertThat(link.attributeCause().fault().outage().recurrence().silenceEvidence())
-        .isGreaterThan(Math.log(Cause.MIN_ODDS));
-  }
-
   /** Its clients retry as behind a flapping link, but a paused host has nothing to retransmit. */
   @Test
   void raisesNoAlarmForRepeatedPausesOfTheHost() {
@@ -117,6 +103,9 @@ class BlockingCausesTest {
     assertThat(link.attributeCause().isLinkFault())
         .as("link fault for repeated pauses of a host")
         .isFalse();
+    assertThat(link.attributeCause().findLeadingAlternative().comparison().category().isAmbiguous())
+        .as("advisory, since a flapping link can have the same records")
+        .isTrue();
   }
 
   @Test
@@ -127,16 +116,6 @@ class BlockingCausesTest {
     link.assertOnlyCause(RepeatedPauses.class);
     assertThat(link.attributeCause().findLeadingAlternative().comparison().category().isAmbiguous())
         .isTrue();
-  }
-
-  /** These are the records of the previous test. */
-  @Test
-  @ExpectedFailure(bug = "flapping-server", message = "link fault for a flapping server")
-  void findsFlappingOfAHostThatOpensNoConnections() {
-    silenceHostRepeatedly();
-    link.impairFlows(flow -> !flow.isServed, flow -> flow.isExported = false);
-
-    assertThat(link.attributeCause().isLinkFault()).as("link fault for a flapping server").isTrue();
   }
 
   @ParameterizedTest
