@@ -30,7 +30,9 @@ public record WindowContext(
       AnalysisSettings settings) {
     RoutingView routing =
         history.getView(
-            topology, settings.getRoutingFromMs(startMs), settings.getRoutingToMs(startMs));
+            topology,
+            getRoutingFromMs(startMs, history, settings),
+            settings.getRoutingToMs(startMs));
     return new WindowContext(
         startMs, topology, previousTopology, routing, settings, WindowMaintenance.NONE);
   }
@@ -47,7 +49,8 @@ public record WindowContext(
       RoutingHistory history,
       AnalysisSettings settings) {
     long toMs = Math.min(history.getWatermarkMs(), settings.getRoutingToMs(startMs));
-    RoutingView routing = history.getView(topology, settings.getRoutingFromMs(startMs), toMs);
+    RoutingView routing =
+        history.getView(topology, getRoutingFromMs(startMs, history, settings), toMs);
     return new WindowContext(
         startMs, topology, previousTopology, routing, settings, WindowMaintenance.NONE);
   }
@@ -88,5 +91,12 @@ public record WindowContext(
 
   public long getEndMs() {
     return startMs + Windows.LENGTH_MS;
+  }
+
+  /** A cluster may have trimmed the history before {@code routingLookbackMs} was raised. */
+  private static long getRoutingFromMs(
+      long startMs, RoutingHistory history, AnalysisSettings settings) {
+    return Math.max(
+        settings.getRoutingFromMs(startMs), Math.min(startMs, history.getRetainedFromMs()));
   }
 }

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "send",
     description =
-        "Streams a route feed to a cluster, retrying through outages. Repeated lines change nothing.")
+        "Streams a route feed to a cluster, retrying through outages. A second feed for the same regions stands by.")
 final class RoutesSendCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
@@ -40,6 +40,12 @@ final class RoutesSendCommand implements Callable<Integer> {
       description =
           "A region of devices.csv that this feed covers; repeat it for several. Windows wait for a feed of every region. Default: the whole fabric.")
   private List<String> regions = new ArrayList<>();
+
+  @Option(
+      names = "--full-tables",
+      description =
+          "Take each switch's first lines, up to a watermark, as a snapshot: routes that they omit are withdrawn.")
+  private boolean replacesTables;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -59,7 +65,8 @@ final class RoutesSendCommand implements Callable<Integer> {
               reader,
               new RouteFeedOptions(
                   regions,
-                  isRegularFile ? RouteFeedOptions.Timing.RECORDED : RouteFeedOptions.Timing.LIVE));
+                  isRegularFile ? RouteFeedOptions.Timing.RECORDED : RouteFeedOptions.Timing.LIVE,
+                  replacesTables));
       PrintWriter out = spec.commandLine().getOut();
       out.println("Route updates committed: " + updateCount);
       if (reader.getOtherVrfUpdateCount() > 0) {

@@ -12,6 +12,7 @@ import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.WriterStatus;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.MessageId;
 import io.waveline.runtime.Connection;
@@ -63,9 +64,16 @@ public final class ModelCluster {
   private final Map<Long, Frame.Heartbeat> heartbeats = new LinkedHashMap<>();
   private Placement placement;
   private Frame.Status isolatedStatus;
+  private boolean hasRouteWriter;
 
   public ModelCluster(long routeWatermarkMs) {
     this.routeWatermarkMs = routeWatermarkMs;
+  }
+
+  public void discardRoutes() {
+    routeUpdates.clear();
+    routeWatermarkMs = 0;
+    hasRouteWriter = false;
   }
 
   public Endpoint startNode(Network network, Endpoint endpoint) throws IOException {
@@ -227,9 +235,14 @@ public final class ModelCluster {
     if (retryCondition.getAsBoolean()) {
       return new Frame.Retry(routes.requestId());
     }
+    hasRouteWriter |= routes.stamp().isTakeover();
+    if (!hasRouteWriter || routes.stamp().isStatusRequest()) {
+      return new Frame.Standby(routes.requestId(), new WriterStatus(0, 0, routeWatermarkMs));
+    }
     RouteBatch batch = routes.decodeBatch(_ -> {});
     batch.getUpdates().stream()
-        .filter(update -> update.timeMs() > routeWatermarkMs)
+        .filter(update -> update.kind() == RouteUpdate.Kind.ROUTE)
+        .filter(update -> update.statedTimeMs() > routeWatermarkMs)
         .forEach(routeUpdates::add);
     routeWatermarkMs = Math.max(routeWatermarkMs, batch.getWatermarkMs());
     return Frame.Acknowledgement.ofAll(routes.requestId());

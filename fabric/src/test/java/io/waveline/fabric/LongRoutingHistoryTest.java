@@ -45,9 +45,9 @@ final class LongRoutingHistoryTest {
     }
   }
 
-  /** The expected hash was recorded with an implementation that had one segment for each device. */
+  /** The expected hash was recorded with release a09a53a7. */
   @Test
-  void snapshotsAndViewDigestsDoNotDependOnSegments() {
+  void viewDigestsEqualThoseOfTheLastRelease() {
     BinaryWriter results = new BinaryWriter();
     for (int seed = 0; seed < 20; seed++) {
       RandomFabric fabric = new RandomFabric(seed, EcmpHash.MURMUR3);
@@ -66,16 +66,15 @@ final class LongRoutingHistoryTest {
           case 0 -> history = RoutingHistory.decode(history.encode());
           case 1 -> history.rewindWatermark(view.getToMs());
           case 2, 3, 4 -> history.discardBefore(fromMs);
-          case 5, 6, 7 -> results.writeBytes(history.encode());
-          case 8 -> results.writeLong(history.estimateHeapBytes());
+          case 5, 6, 7 -> writeRetainedDigest(history, fabric, results);
           default -> {}
         }
       }
-      results.writeBytes(history.encode());
+      writeRetainedDigest(history, fabric, results);
     }
 
     assertThat(ContentHash.of(results.toByteArray()))
-        .hasToString("2f224c88d75c82cc75b426d04d5005a6");
+        .hasToString("a096bfc3d7c80393c7ab08110ac2af28");
   }
 
   private static RoutingHistory createHistory(RandomFabric fabric) {
@@ -94,5 +93,13 @@ final class LongRoutingHistoryTest {
           new RouteUpdate(startMs + index / 3, route.deviceName(), route.prefix(), nextHops));
     }
     return changes;
+  }
+
+  private static void writeRetainedDigest(
+      RoutingHistory history, RandomFabric fabric, BinaryWriter results) {
+    history
+        .getView(fabric.topology, history.getRetainedFromMs(), history.getWatermarkMs())
+        .getDigest()
+        .writeTo(results);
   }
 }

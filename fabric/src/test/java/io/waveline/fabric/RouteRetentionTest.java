@@ -3,10 +3,8 @@ package io.waveline.fabric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
-import io.waveline.fabric.routes.FeedScope;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -18,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the routing history keeps of withdrawn routes, restored routes and earlier releases. */
+/** What the routing history keeps of withdrawn routes, ties and earlier releases. */
 final class RouteRetentionTest {
   private static final String DEFAULT_PREFIX = "0.0.0.0/0";
   private static final String RACK_PREFIX = "10.0.2.0/24";
@@ -40,115 +38,12 @@ final class RouteRetentionTest {
     }
     assertThat(sizes.getLast()).isLessThan(4 * sizes.getFirst());
 
-    commitBatch(50_000_000, createUpdate(1, RACK_PREFIX, 12), createUpdate(3, DEFAULT_PREFIX, 12));
+    commitBatch(
+        50_000_000,
+        createUpdate(1, RACK_PREFIX, 12),
+        createUpdate(2, RACK_PREFIX),
+        createUpdate(3, DEFAULT_PREFIX, 12));
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
-  }
-
-  @Test
-  void fullTablesWithdrawTheRestoredRoutesThatTheyOmit() {
-    restoreBackup();
-    var published = history.getView(topology, 0, 1_000).getDigest();
-
-    commitBatch(2_000, createUpdate(0, DEFAULT_PREFIX, 11, 12));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
-    assertThat(history.getView(topology, 0, 1_000).getDigest()).isEqualTo(published);
-  }
-
-  @Test
-  void tableOfOneAggregateWithdrawsAMajorityOfRestoredRoutes() {
-    RouteUpdate aggregate = createUpdate(0, "10.0.0.0/8", 11, 12);
-    commitBatch(
-        1_000, aggregate, createUpdate(0, RACK_PREFIX, 11), createUpdate(0, "10.0.3.0/24", 11));
-    history.markRestored();
-
-    commitBatch(2_000, aggregate);
-
-    assertLatestRoutes(aggregate);
-  }
-
-  @Test
-  void tableInTwoBatchesReplacesRestoredRoutesWhateverItsDate() {
-    restoreBackup();
-
-    commitBatch(0, createUpdate(0, DEFAULT_PREFIX, 11, 12));
-    commitBatch(2_000, createUpdate(0, RACK_PREFIX, 12));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 12));
-  }
-
-  @Test
-  void routeThatChangedSinceTheBackupIsUnknownUntilTheDateOfTheTables() {
-    LeafSpine fabric = new LeafSpine(EcmpHash.MURMUR3);
-    history = fabric.createHistory();
-    history.markRestored();
-    fabric.addRoute(0, "t1", RACK_PREFIX, 12);
-
-    commitBatch(
-        1_000,
-        fabric.updates.stream()
-            .map(update -> update.withTimeMs(5_000))
-            .toArray(RouteUpdate[]::new));
-    commitBatch(6_000, new RouteUpdate(5_500, "t2", Prefix.parse("10.9.0.0/16"), new int[] {11}));
-
-    Tracer tracer = new Tracer(history.getView(topology, 0, 6_000));
-    FlowKey key = LeafSpine.createKey(1);
-    assertThat(tracer.traceFlow(key, 3_000, 3_000).status()).isEqualTo(TraceStatus.AMBIGUOUS);
-    assertThat(tracer.traceFlow(key.reverse(), 3_000, 3_000).status()).isEqualTo(TraceStatus.EXACT);
-    assertThat(tracer.traceFlow(key, 5_000, 6_000).status()).isEqualTo(TraceStatus.EXACT);
-  }
-
-  @Test
-  void unknownRouteKeepsItsLinksRouted() {
-    restoreBackup();
-    commitBatch(
-        6_000,
-        createUpdate(5_000, DEFAULT_PREFIX, 11, 12),
-        createUpdate(5_000, RACK_PREFIX, 12, 11));
-
-    int uplink = topology.findEgressLink(topology.findDevice("t1"), 11);
-    assertThat(history.getView(topology, 0, 1_000).isRouted(uplink)).isTrue();
-    assertThat(history.getView(topology, 0, 3_000).isRouted(uplink)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {0, 1_500})
-  void changeThatRepeatsARestoredRouteIsNoFullTable(long timeMs) {
-    restoreDevices();
-    RouteUpdate[] routes = {
-      createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11)
-    };
-
-    commitBatch(2_000, createUpdate(timeMs, DEFAULT_PREFIX, 11, 12));
-    commitBatch(700_000);
-    commitBatch(701_000, createDefaultRoute("x"));
-
-    assertLatestRoutes(routes);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void tablesInSeveralBatchesReplaceOnlyTheRoutesOfTheirFeed(boolean isSameFeed) {
-    restoreDevices();
-    commitBatch(2_000, createUpdate(0, DEFAULT_PREFIX, 11, 12));
-
-    history.apply(
-        RouteBatch.of(List.of(createDefaultRoute("x")), 3_000)
-            .withScope(isSameFeed ? new FeedScope("", 3) : new FeedScope("east", 1)));
-
-    assertLatestRoutes(
-        createUpdate(0, DEFAULT_PREFIX, 11, 12),
-        isSameFeed ? createUpdate(0, RACK_PREFIX) : createUpdate(0, RACK_PREFIX, 11));
-  }
-
-  @Test
-  void feedOfChangesKeepsTheOtherRestoredRoutes() {
-    restoreBackup();
-
-    commitBatch(2_000, createUpdate(1_500, RACK_PREFIX), createUpdate(1_600, RACK_PREFIX, 11));
-    commitBatch(3_000, createUpdate(2_500, RACK_PREFIX));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
   }
 
   @Test
@@ -173,28 +68,26 @@ final class RouteRetentionTest {
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
   }
 
-  /** The third batch equals a third change of the previous test. */
-  @Test
-  @ExpectedFailure(bug = "ambiguous-route-repeat", message = "latest routes")
-  void repeatDoesNotReplaceALineWithEqualTimeAndWatermark() {
-    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
-    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 12));
-
-    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
-
-    commitBatch(3_000);
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
-  }
-
   @Test
   void lateRouteOfANewPrefixTakesEffect() {
     assertLateRouteTakesEffect(/* hourCount= */ 2);
   }
 
   @Test
-  @ExpectedFailure(bug = "ambiguous-route-repeat", message = "latest routes")
-  void lateRouteOfANewPrefixTakesEffectAfterWithdrawalsWereDiscarded() {
-    assertLateRouteTakesEffect(/* hourCount= */ 4);
+  void routeThatMayRepeatADiscardedWithdrawalIsUnknownUntilItsNextChange() {
+    history = new LeafSpine(EcmpHash.MURMUR3).createHistory();
+    for (int hour = 1; hour <= 4; hour++) {
+      commitWithdrawals(hour);
+    }
+
+    commitBatch(15_000_000, createUpdate(1, RACK_PREFIX, 12));
+    commitBatch(16_000_000, createUpdate(16_000_000, RACK_PREFIX, 12));
+
+    Tracer tracer = new Tracer(history.getView(topology, 0, 16_000_000));
+    FlowKey key = LeafSpine.createKey(1);
+    assertThat(tracer.traceFlow(key, 15_000_000, 15_000_000).status())
+        .isEqualTo(TraceStatus.AMBIGUOUS);
+    assertThat(tracer.traceFlow(key, 16_000_000, 16_000_000).status()).isEqualTo(TraceStatus.EXACT);
   }
 
   @Test
@@ -208,57 +101,6 @@ final class RouteRetentionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "changes-taken-for-tables", message = "latest routes")
-  void changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables() {
-    restoreDevices();
-
-    commitBatch(
-        2_000,
-        createUpdate(1_500, DEFAULT_PREFIX, 11, 12),
-        new RouteUpdate(1_500, "x", Prefix.parse(DEFAULT_PREFIX), new int[] {1}));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11));
-  }
-
-  @Test
-  @ExpectedFailure(bug = "changes-taken-for-tables", message = "latest routes")
-  void keepsRestoredRoutesAfterTwoRepeatedRoutesThatAre100SecondsApart() {
-    restoreDevices();
-
-    commitBatch(2_000, createUpdate(1_500, DEFAULT_PREFIX, 11, 12));
-    commitBatch(100_000);
-    commitBatch(101_000, createDefaultRoute("x"));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12), createUpdate(0, RACK_PREFIX, 11));
-  }
-
-  /**
-   * Device y has failed. The batch equals that of {@link
-   * #changesThatReturnMostSwitchesToARestoredRouteAreNoFullTables}.
-   */
-  @Test
-  void tablesDatedAfterTheBackupReplaceTheRestoredRoutesDespiteAMissingSwitch() {
-    restoreDevices();
-
-    commitBatch(
-        2_000,
-        createUpdate(1_500, DEFAULT_PREFIX, 11, 12),
-        new RouteUpdate(1_500, "x", Prefix.parse(DEFAULT_PREFIX), new int[] {1}));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
-  }
-
-  @Test
-  void tablesThatFollowTheirOwnWithdrawalReplaceTheRestoredRoutes() {
-    restoreBackup();
-
-    commitBatch(
-        2_000, createUpdate(1_500, DEFAULT_PREFIX), createUpdate(1_500, DEFAULT_PREFIX, 11, 12));
-
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11, 12));
-  }
-
-  @Test
   void updateThatWasMovedFromTheFutureDoesNotReplaceALaterOne() {
     commitBatch(1_000, createUpdate(3_600_000, DEFAULT_PREFIX, 11));
 
@@ -268,19 +110,6 @@ final class RouteRetentionTest {
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
     commitBatch(3_600_000, createUpdate(2_500, DEFAULT_PREFIX, 12));
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
-  }
-
-  @Test
-  void loggedBatchesOfVersion1KeepTheirEffect() {
-    for (RouteUpdate update :
-        List.of(createUpdate(900, DEFAULT_PREFIX, 11), createUpdate(500, DEFAULT_PREFIX, 12))) {
-      byte[] encoded = RouteBatch.of(List.of(update), 100).encode();
-      encoded[0] = 1;
-      history.apply(RouteBatch.decode(encoded));
-    }
-    history.advanceWatermark(800);
-
-    assertLatestRoutes();
   }
 
   @Test
@@ -332,22 +161,6 @@ final class RouteRetentionTest {
     commitBatch(1_000, repeatedUpdate);
     commitBatch(3_000);
     assertLatestRoutes(laterUpdate.withTimeMs(0));
-  }
-
-  private void restoreDevices() {
-    commitBatch(0, createDefaultRoute("x"), createDefaultRoute("y"));
-    restoreBackup();
-  }
-
-  private static RouteUpdate createDefaultRoute(String deviceName) {
-    return new RouteUpdate(0, deviceName, Prefix.parse(DEFAULT_PREFIX), new int[] {1});
-  }
-
-  private void restoreBackup() {
-    commitBatch(
-        1_000, createUpdate(100, DEFAULT_PREFIX, 11, 12), createUpdate(500, RACK_PREFIX, 11));
-    history.markRestored();
-    commitBatch(1_000);
   }
 
   private void commitBatch(long watermarkMs, RouteUpdate... updates) {

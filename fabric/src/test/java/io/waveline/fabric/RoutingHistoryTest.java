@@ -21,10 +21,11 @@ import org.junit.jupiter.api.Test;
 
 final class RoutingHistoryTest {
   @Test
-  void viewsAndSnapshotsDoNotDependOnBatchingRepetitionOrRestore() {
+  void viewsDoNotDependOnBatchingAndReplicasHaveEqualSnapshots() {
     for (int seed = 0; seed < 60; seed++) {
       RandomFabric fabric = new RandomFabric(seed, EcmpHash.MURMUR3);
       RoutingHistory streamed = new RoutingHistory();
+      RoutingHistory replica = new RoutingHistory();
       for (long timeMs = 0; timeMs <= RandomFabric.END_MS; timeMs += 5) {
         long watermarkMs = timeMs;
         // Each batch repeats a part of the previous one.
@@ -35,16 +36,16 @@ final class RoutingHistoryTest {
                 .toList();
         streamed.apply(RouteBatch.decode(RouteBatch.of(updates, watermarkMs).encode()));
         streamed.discardBefore(timeMs - 15);
+        replica.addUpdates(RouteBatch.of(updates, watermarkMs));
+        LongStream.rangeClosed(timeMs - 4, timeMs).forEach(replica::advanceWatermark);
         if (fabric.random.nextInt(4) == 0) {
           streamed = RoutingHistory.decode(streamed.encode());
         }
         assertThat(streamed.getView(fabric.topology, timeMs - 12, timeMs).getDigest())
             .isEqualTo(fabric.createView(timeMs - 12, timeMs).getDigest());
       }
-      RoutingHistory whole = new RoutingHistory();
-      whole.apply(RouteBatch.of(fabric.updates, RandomFabric.END_MS));
-      whole.discardBefore(RandomFabric.END_MS - 15);
-      assertThat(streamed.encode()).isEqualTo(whole.encode());
+      replica.discardBefore(RandomFabric.END_MS - 15);
+      assertThat(streamed.encode()).isEqualTo(replica.encode());
     }
   }
 

@@ -3,6 +3,8 @@ package io.waveline.client.protocol;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.fabric.routes.WriterStatus;
 import io.waveline.runtime.Endpoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One frame of the acknowledged protocol. {@link FrameCodec} defines the bytes. */
 public sealed interface Frame {
@@ -134,12 +137,22 @@ public sealed interface Frame {
 
   /**
    * Sender to any node, one at a time: route updates and a watermark. Answered with an {@link
-   * Acknowledgement} once committed, {@link Retry} or {@link Refusal}.
+   * Acknowledgement} once committed, {@link Retry}, {@link Refusal} or {@link Standby}.
    *
    * @param regions the regions for which the watermark holds; empty for the whole fabric
+   * @param stamp null for plain changes, which are not fenced
    */
-  record Routes(long requestId, List<String> regions, RouteEncoding encoding, byte[] content)
+  record Routes(
+      long requestId,
+      List<String> regions,
+      RouteEncoding encoding,
+      byte[] content,
+      @Nullable WriterStamp stamp)
       implements Frame {
+    public Routes(long requestId, List<String> regions, RouteEncoding encoding, byte[] content) {
+      this(requestId, regions, encoding, content, null);
+    }
+
     /** Parses and validates the content, which takes seconds for full tables. */
     public RouteBatch decodeBatch(LongConsumer onAllocation) {
       if (encoding != RouteEncoding.JSON_LINES) {
@@ -191,7 +204,13 @@ public sealed interface Frame {
   /** Node to sender: the request is invalid and will never be accepted. */
   record Refusal(long requestId, String reason) implements Frame {}
 
-  /** Node to a sender of compact routes: some of their devices that the topology does not have. */
+  /** Node to a sender of numbered routes: it is not the writer, and nothing was committed. */
+  record Standby(long requestId, WriterStatus status) implements Frame {}
+
+  /**
+   * Node to a sender of compact routes: some devices and interfaces that the topology does not
+   * have.
+   */
   record UnknownDevices(List<String> names) implements Frame {}
 
   /**
@@ -256,6 +275,8 @@ public sealed interface Frame {
     /** The result of {@code RouteBatch.encode()}. */
     COMPACT,
     /** Like {@link #COMPACT}, from a dataset whose captures are dated in the future too. */
-    COMPACT_FUTURE
+    COMPACT_FUTURE,
+    /** Like {@link #COMPACT}, from a file instead of a stream. */
+    COMPACT_FILE
   }
 }

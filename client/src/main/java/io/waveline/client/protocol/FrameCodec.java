@@ -16,6 +16,8 @@ import io.waveline.client.protocol.Frame.Status;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.fabric.routes.WriterStatus;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +43,8 @@ public final class FrameCodec {
   private static final int EXPORTERS_REQUEST = 9;
   private static final int MEMBERS_REQUEST = 10;
   private static final int TUNNEL = 11;
+  private static final int NUMBERED_ROUTES = 16;
+  private static final int STANDBY = 80;
   private static final int STATUS = 65;
   private static final int PLACEMENT_REPLY = 66;
   private static final int RECEIPT = 67;
@@ -116,6 +120,17 @@ public final class FrameCodec {
               type == ROUTES ? List.of() : reader.readList(BinaryReader::readString),
               decodeEnum(RouteEncoding.values(), reader.readByte()),
               copyPayload(data, reader));
+      case NUMBERED_ROUTES -> {
+        long requestId = reader.readLong();
+        WriterStamp stamp = WriterStamp.readFrom(reader);
+        yield new Routes(
+            requestId,
+            reader.readList(BinaryReader::readString),
+            decodeEnum(RouteEncoding.values(), reader.readByte()),
+            copyPayload(data, reader),
+            stamp);
+      }
+      case STANDBY -> new Frame.Standby(reader.readLong(), WriterStatus.readFrom(reader));
       case STATUS ->
           new Status(
               reader.readLong(),
@@ -197,13 +212,19 @@ public final class FrameCodec {
         }
       }
       case Routes routes -> {
-        boolean isRegional = !routes.regions().isEmpty();
-        header.writeByte(isRegional ? REGIONAL_ROUTES : ROUTES).writeLong(routes.requestId());
-        if (isRegional) {
+        WriterStamp stamp = routes.stamp();
+        int plainType = routes.regions().isEmpty() ? ROUTES : REGIONAL_ROUTES;
+        header.writeByte(stamp == null ? plainType : NUMBERED_ROUTES).writeLong(routes.requestId());
+        if (stamp != null) {
+          stamp.writeTo(header);
+        }
+        if (stamp != null || plainType == REGIONAL_ROUTES) {
           header.writeList(routes.regions(), (region, writer) -> writer.writeString(region));
         }
         header.writeByte(encodeEnum(routes.encoding()));
       }
+      case Frame.Standby standby ->
+          standby.status().writeTo(header.writeByte(STANDBY).writeLong(standby.requestId()));
       case Frame.UnknownDevices devices ->
           header
               .writeByte(UNKNOWN_DEVICES)

@@ -6,9 +6,14 @@ import java.util.List;
  * Describes the routes that a sender is given.
  *
  * @param regions the regions for which the watermarks hold; empty for the whole fabric
+ * @param replacesTables whether the first routes of each device count as a snapshot
  */
-public record RouteFeedOptions(List<String> regions, Timing timing) {
+public record RouteFeedOptions(List<String> regions, Timing timing, boolean replacesTables) {
   public static final RouteFeedOptions DEFAULT = new RouteFeedOptions(List.of(), Timing.LIVE);
+
+  public RouteFeedOptions(List<String> regions, Timing timing) {
+    this(regions, timing, /* replacesTables= */ false);
+  }
 
   public enum Timing {
     LIVE,

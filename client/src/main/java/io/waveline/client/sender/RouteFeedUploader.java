@@ -70,12 +70,6 @@ public final class RouteFeedUploader implements SenderListener {
         new InvalidInputException("the cluster refused the routes: " + reason));
   }
 
-  /** Unlike invalid input, this is repaired by a restart. */
-  @Override
-  public void onRoutesLost(String reason) {
-    result.completeExceptionally(new IOException("cannot continue with the cluster: " + reason));
-  }
-
   @Override
   public void onOutcome(MessageBatch batch, Frame.Outcome outcome, long latencyMs) {}
 
@@ -135,7 +129,7 @@ public final class RouteFeedUploader implements SenderListener {
             "the stream ended with %d updates after its last watermark; they were not sent, because more may follow at the same time_ms"
                 .formatted(batch.getUpdateCount()));
       }
-      updateCount += batch.getUpdateCount();
+      updateCount += batch.countRoutes();
       loop.execute(
           () -> {
             sender.addRoutes(batch);

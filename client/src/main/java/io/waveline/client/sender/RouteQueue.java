@@ -2,6 +2,7 @@ package io.waveline.client.sender;
 
 import io.waveline.client.protocol.Frame;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop;
@@ -30,6 +31,9 @@ final class RouteQueue {
   /** Recorded routes that are further ahead of the clock are sent at once, and so are refused. */
   private static final long MAX_SCHEDULED_LEAD_MS = 900_000;
 
+  /** How often a standby without new input asks for the progress of the writer. */
+  private static final int POLL_TICKS = 4;
+
   private static final long SCHEDULE_STEP_MS = 1_000;
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteQueue.class);
 
@@ -44,8 +48,9 @@ final class RouteQueue {
   private long queuedWeight;
   private final Set<String> reportedDevices = new HashSet<>();
   private boolean busy;
-  private boolean hasSentUpdates;
-  private boolean hasAcknowledgedUpdates;
+  private @Nullable RouteWriter writer;
+  private boolean hasInputEnded;
+  private int idleTickCount;
   private boolean isStopped;
   private Frame.@Nullable Routes request;
   private @Nullable NodeSession target;
@@ -66,6 +71,11 @@ final class RouteQueue {
   void add(RouteBatch batch) {
     batches.add(batch);
     queuedWeight += 1 + batch.getUpdateCount();
+    encodeNextRequest();
+  }
+
+  void finishInput() {
+    hasInputEnded = true;
     encodeNextRequest();
   }
 
@@ -90,6 +100,8 @@ final class RouteQueue {
       target = null;
     }
     sendRequest();
+    idleTickCount++;
+    encodeNextRequest();
   }
 
   /** Sends the present request unless a node is already working on it. */
@@ -111,7 +123,7 @@ final class RouteQueue {
 
   void reportUnknownDevices(List<String> names) {
     if (reportedDevices.addAll(names)) {
-      LOGGER.warn("the topology does not have the devices {}", names);
+      LOGGER.warn("the topology does not have {}", names);
     }
   }
 
@@ -119,17 +131,34 @@ final class RouteQueue {
     ticksUntilTimeout = 0;
   }
 
-  /** Stops the feed if it is running and an update was acknowledged, and returns whether it did. */
-  boolean stopIfAcknowledged() {
-    if (isStopped || !hasAcknowledgedUpdates) {
-      return false;
-    }
-    stopFeed();
-    return true;
+  void recordAcknowledgement() {
+    getWriter().recordAcknowledgement();
+    finishRequest();
   }
 
-  void recordAcknowledgement() {
-    hasAcknowledgedUpdates = hasSentUpdates;
+  void recordStandby(Frame.Standby standby) {
+    if (isAwaiting(standby.requestId())) {
+      getWriter().recordStatus(standby.status(), loop.getMonotonicMs());
+      finishRequest();
+    }
+  }
+
+  private RouteWriter getWriter() {
+    if (writer == null) {
+      writer =
+          new RouteWriter(Long.toHexString(loop.getRandom().nextLong()), options.replacesTables());
+    }
+    return writer;
+  }
+
+  private boolean isStandbyRequestDue() {
+    return writer != null
+        && (writer.isTakeoverDue(hasInputEnded)
+            || (writer.hasUncommittedInput() && idleTickCount >= POLL_TICKS));
+  }
+
+  private void finishRequest() {
+    idleTickCount = 0;
     refusingNodes.clear();
     request = null;
     target = null;
@@ -162,10 +191,14 @@ final class RouteQueue {
   }
 
   private void encodeNextRequest() {
-    if (busy || batches.isEmpty()) {
+    if (busy || (batches.isEmpty() && !isStandbyRequestDue())) {
       return;
     }
     busy = true;
+    if (batches.isEmpty()) {
+      encodeRequest(List.of());
+      return;
+    }
     if (isScheduled(batches.getFirst())) {
       sendDuePart();
       return;
@@ -178,9 +211,14 @@ final class RouteQueue {
     } while (!batches.isEmpty()
         && !isScheduled(batches.getFirst())
         && updateCount + batches.getFirst().getUpdateCount() <= MAX_JOINED_UPDATE_COUNT);
-    hasSentUpdates |= updateCount > 0;
+
     queuedWeight -= joined.size() + updateCount;
-    loop.offload(() -> RouteBatch.concatenate(joined).encode(), this::startRequest);
+    encodeRequest(joined);
+  }
+
+  private void encodeRequest(List<RouteBatch> input) {
+    RouteWriter.Request next = getWriter().createRequest(input, hasInputEnded && batches.isEmpty());
+    loop.offload(() -> next.batch().get().encode(), content -> startRequest(content, next.stamp()));
   }
 
   private boolean isScheduled(RouteBatch batch) {
@@ -206,14 +244,13 @@ final class RouteQueue {
                 batch.selectUpdates(timeMs -> timeMs > dueMs, batch.getWatermarkMs())),
         parts -> {
           batches.addFirst(parts.getLast());
-          hasSentUpdates |= parts.getFirst().getUpdateCount() > 0;
+
           queuedWeight -= parts.getFirst().getUpdateCount();
-          loop.schedule(
-              SCHEDULE_STEP_MS, () -> loop.offload(parts.getFirst()::encode, this::startRequest));
+          loop.schedule(SCHEDULE_STEP_MS, () -> encodeRequest(List.of(parts.getFirst())));
         });
   }
 
-  private void startRequest(byte[] content) {
+  private void startRequest(byte[] content, WriterStamp stamp) {
     if (isStopped) {
       return;
     }
@@ -228,10 +265,13 @@ final class RouteQueue {
         new Frame.Routes(
             backlog.allocateRequestId(),
             options.regions(),
-            options.timing() == RouteFeedOptions.Timing.FUTURE_DATASET
-                ? Frame.RouteEncoding.COMPACT_FUTURE
-                : Frame.RouteEncoding.COMPACT,
-            content);
+            switch (options.timing()) {
+              case LIVE -> Frame.RouteEncoding.COMPACT;
+              case RECORDED -> Frame.RouteEncoding.COMPACT_FILE;
+              case FUTURE_DATASET -> Frame.RouteEncoding.COMPACT_FUTURE;
+            },
+            content,
+            stamp);
     sendRequest();
   }
 }

@@ -226,6 +226,7 @@ public final class Sender {
   public void finish(Runnable callback) {
     builder.flushAll();
     finishCallback = callback;
+    routes.finishInput();
     advanceState();
   }
 
@@ -453,10 +454,6 @@ public final class Sender {
     dispatcher.clearPlacement();
     builder.setPlacement(null);
     sessions.forEachSession(NodeSession::revokeIdentity);
-    if (routes.stopIfAcknowledged()) {
-      listener.onRoutesLost(
-          "it was restored or replaced, and lacks routes that this feed has sent; start the feed again with full tables");
-    }
   }
 
   private void recordStatus(NodeSession session, Frame.Status status) {
@@ -520,6 +517,7 @@ public final class Sender {
             session.getQueue().recordRetry(retry.requestId(), session.getStatus().committedMs());
         case Frame.Refusal refusal when routes.isAwaiting(refusal.requestId()) ->
             routes.recordRefusal(session, refusal.reason());
+        case Frame.Standby standby -> routes.recordStandby(standby);
         case Frame.UnknownDevices devices -> routes.reportUnknownDevices(devices.names());
         case Frame.Refusal refusal -> dispatcher.recordRefusal(session, refusal);
         case Frame.Acknowledgement answer when routes.isAwaiting(answer.requestId()) ->

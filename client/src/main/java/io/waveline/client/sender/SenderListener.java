@@ -22,13 +22,6 @@ public interface SenderListener {
     throw new IllegalStateException("the cluster refused the routes: " + reason);
   }
 
-  /**
-   * Reports that the cluster has lost route updates that it acknowledged. No later ones are sent.
-   */
-  default void onRoutesLost(String reason) {
-    onRoutesRefused(reason);
-  }
-
   /** Reports each history that the sender follows, before its placements, switches and commits. */
   default void onHistory(long historyId) {}
 

@@ -83,7 +83,7 @@ class FrameCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "0201", "0109", "014301", "0105" + ONE + "03"})
+  @ValueSource(strings = {"", "0201", "0109", "014301", "0105" + ONE + "04"})
   void refusesUnknownOrTruncatedFrames(String hex) {
     assertThatThrownBy(() -> FrameCodec.decode(HexFormat.of().parseHex(hex)))
         .isInstanceOf(InvalidInputException.class);

@@ -102,7 +102,6 @@ class SenderTest {
     final int exporterCount;
     long peakBufferedBytes;
     boolean finished;
-    boolean hasLostRoutes;
 
     Producer(Scenario scenario, String host, long bufferBytes, long intervalMs, int exporterCount) {
       this.scenario = scenario;
@@ -158,11 +157,6 @@ class SenderTest {
     @Override
     public void onBatchRefused(MessageBatch batch, String reason) {
       throw new AssertionError(reason);
-    }
-
-    @Override
-    public void onRoutesLost(String reason) {
-      hasLostRoutes = true;
     }
 
     @Override
@@ -296,18 +290,20 @@ class SenderTest {
   }
 
   @Test
-  void routeFeedStopsWhenItsClusterIsReplaced() {
+  void routeFeedSendsItsTablesAgainWhenItsClusterIsReplaced() {
     Scenario scenario = new Scenario(1, 3);
     Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
     scenario.simulation.runFor(2_500);
     scenario.cluster.historyId = 2;
     scenario.simulation.getNetwork().resetConnections("sender");
     long routeWatermarkMs = scenario.cluster.routeWatermarkMs;
+    List<RouteUpdate> lostUpdates = List.copyOf(scenario.cluster.routeUpdates);
+    scenario.cluster.discardRoutes();
 
     scenario.simulation.runFor(30_000);
 
-    assertThat(scenario.cluster.routeWatermarkMs).isEqualTo(routeWatermarkMs);
-    assertThat(producer.hasLostRoutes).isTrue();
+    assertThat(scenario.cluster.routeWatermarkMs).isGreaterThan(routeWatermarkMs);
+    assertThat(lostUpdates).isNotEmpty().isSubsetOf(scenario.cluster.routeUpdates);
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,6 +164,19 @@ public final class ClusterState {
     return routes.getRegionWatermarksMs();
   }
 
+  /**
+   * Returns the last watermark of each region whose route feed has expired. The empty name stands
+   * for the feed of the whole fabric.
+   */
+  public SortedMap<String, Long> getExpiredRouteFeeds() {
+    return routes.getExpiredFeeds().listWatermarks();
+  }
+
+  /** Returns false while every route feed has expired. */
+  public boolean isAwaitingRouteFeed() {
+    return getExpiredRouteFeeds().isEmpty() || !getRegionWatermarksMs().isEmpty();
+  }
+
   /** Returns whether every route that the window depends on is committed. */
   public boolean isWindowRouted(long windowStartMs) {
     return hasTopology()
@@ -277,6 +291,10 @@ public final class ClusterState {
     return largeRouteBytes;
   }
 
+  NavigableMap<Long, ContentHash> getRetainedTopologies() {
+    return topologies.getVersionsFrom(Long.MIN_VALUE);
+  }
+
   RouteLog getRoutes() {
     return routes;
   }
@@ -342,14 +360,17 @@ public final class ClusterState {
         routes.append(append);
         yield true;
       }
-      case Command.AppendLargeRoutes large -> appendLargeRoutes(large);
+      case Command.AppendLargeRoutes large -> appendLargeRoutes(large, routes::append);
       case Command.AppendRoutesV1 append -> {
         routes.append(append);
         yield true;
       }
       case Command.RewindRoutes rewind -> rewindRoutes(rewind.timeMs());
       case Command.RewindRegions rewind -> routes.rewindRegions(rewind.limitMs(), rewind.timeMs());
-      case Command.CompactRoutes compact -> routes.compact(compact.snapshot());
+      case Command.WriteRoutes write -> writeRoutes(write);
+      case Command.ExpireRouteFeeds expire -> routes.expireFeeds(expire.untilMs());
+      case Command.CompactRoutes compact -> routes.compact(compact, settings);
+      case Command.CompactRoutesV1 compact -> routes.compactReleased(compact.snapshot());
       case Command.ActivateAnalysis activate ->
           activate.version() > getActiveAnalysisVersion()
               && setVersion(analysisVersions, Command.NEXT_WINDOW, activate.version());
@@ -512,12 +533,26 @@ public final class ClusterState {
     return true;
   }
 
-  private boolean appendLargeRoutes(Command.AppendLargeRoutes large) {
+  private boolean writeRoutes(Command.WriteRoutes write) {
+    RouteWriters.Decision decision =
+        routes.getWriters().checkStamp(write.stamp(), write.getRegions());
+    if (decision != RouteWriters.Decision.APPEND) {
+      return decision == RouteWriters.Decision.REPEAT;
+    }
+    if (write.append() instanceof Command.AppendLargeRoutes large) {
+      return appendLargeRoutes(large, append -> routes.appendNumbered(append, write.stamp()));
+    }
+    routes.appendNumbered((Command.AppendRoutes) write.append(), write.stamp());
+    return true;
+  }
+
+  private boolean appendLargeRoutes(
+      Command.AppendLargeRoutes large, Consumer<Command.AppendRoutes> appendRoutes) {
     if (largeRouteBytes + large.growthBytes() > large.maxTotalBytes()) {
       return false;
     }
     largeRouteBytes += large.growthBytes();
-    routes.append(large.append());
+    appendRoutes.accept(large.append());
     return true;
   }
 

@@ -8,6 +8,7 @@ import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.common.ContentHash;
+import io.waveline.fabric.routes.WriterStamp;
 import java.util.List;
 
 /**
@@ -96,8 +97,32 @@ public sealed interface Command {
    */
   record RewindRegions(long limitMs, long timeMs) implements Command {}
 
-  /** Replaces route entries with a snapshot. Refused unless it follows the latest snapshot. */
-  record CompactRoutes(RouteLog.Snapshot snapshot) implements Command {}
+  /**
+   * Applies {@code append}, an {@link AppendRoutes} or {@link AppendLargeRoutes}, if {@code stamp}
+   * is a takeover or the next number of the regions' writer. A repeat is accepted without effect.
+   */
+  record WriteRoutes(WriterStamp stamp, Command append) implements Command {
+    List<String> getRegions() {
+      return (append instanceof AppendLargeRoutes large ? large.append() : (AppendRoutes) append)
+          .regions();
+    }
+  }
+
+  /**
+   * Stops waiting for the route feeds whose watermark is before {@code untilMs}. Their regions'
+   * routes are unknown from that watermark until the feed returns. Refused if there is none.
+   */
+  record ExpireRouteFeeds(long untilMs) implements Command {}
+
+  /**
+   * Replaces route entries with a snapshot. Refused unless it follows the latest snapshot.
+   *
+   * @param isTrimmed whether to keep only the changes that the present settings need
+   */
+  record CompactRoutes(RouteLog.Snapshot snapshot, boolean isTrimmed) implements Command {}
+
+  /** The entry in logs of earlier releases; see {@link RouteLog#getReloadCount}. */
+  record CompactRoutesV1(RouteLog.Snapshot snapshot) implements Command {}
 
   /** Refused unless {@code attempt} is {@link ClusterState#getNextAttempt}. */
   record StartAttempt(long attempt, byte[] assignment) implements Command {}

@@ -12,6 +12,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.fabric.routes.WriterStamp;
 import java.util.List;
 
 /** The log entry format: a version byte, a type byte, then the record's components in order. */
@@ -22,7 +23,7 @@ final class CommandCodec {
   private static final int SET_TOPOLOGY = 2;
   private static final int SET_SETTINGS = 3;
   private static final int APPEND_ROUTES_V1 = 4;
-  private static final int COMPACT_ROUTES = 5;
+  private static final int COMPACT_ROUTES_V1 = 5;
   private static final int START_ATTEMPT = 6;
   private static final int REGISTER_SENDER = 7;
   private static final int EXPIRE_SENDER = 8;
@@ -44,6 +45,9 @@ final class CommandCodec {
   private static final int REWIND_ROUTES = 41;
   private static final int REWIND_REGIONS = 42;
   private static final int APPEND_LARGE_ROUTES = 43;
+  private static final int EXPIRE_ROUTE_FEEDS = 50;
+  private static final int WRITE_ROUTES = 51;
+  private static final int COMPACT_ROUTES = 52;
 
   private static final int START_MAINTENANCE = 55;
   private static final int END_MAINTENANCE = 56;
@@ -85,12 +89,22 @@ final class CommandCodec {
               .writeBytes(encode(large.append()))
               .writeVarLong(large.growthBytes())
               .writeVarLong(large.maxTotalBytes());
+      case Command.WriteRoutes write -> {
+        write.stamp().writeTo(writer.writeByte(WRITE_ROUTES));
+        writer.writeBytes(encode(write.append()));
+      }
+      case Command.ExpireRouteFeeds expire ->
+          writer.writeByte(EXPIRE_ROUTE_FEEDS).writeLong(expire.untilMs());
+      case Command.CompactRoutes compact -> {
+        compact.snapshot().writeTo(writer.writeByte(COMPACT_ROUTES));
+        writer.writeBoolean(compact.isTrimmed());
+      }
       case Command.RewindRoutes rewind ->
           writer.writeByte(REWIND_ROUTES).writeLong(rewind.timeMs());
       case Command.RewindRegions rewind ->
           writer.writeByte(REWIND_REGIONS).writeLong(rewind.limitMs()).writeLong(rewind.timeMs());
-      case Command.CompactRoutes compact ->
-          compact.snapshot().writeTo(writer.writeByte(COMPACT_ROUTES));
+      case Command.CompactRoutesV1 compact ->
+          compact.snapshot().writeTo(writer.writeByte(COMPACT_ROUTES_V1));
       case Command.StartAttempt start ->
           writer
               .writeByte(START_ATTEMPT)
@@ -180,6 +194,11 @@ final class CommandCodec {
           new Command.SetSettings(AnalysisSettings.readFrom(reader), reader.readLong());
       case CHANGE_AT_REVISION ->
           new Command.ChangeAtRevision(reader.readVarLong(), decode(reader.readBytes()));
+      case WRITE_ROUTES ->
+          new Command.WriteRoutes(WriterStamp.readFrom(reader), decode(reader.readBytes()));
+      case EXPIRE_ROUTE_FEEDS -> new Command.ExpireRouteFeeds(reader.readLong());
+      case COMPACT_ROUTES ->
+          new Command.CompactRoutes(RouteLog.Snapshot.readFrom(reader), reader.readBoolean());
       case REWIND_ROUTES -> new Command.RewindRoutes(reader.readLong());
       case REWIND_REGIONS -> new Command.RewindRegions(reader.readLong(), reader.readLong());
       case APPEND_ROUTES_V1 ->
@@ -195,7 +214,7 @@ final class CommandCodec {
               (Command.AppendRoutes) decode(reader.readBytes()),
               reader.readVarLong(),
               reader.readVarLong());
-      case COMPACT_ROUTES -> new Command.CompactRoutes(RouteLog.Snapshot.readFrom(reader));
+      case COMPACT_ROUTES_V1 -> new Command.CompactRoutesV1(RouteLog.Snapshot.readFrom(reader));
       case START_ATTEMPT -> new Command.StartAttempt(reader.readVarLong(), reader.readBytes());
       case REGISTER_SENDER -> new Command.RegisterSender(reader.readString());
       case EXPIRE_SENDER -> new Command.ExpireSender(reader.readString());

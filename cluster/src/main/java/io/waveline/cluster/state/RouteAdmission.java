@@ -1,28 +1,21 @@
 package io.waveline.cluster.state;
 
 import io.waveline.cluster.control.ControlLog;
-import io.waveline.common.ContentHash;
-import io.waveline.common.InvalidInputException;
-import io.waveline.fabric.Topology;
-import io.waveline.fabric.routes.FeedScope;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.fabric.routes.WriterStatus;
 import io.waveline.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Checks the route batches of both HTTP and the ingest port, and commits the valid ones. */
 public final class RouteAdmission {
   public static final int MAX_BATCH_BYTES = 60 << 20;
-
-  /** The leader sends an entry to every node itself, while a blob travels down a tree. */
-  private static final int MAX_INLINE_BYTES = 16 << 10;
 
   /** A watermark postpones all updates that follow it to its own time. */
   private static final long MAX_LEAD_MS = 5_000;
@@ -37,7 +30,7 @@ public final class RouteAdmission {
   private static final long MAX_FEED_DELAY_MS = 30_000;
 
   private static final long MAX_CLOCK_SAMPLE_AGE_MS = 30_000;
-  private static final int MAX_LISTED_NAME_COUNT = 10;
+  static final int MAX_LISTED_NAME_COUNT = 10;
   private static final Logger LOG = LoggerFactory.getLogger(RouteAdmission.class);
 
   private final EventLoop loop;
@@ -50,21 +43,41 @@ public final class RouteAdmission {
    * The answer to a batch.
    *
    * @param refusal why nothing was changed, if that is known
-   * @param unknownDevices some devices that are not in the topology; their updates are kept
+   * @param unknownDevices some devices and interfaces that no topology has; their updates are kept
+   * @param writerStatus present if the batch was refused because its sender is not the writer
    */
-  public record Outcome(CommandResult result, String refusal, List<String> unknownDevices) {
+  public record Outcome(
+      CommandResult result,
+      String refusal,
+      List<String> unknownDevices,
+      @Nullable WriterStatus writerStatus) {
     static Outcome ofRefusal(String refusal) {
-      return new Outcome(CommandResult.REFUSED, refusal, List.of());
+      return new Outcome(CommandResult.REFUSED, refusal, List.of(), null);
+    }
+
+    static Outcome ofRetry(String reason) {
+      return new Outcome(CommandResult.UNKNOWN, reason, List.of(), null);
     }
   }
 
+  /** The watermark of {@code batch} may be before that of {@code decoded}. */
   private record Request(
       RouteBatch batch,
-      byte[] encoded,
-      RoutePayload payload,
-      List<String> regions,
-      boolean isFutureDataset,
-      Consumer<Outcome> callback) {}
+      RouteBatchDecoder.Decoded decoded,
+      RouteSubmission submission,
+      Consumer<Outcome> callback) {
+    RoutePayload payload() {
+      return decoded.payload();
+    }
+
+    List<String> regions() {
+      return submission.regions();
+    }
+
+    boolean isFutureDataset() {
+      return submission.source() == RouteSubmission.Source.FUTURE_DATASET;
+    }
+  }
 
   RouteAdmission(EventLoop loop, StateLog stateLog, RoutingReplica routing, PeerClocks clocks) {
     this.clocks = clocks;
@@ -74,72 +87,26 @@ public final class RouteAdmission {
     this.routing = routing;
   }
 
-  /**
-   * Commits a batch, and passes the outcome to {@code callback} after the call.
-   *
-   * @param decoder reports the memory that it needs to its argument; may run on any thread, and
-   *     throw {@link InvalidInputException}
-   * @param inputBytes the size of what it decodes; a small batch does not queue behind analysis
-   * @param regions the regions for which the watermark holds; empty for the whole fabric
-   * @param isFutureDataset whether the flows are dated in the future too
-   */
-  public void appendRoutes(
-      Function<LongConsumer, RouteBatch> decoder,
-      long inputBytes,
-      List<String> regions,
-      boolean isFutureDataset,
-      Consumer<Outcome> onOutcome) {
+  /** Commits a batch, and passes the outcome to {@code onOutcome} after the call. */
+  public void appendRoutes(RouteSubmission submission, Consumer<Outcome> onOutcome) {
     UploadBudget.Reservation reservation = routing.getUploadBudget().openReservation();
     Consumer<Outcome> callback =
         outcome -> {
           reservation.close();
           onOutcome.accept(outcome);
         };
-    FeedScope scope = FeedScope.of(regions, routing.getCurrentTopology());
-    Supplier<Runnable> preparation =
-        () -> {
-          try {
-            Request request =
-                createRequest(
-                    decoder.apply(reservation::addBytes).withScope(scope),
-                    regions,
-                    isFutureDataset,
-                    callback);
-            return () -> clocks.runWhenSampled(() -> admitRequest(request));
-          } catch (InvalidInputException failure) {
-            return () -> callback.accept(Outcome.ofRefusal(String.valueOf(failure.getMessage())));
-          } catch (UploadBudget.ExceededException failure) {
-            CommandResult result =
-                failure.isTemporary() ? CommandResult.UNKNOWN : CommandResult.REFUSED;
-            return () ->
-                callback.accept(
-                    new Outcome(result, String.valueOf(failure.getMessage()), List.of()));
-          }
-        };
-    if (inputBytes <= MAX_INLINE_BYTES) {
-      loop.execute(() -> preparation.get().run());
-    } else {
-      loop.offload(preparation, Runnable::run);
-    }
-  }
 
-  private static Request createRequest(
-      RouteBatch batch, List<String> regions, boolean isFutureDataset, Consumer<Outcome> callback) {
-    byte[] encoded = batch.encode();
-    if (encoded.length > MAX_BATCH_BYTES) {
-      throw new InvalidInputException(
-          "the route batch has %d bytes; the limit is %d"
-              .formatted(encoded.length, MAX_BATCH_BYTES));
-    }
-    RoutePayload payload;
-    if (batch.getUpdateCount() == 0) {
-      payload = new RoutePayload.Empty();
-    } else if (encoded.length <= MAX_INLINE_BYTES) {
-      payload = new RoutePayload.Inline(encoded);
-    } else {
-      payload = new RoutePayload.Stored(ContentHash.of(encoded));
-    }
-    return new Request(batch, encoded, payload, regions, isFutureDataset, callback);
+    new RouteBatchDecoder(
+            loop,
+            state,
+            routing.getTopologies(),
+            submission,
+            decoded ->
+                clocks.runWhenSampled(
+                    () ->
+                        admitRequest(new Request(decoded.batch(), decoded, submission, callback))),
+            callback)
+        .decodeBatch(reservation::addBytes);
   }
 
   private void admitRequest(Request request) {
@@ -156,13 +123,7 @@ public final class RouteAdmission {
         && Math.max(corrected.findLatestTimeMs(), state.getRoutingWatermarkMs())
             <= confirmedMs + MAX_LEAD_MS) {
       repairWatermark(
-          new Request(
-              corrected,
-              request.encoded(),
-              request.payload(),
-              request.regions(),
-              request.isFutureDataset(),
-              request.callback()));
+          new Request(corrected, request.decoded(), request.submission(), request.callback()));
     } else {
       repairWatermark(request);
     }
@@ -215,7 +176,7 @@ public final class RouteAdmission {
                 loop.getWallClockMs());
             loadRegions(request);
           } else {
-            request.callback().accept(new Outcome(CommandResult.UNKNOWN, "", List.of()));
+            request.callback().accept(Outcome.ofRetry(""));
           }
         });
   }
@@ -231,8 +192,7 @@ public final class RouteAdmission {
       proposeRoutes(request, List.of());
       return;
     }
-    Runnable onUnavailable =
-        () -> request.callback().accept(new Outcome(CommandResult.UNKNOWN, "", List.of()));
+    Runnable onUnavailable = () -> request.callback().accept(Outcome.ofRetry(""));
     if (!state.hasTopology()) {
       onUnavailable.run();
       return;
@@ -252,13 +212,20 @@ public final class RouteAdmission {
             .or(() -> findRegionError(command));
     Consumer<CommandResult> onResult =
         result ->
-            request.callback().accept(new Outcome(result, "", findUnknownDevices(request.batch())));
+            request
+                .callback()
+                .accept(new Outcome(result, "", request.decoded().unknownNames(), null));
+    WriterStamp stamp = request.submission().stamp();
     if (refusal.isPresent()) {
       request.callback().accept(Outcome.ofRefusal(refusal.get()));
     } else if (dependsOnDeviatingClock(request)) {
       onResult.accept(CommandResult.UNKNOWN);
-    } else if (request.payload() instanceof RoutePayload.Empty
-        && command.watermarkMs() <= state.getRoutingWatermarkMs()) {
+    } else if (stamp != null && stamp.isStatusRequest()) {
+      reportWriter(request);
+    } else if (stamp == null
+        && request.payload() instanceof RoutePayload.Empty
+        && command.watermarkMs() <= state.getRoutingWatermarkMs()
+        && !state.getRoutes().isAnyExpired(request.regions())) {
       onResult.accept(CommandResult.ACCEPTED);
     } else {
       routing.reserveCapacity(
@@ -266,7 +233,11 @@ public final class RouteAdmission {
               request.batch(),
               command,
               staysPending(request, command),
-              admitted -> proposeCommand(admitted, request, onResult),
+              admitted ->
+                  proposeCommand(
+                      stamp == null ? admitted : new Command.WriteRoutes(stamp, admitted),
+                      request,
+                      onResult),
               request.callback()));
     }
   }
@@ -287,17 +258,19 @@ public final class RouteAdmission {
     Consumer<CommandResult> onResult =
         result -> {
           routing.releaseCapacity(request.batch());
-          if (result == CommandResult.REFUSED) {
+          if (result == CommandResult.REFUSED && isFenced(request)) {
+            reportWriter(request);
+          } else if (result == CommandResult.REFUSED) {
             // The repeat is measured against the other batches, which may have the same routes.
             String reason =
                 "other large route batches were committed meanwhile; repeat the request";
-            request.callback().accept(new Outcome(CommandResult.UNKNOWN, reason, List.of()));
+            request.callback().accept(Outcome.ofRetry(reason));
           } else {
             callback.accept(result);
           }
         };
     if (request.payload() instanceof RoutePayload.Stored) {
-      stateLog.proposeWithBlob(command, request.encoded(), onResult);
+      stateLog.proposeWithBlob(command, request.decoded().encoded(), onResult);
     } else {
       stateLog.propose(command, onResult);
     }
@@ -360,13 +333,18 @@ public final class RouteAdmission {
                         command.fabricRegions().stream().limit(MAX_LISTED_NAME_COUNT).toList()));
   }
 
-  private List<String> findUnknownDevices(RouteBatch batch) {
-    Topology topology = routing.getCurrentTopology();
-    return topology == null
-        ? List.of()
-        : batch.getDeviceNames().stream()
-            .filter(name -> topology.findDevice(name) == Topology.NONE)
-            .limit(MAX_LISTED_NAME_COUNT)
-            .toList();
+  private boolean isFenced(Request request) {
+    WriterStamp stamp = request.submission().stamp();
+    return stamp != null
+        && state.getRoutes().getWriters().checkStamp(stamp, request.regions())
+            == RouteWriters.Decision.FENCE;
+  }
+
+  private void reportWriter(Request request) {
+    WriterStatus status = state.getRoutes().getWriterStatus(request.regions());
+    String reason =
+        "the request does not continue the numbering of the route writer; take over with epoch %d and sequence 1"
+            .formatted(status.epoch() + 1);
+    request.callback().accept(new Outcome(CommandResult.REFUSED, reason, List.of(), status));
   }
 }

@@ -5,7 +5,6 @@ import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -143,7 +142,7 @@ final class RouteCapacity {
   }
 
   private static void requestRepeat(Check check, String reason) {
-    check.onRejected().accept(new RouteAdmission.Outcome(CommandResult.UNKNOWN, reason, List.of()));
+    check.onRejected().accept(RouteAdmission.Outcome.ofRetry(reason));
   }
 
   private void admitBatch(Check check, long historyBytes, long growthBytes) {

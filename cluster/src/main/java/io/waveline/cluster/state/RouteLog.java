@@ -2,11 +2,15 @@ package io.waveline.cluster.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.waveline.analysis.AnalysisSettings;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.fabric.forwarding.RegionSet;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.fabric.routes.WriterStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +36,22 @@ public final class RouteLog {
   /** Version 3 adds {@link #feedRegions}. */
   private static final long VERSION_3_MARKER = Long.MIN_VALUE + 3;
 
+  /** Version 4 adds {@link #expiredFeeds}, {@link #writers} and {@link #retainedFromMs}. */
+  private static final long VERSION_4_MARKER = Long.MIN_VALUE + 4;
+
+  /**
+   * An expired feed is awaited again once it is at most this far behind. The other feeds would
+   * otherwise keep the watermark ahead of one that is always a little slower.
+   */
+  private static final long MAX_RETURN_LAG_MS = 30_000;
+
+  /** The largest {@code routing_lookback_ms} that a later setting can ask for. */
+  private static final long MAX_LOOKBACK_MS = 3_600_000;
+
+  private ExpiredFeeds expiredFeeds = new ExpiredFeeds();
+  private RouteWriters writers = new RouteWriters();
+  private long retainedFromMs = Long.MIN_VALUE;
+  private long reloadCount;
   private List<Snapshot> snapshots = new ArrayList<>();
   private List<Entry> entries = new ArrayList<>();
   private final SortedMap<String, Long> regionWatermarksMs = new TreeMap<>();
@@ -78,6 +98,8 @@ public final class RouteLog {
         case RoutePayload.MoveUpdates move ->
             history.moveFutureUpdates(move.limitMs(), move.timeMs());
         case RoutePayload.Restore _ -> history.markRestored();
+        case RoutePayload.Expiry expiry ->
+            history.setFeedExpired(expiry.regions(), expiry.fromMs(), expiry.isExpired());
         case RoutePayload.Empty _ -> {}
       }
     }
@@ -100,6 +122,42 @@ public final class RouteLog {
    */
   long getGeneration() {
     return generation;
+  }
+
+  /**
+   * Returns a number, local to this process, that changes whenever the latest snapshot may be that
+   * of an earlier release. Its rules differed, so it need not equal the result of its entries.
+   */
+  long getReloadCount() {
+    return reloadCount;
+  }
+
+  /** Returns the time before which the windows after the latest snapshot have no routes. */
+  long getRetainedFromMs() {
+    return retainedFromMs;
+  }
+
+  ExpiredFeeds getExpiredFeeds() {
+    return expiredFeeds;
+  }
+
+  RouteWriters getWriters() {
+    return writers;
+  }
+
+  boolean isAnyExpired(List<String> regions) {
+    return expiredFeeds.findEarliestWatermarkMs(RegionSet.ofFeed(regions)) != ExpiredFeeds.AWAITED;
+  }
+
+  WriterStatus getWriterStatus(List<String> regions) {
+    long committedMs =
+        regions.stream()
+            .mapToLong(region -> regionWatermarksMs.getOrDefault(region, watermarkMs))
+            .min()
+            .orElse(watermarkMs);
+    return writers.getStatus(
+        regions,
+        Math.min(committedMs, expiredFeeds.findEarliestWatermarkMs(RegionSet.ofFeed(regions))));
   }
 
   boolean hasHadFeed(String region) {
@@ -154,16 +212,27 @@ public final class RouteLog {
     }
     feedRegions.addAll(command.regions());
     feedRegions.addAll(command.fabricRegions());
+    RegionSet regions = RegionSet.ofFeed(command.regions());
+    if (command.watermarkMs() + MAX_RETURN_LAG_MS >= watermarkMs) {
+      awaitFeeds(regions);
+    } else {
+      expiredFeeds.advanceWatermarks(regions, command.watermarkMs());
+    }
+    if (command.fabricRegions().isEmpty()) {
+      advanceWatermark(command.watermarkMs());
+      return;
+    }
+    // A region without switches has no feed that could return.
+    awaitFeeds(new RegionSet(command.fabricRegions(), /* isComplement= */ true));
     command
         .regions()
         .forEach(region -> regionWatermarksMs.merge(region, command.watermarkMs(), Math::max));
-    long slowestMs =
+    advanceWatermark(
         command.fabricRegions().stream()
+            .filter(region -> !expiredFeeds.isExpired(region))
             .mapToLong(region -> regionWatermarksMs.merge(region, watermarkMs, Math::max))
             .min()
-            .orElse(command.watermarkMs());
-    watermarkMs = Math.max(watermarkMs, slowestMs);
-    regionWatermarksMs.values().removeIf(regionMs -> regionMs < watermarkMs);
+            .orElse(watermarkMs));
   }
 
   void append(Command.AppendRoutesV1 command) {
@@ -173,6 +242,60 @@ public final class RouteLog {
       version1WatermarkMs = watermarkMs;
       version1EntryCount = getEntryCount();
     }
+  }
+
+  void appendNumbered(Command.AppendRoutes command, WriterStamp stamp) {
+    writers.recordStamp(stamp, command.regions());
+    if (stamp.isTakeover()) {
+      // The new writer replaces the updates that its predecessor's watermark stood for.
+      regionWatermarksMs.keySet().removeIf(RegionSet.ofFeed(command.regions())::contains);
+    }
+    append(command);
+  }
+
+  /** See {@link Command.ExpireRouteFeeds}. */
+  boolean expireFeeds(long untilMs) {
+    if (watermarkMs >= untilMs) {
+      return false;
+    }
+    expireRegions(
+        new RegionSet(List.copyOf(regionWatermarksMs.keySet()), /* isComplement= */ true),
+        watermarkMs);
+    regionWatermarksMs.forEach(
+        (region, regionMs) -> {
+          if (regionMs < untilMs) {
+            expireRegions(RegionSet.ofFeed(List.of(region)), regionMs);
+          }
+        });
+    advanceWatermark(untilMs);
+    advanceWatermark(regionWatermarksMs.values().stream().min(Long::compare).orElse(untilMs));
+    return true;
+  }
+
+  private void expireRegions(RegionSet regions, long feedWatermarkMs) {
+    if (expiredFeeds.isAnyAwaited(regions)) {
+      expiredFeeds.expireFeeds(regions, feedWatermarkMs);
+      entries.add(
+          new Entry(
+              watermarkMs,
+              new RoutePayload.Expiry(regions, feedWatermarkMs + 1, /* isExpired= */ true)));
+    }
+  }
+
+  /** The watermark stays until the feeds pass it, so their routes after it are complete. */
+  private void awaitFeeds(RegionSet regions) {
+    if (expiredFeeds.findEarliestWatermarkMs(regions) != ExpiredFeeds.AWAITED) {
+      expiredFeeds.advanceWatermarks(regions, ExpiredFeeds.AWAITED);
+      entries.add(
+          new Entry(
+              watermarkMs,
+              new RoutePayload.Expiry(regions, watermarkMs + 1, /* isExpired= */ false)));
+    }
+  }
+
+  private void advanceWatermark(long timeMs) {
+    watermarkMs = Math.max(watermarkMs, timeMs);
+    regionWatermarksMs.values().removeIf(regionMs -> regionMs < watermarkMs);
   }
 
   void rewindWatermark(long timeMs) {
@@ -192,10 +315,25 @@ public final class RouteLog {
   }
 
   void markRestored() {
+    writers.fenceAll();
     entries.add(new Entry(watermarkMs, new RoutePayload.Restore()));
   }
 
-  boolean compact(Snapshot snapshot) {
+  boolean compact(Command.CompactRoutes command, Timeline<AnalysisSettings> settings) {
+    if (!addSnapshot(command.snapshot())) {
+      return false;
+    }
+    long lookbackMs = command.isTrimmed() ? 0 : MAX_LOOKBACK_MS;
+    for (AnalysisSettings version : settings.getVersionsFrom(getLiveFromMs()).values()) {
+      lookbackMs = Math.max(lookbackMs, -version.getRoutingFromMs(0));
+    }
+    if (getLiveFromMs() != ClusterState.NO_WINDOW) {
+      retainedFromMs = Math.max(retainedFromMs, getLiveFromMs() - lookbackMs);
+    }
+    return true;
+  }
+
+  private boolean addSnapshot(Snapshot snapshot) {
     if (snapshot.fromWindowMs() != getLiveFromMs()
         || snapshot.entryCount() <= getFirstEntryIndex()
         || snapshot.entryCount() > getEntryCount()) {
@@ -207,6 +345,11 @@ public final class RouteLog {
     return true;
   }
 
+  boolean compactReleased(Snapshot snapshot) {
+    reloadCount++;
+    return addSnapshot(snapshot);
+  }
+
   /** Forgets the snapshots that only serve windows before {@code windowMs}. */
   void discardBefore(long windowMs) {
     while (snapshots.size() > 1 && snapshots.getFirst().untilWindowMs() <= windowMs) {
@@ -215,8 +358,10 @@ public final class RouteLog {
   }
 
   void writeTo(BinaryWriter writer) {
+    writer.writeLong(VERSION_4_MARKER).writeLong(retainedFromMs);
+    expiredFeeds.writeTo(writer);
+    writers.writeTo(writer);
     writer
-        .writeLong(VERSION_3_MARKER)
         .writeList(feedRegions, (region, output) -> output.writeString(region))
         .writeLong(version1WatermarkMs)
         .writeVarLong(version1EntryCount)
@@ -233,14 +378,20 @@ public final class RouteLog {
 
   void restoreFrom(BinaryReader reader) {
     generation++;
+    reloadCount++;
     watermarkMs = reader.readLong();
+    boolean isVersion4 = watermarkMs == VERSION_4_MARKER;
+    retainedFromMs = isVersion4 ? reader.readLong() : Long.MIN_VALUE;
+    expiredFeeds = isVersion4 ? ExpiredFeeds.readFrom(reader) : new ExpiredFeeds();
+    writers = isVersion4 ? RouteWriters.readFrom(reader) : new RouteWriters();
     version1WatermarkMs = watermarkMs;
     regionWatermarksMs.clear();
     feedRegions.clear();
-    if (watermarkMs == VERSION_3_MARKER) {
+    if (isVersion4 || watermarkMs == VERSION_3_MARKER) {
       feedRegions.addAll(reader.readList(BinaryReader::readString));
     }
-    boolean isVersion1 = watermarkMs != VERSION_2_MARKER && watermarkMs != VERSION_3_MARKER;
+    boolean isVersion1 =
+        !isVersion4 && watermarkMs != VERSION_2_MARKER && watermarkMs != VERSION_3_MARKER;
     if (!isVersion1) {
       version1WatermarkMs = reader.readLong();
       version1EntryCount = reader.readVarLong();

@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.forwarding.RegionSet;
 
 /** Where the control log keeps an encoded route batch. */
 public sealed interface RoutePayload {
@@ -22,8 +23,13 @@ public sealed interface RoutePayload {
   /** No batch: the history dates its updates after {@code limitMs} at {@code timeMs}. */
   record MoveUpdates(long limitMs, long timeMs) implements RoutePayload {}
 
-  /** No batch: the routes so far are those of a backup, which full tables replace. */
+  /**
+   * No batch: the routes so far are those of a backup, and are unknown until a feed states them.
+   */
   record Restore() implements RoutePayload {}
+
+  /** No batch: the feed of {@code regions} expires at {@code fromMs}, or is awaited again. */
+  record Expiry(RegionSet regions, long fromMs, boolean isExpired) implements RoutePayload {}
 
   default void writeTo(BinaryWriter writer) {
     switch (this) {
@@ -32,6 +38,10 @@ public sealed interface RoutePayload {
       case Stored stored -> stored.hash().writeTo(writer.writeByte(2));
       case MoveUpdates move ->
           writer.writeByte(5).writeLong(move.limitMs()).writeLong(move.timeMs());
+      case Expiry expiry -> {
+        expiry.regions().writeTo(writer.writeByte(6));
+        writer.writeLong(expiry.fromMs()).writeBoolean(expiry.isExpired());
+      }
       case Restore _ -> writer.writeByte(4);
       case Rewind rewind -> writer.writeByte(3).writeLong(rewind.timeMs());
     }
@@ -46,6 +56,7 @@ public sealed interface RoutePayload {
       case 3 -> new Rewind(reader.readLong());
       case 4 -> new Restore();
       case 5 -> new MoveUpdates(reader.readLong(), reader.readLong());
+      case 6 -> new Expiry(RegionSet.readFrom(reader), reader.readLong(), reader.readBoolean());
       default -> throw new InvalidInputException("unknown route payload kind " + kind);
     };
   }

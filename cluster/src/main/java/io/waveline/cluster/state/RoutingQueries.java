@@ -124,8 +124,14 @@ final class RoutingQueries {
                                             startMs, topology, previous, source, inputs.settings())
                                         .withMaintenance(inputs.maintenance()))));
     RouteLog.Snapshot archived = state.getRoutes().findSnapshot(startMs);
+    long retainedFromMs = state.getRoutes().getRetainedFromMs();
     if (archived == null
-        || inputs.settings().getRoutingFromMs(startMs) >= history.getRetainedFromMs()) {
+        || inputs.settings().getRoutingFromMs(startMs)
+            >= Math.max(retainedFromMs, history.getRetainedFromMs())) {
+      if (inputs.settings().getRoutingFromMs(startMs) < retainedFromMs) {
+        // The copy may be older than the trimming that limits this window's view.
+        history.discardBefore(retainedFromMs);
+      }
       onSource.accept(history);
     } else {
       loadBlob(query, snapshots, archived.hash(), onSource);

@@ -1,6 +1,5 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.WindowContext;
 import io.waveline.cluster.blob.BlobStore;
 import io.waveline.common.Compression;
@@ -25,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * makes an installed snapshot or an unavailable blob no special case.
  */
 public final class RoutingReplica {
-  /** The largest {@link AnalysisSettings#routingLookbackMs} that a later setting can ask for. */
-  private static final long MAX_LOOKBACK_MS = 3_600_000;
+  /** A larger history keeps only the changes that the present settings need. */
+  private static final long MAX_UNTRIMMED_BYTES =
+      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private static final long RETRY_DELAY_MS = 500;
   private static final int CACHED_TOPOLOGY_COUNT = 3;
@@ -44,6 +44,7 @@ public final class RoutingReplica {
   private @Nullable Runnable pendingCopy;
   private RoutingHistory history = new RoutingHistory();
   private long appliedEntryCount;
+  private long reloadCount;
   private long appliedWatermarkMs = RouteLog.NO_WATERMARK;
   private boolean jobRunning;
   private @Nullable Consumer<EncodedSnapshot> snapshotCallback;
@@ -143,6 +144,10 @@ public final class RoutingReplica {
     startNextJob();
   }
 
+  BlobCache<Topology> getTopologies() {
+    return topologies;
+  }
+
   FeedRegions getFeedRegions() {
     return feedRegions;
   }
@@ -186,6 +191,10 @@ public final class RoutingReplica {
       return;
     }
     RouteLog routes = state.getRoutes();
+    if (reloadCount != routes.getReloadCount()) {
+      reloadCount = routes.getReloadCount();
+      appliedEntryCount = routes.getSnapshots().isEmpty() ? appliedEntryCount : 0;
+    }
     if (appliedEntryCount == routes.getEntryCount()) {
       appliedWatermarkMs = routes.getWatermarkMs();
       capacity.recordCurrentHistory(history.getMaxHeapBytes(), state.getLargeRouteBytes());
@@ -276,17 +285,14 @@ public final class RoutingReplica {
   }
 
   private void applyBatches(List<RouteLog.Entry> entries, @Nullable RouteBatch storedBatch) {
-    long liveFromMs = state.getRoutes().getLiveFromMs();
+    long retainedFromMs = state.getRoutes().getRetainedFromMs();
     long version1Count = state.getRoutes().getVersion1EntryCount() - appliedEntryCount;
     runJob(
         () -> {
           for (int index = 0; index < entries.size(); index++) {
             entries.get(index).applyTo(history, storedBatch, index < version1Count);
           }
-          if (liveFromMs != ClusterState.NO_WINDOW
-              && liveFromMs - MAX_LOOKBACK_MS > history.getRetainedFromMs()) {
-            history.discardBefore(liveFromMs - MAX_LOOKBACK_MS);
-          }
+          history.discardBefore(retainedFromMs);
           return history.getWatermarkMs();
         },
         watermarkMs -> recordApplied(entries.size(), watermarkMs));
@@ -312,9 +318,11 @@ public final class RoutingReplica {
   private void createContext(
       long windowStartMs, WindowInputVersions inputs, Topology topology, Topology previous) {
     long watermarkMs = appliedWatermarkMs;
+    long retainedFromMs = state.getRoutes().getRetainedFromMs();
     runJob(
         () -> {
           history.advanceWatermark(watermarkMs);
+          history.discardBefore(retainedFromMs);
           return WindowContext.createPartial(
                   windowStartMs, topology, previous, history, inputs.settings())
               .withMaintenance(inputs.maintenance());
@@ -341,12 +349,16 @@ public final class RoutingReplica {
     runJob(
         () -> {
           history.advanceWatermark(watermarkMs);
+          boolean isTrimmed =
+              history.getMaxHeapBytes() > MAX_UNTRIMMED_BYTES
+                  && history.estimateHeapBytes() > MAX_UNTRIMMED_BYTES;
           byte[] bytes = Compression.compress(history.encode());
           return new EncodedSnapshot(
               bytes,
               new Command.CompactRoutes(
                   new RouteLog.Snapshot(
-                      ContentHash.of(bytes), entryCount, fromWindowMs, untilWindowMs)));
+                      ContentHash.of(bytes), entryCount, fromWindowMs, untilWindowMs),
+                  isTrimmed));
         },
         callback);
   }

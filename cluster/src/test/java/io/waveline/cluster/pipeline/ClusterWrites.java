@@ -6,6 +6,7 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.cluster.state.RouteSubmission;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.RouteBatch;
 import java.util.ArrayList;
@@ -33,10 +34,14 @@ record ClusterWrites(PipelineCluster cluster) {
                 .getStateLog()
                 .createRouteAdmission(target.getRouting())
                 .appendRoutes(
-                    _ -> batch,
-                    0,
-                    List.of(regions),
-                    isFutureDataset,
+                    new RouteSubmission(
+                        _ -> batch,
+                        0,
+                        List.of(regions),
+                        isFutureDataset
+                            ? RouteSubmission.Source.FUTURE_DATASET
+                            : RouteSubmission.Source.REQUEST,
+                        null),
                     outcome -> callback.accept(outcome.result())));
   }
 

@@ -248,7 +248,7 @@ class ClusterStateTest {
             new Command.AppendRoutesV1(10, new RoutePayload.Inline(new byte[] {4})),
             new Command.AppendRoutesV1(11, new RoutePayload.Empty()),
             new Command.AppendRoutesV1(12, new RoutePayload.Stored(BLOB_HASH)),
-            new Command.CompactRoutes(
+            new Command.CompactRoutesV1(
                 new RouteLog.Snapshot(BLOB_HASH, 1, Long.MIN_VALUE, Long.MIN_VALUE)),
             createCommit(1, 0, raise("a"), raise("b")),
             new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000, 1),

@@ -333,7 +333,15 @@ class StateRecoveryTest {
     return await(
         callback ->
             admission.appendRoutes(
-                _ -> decoder.get(), 0, List.of(regions), isFutureDataset, callback));
+                new RouteSubmission(
+                    _ -> decoder.get(),
+                    0,
+                    List.of(regions),
+                    isFutureDataset
+                        ? RouteSubmission.Source.FUTURE_DATASET
+                        : RouteSubmission.Source.REQUEST,
+                    null),
+                callback));
   }
 
   private void commit(Command command) {

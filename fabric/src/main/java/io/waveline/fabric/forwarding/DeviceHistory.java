@@ -1,6 +1,5 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.fabric.routes.RouteColumns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,15 +45,15 @@ final class DeviceHistory {
   }
 
   /**
-   * Like {@link DeviceRoutes#merge}. The rows take effect after {@code watermarkMs}, which must not
-   * be before that of an earlier call.
+   * Like {@link DeviceRoutes#merge}. The changes are after {@code watermarkMs}, which must not be
+   * before that of an earlier call.
    */
-  DeviceHistory mergeRows(RouteColumns updates, int[] rows, int start, int end, long watermarkMs) {
+  DeviceHistory mergeChanges(List<DeviceChanges.Route> changes, long watermarkMs) {
     DeviceHistory base = latestSegment.size() > latestRowLimit ? splitSegment(watermarkMs) : this;
     return new DeviceHistory(
         base.earlierSegments,
         base.endTimesMs,
-        base.latestSegment.merge(updates, rows, start, end, watermarkMs + 1),
+        base.latestSegment.merge(changes),
         base.latestRowLimit);
   }
 

@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
-import io.waveline.fabric.routes.RouteColumns;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -125,21 +124,15 @@ final class DeviceRoutes {
     return SortedArrays.countAtMost(changeTimesMs, timeMs);
   }
 
-  /**
-   * Adds rows of {@code updates} that are sorted by prefix and time. They take effect at {@code
-   * minTimeMs} at the earliest, and are then no earlier than their prefix's rows here.
-   */
-  DeviceRoutes merge(RouteColumns updates, int[] rows, int start, int end, long minTimeMs) {
-    Builder builder = new Builder(size() + end - start);
+  /** Adds changes that are sorted by prefix and time, and no earlier than their prefix's rows. */
+  DeviceRoutes merge(List<DeviceChanges.Route> changes) {
+    Builder builder = new Builder(size() + changes.size());
     int own = 0;
-    for (int index = start; index < end; index++) {
-      int row = rows[index];
-      Prefix prefix = updates.prefixes.get(row);
-      for (; own < size() && prefixes[own].compareTo(prefix) <= 0; own++) {
+    for (DeviceChanges.Route change : changes) {
+      for (; own < size() && prefixes[own].compareTo(change.prefix()) <= 0; own++) {
         builder.append(prefixes[own], timesMs[own], nextHops[own]);
       }
-      builder.addChange(
-          prefix, Math.max(minTimeMs, updates.timesMs.get(row)), updates.nextHops.get(row));
+      builder.addChange(change.prefix(), change.timeMs(), change.nextHops());
     }
     for (; own < size(); own++) {
       builder.append(prefixes[own], timesMs[own], nextHops[own]);

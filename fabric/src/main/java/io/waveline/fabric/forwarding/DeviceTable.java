@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One switch's forwarding over the span of a view, with longest prefix match already resolved: runs
@@ -32,7 +34,16 @@ public final class DeviceTable {
   /** The groups at the end of the view of all routes to networks, even if they select no host. */
   private final int[][] networkGroups;
 
+  /** See {@link RoutingView#getUnknownUntilMs}. */
+  final long unknownUntilMs;
+
   DeviceTable(int[] runStarts, GroupTimeline[] timelines, int[][] networkGroups) {
+    this(runStarts, timelines, networkGroups, Long.MIN_VALUE);
+  }
+
+  private DeviceTable(
+      int[] runStarts, GroupTimeline[] timelines, int[][] networkGroups, long unknownUntilMs) {
+    this.unknownUntilMs = unknownUntilMs;
     this.networkGroups = networkGroups;
     this.runStarts = runStarts;
     this.timelines = timelines;
@@ -54,6 +65,21 @@ public final class DeviceTable {
 
   public GroupTimeline getTimeline(int destinationClass) {
     return timelines[SortedArrays.findFloorIndex(runStarts, destinationClass)];
+  }
+
+  /** Returns this table with all routes unknown during {@code spans}. */
+  DeviceTable maskSpans(TimeSpans spans) {
+    if (spans.isEmpty()) {
+      return this;
+    }
+    Map<GroupTimeline, GroupTimeline> masked = new HashMap<>();
+    return new DeviceTable(
+        runStarts,
+        Arrays.stream(timelines)
+            .map(timeline -> masked.computeIfAbsent(timeline, _ -> timeline.maskSpans(spans)))
+            .toArray(GroupTimeline[]::new),
+        networkGroups,
+        spans.getEndMs());
   }
 
   List<int[]> listNetworkGroups(int directedLink) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,9 +137,7 @@ final class DeviceTableCompiler {
       isUniform &= links[member] == links[0];
     }
     if (nextHops.isUnknown()) {
-      return IntStream.concat(
-              IntStream.of(GroupTimeline.AMBIGUOUS), Arrays.stream(links).filter(link -> link >= 0))
-          .toArray();
+      return GroupTimeline.createUnknownGroup(links);
     }
     return isUniform ? Arrays.copyOf(links, 1) : links;
   }

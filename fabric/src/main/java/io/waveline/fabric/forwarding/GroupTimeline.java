@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The ECMP group that one device uses for a destination, over the span of a view. A group is an
@@ -69,6 +71,11 @@ public final class GroupTimeline {
     return link;
   }
 
+  /** Returns whether the route is unknown at some time of the span. */
+  public boolean isUnknownWithin(long fromMs, long toMs) {
+    return containsLink(AMBIGUOUS, fromMs, toMs);
+  }
+
   public boolean containsLink(int directedLink, long fromMs, long toMs) {
     int firstVersion = findVersion(fromMs);
     for (int version = findVersion(toMs); version >= firstVersion; version--) {
@@ -128,6 +135,25 @@ public final class GroupTimeline {
       fallbackVersion += fallback.getEndMs(fallbackVersion) == timeMs ? 1 : 0;
     }
     return builder.build();
+  }
+
+  /** Returns this timeline with unknown groups during {@code spans}. */
+  GroupTimeline maskSpans(TimeSpans spans) {
+    Builder builder = new Builder();
+    LongStream ownTimesMs =
+        LongStream.concat(
+            LongStream.of(DeviceRoutes.INITIAL_TIME_MS), Arrays.stream(changeTimesMs));
+    for (long timeMs : LongStream.concat(ownTimesMs, spans.streamBounds()).sorted().toArray()) {
+      int[] group = groups[findVersion(timeMs)];
+      builder.addVersion(timeMs, spans.contains(timeMs) ? createUnknownGroup(group) : group);
+    }
+    return builder.build();
+  }
+
+  static int[] createUnknownGroup(int[] members) {
+    return IntStream.concat(
+            IntStream.of(AMBIGUOUS), Arrays.stream(members).filter(link -> link >= 0))
+        .toArray();
   }
 
   @Override

@@ -12,7 +12,6 @@ import java.util.Set;
 final class HeapEstimate {
   private static final long ROW_BYTES = 40;
   private static final long VALUE_BYTES = 112;
-  private static final long REPLACEMENT_BYTES = 128;
   private static final long DEVICE_BYTES = 768;
 
   private final Set<Object> countedValues = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -27,12 +26,12 @@ final class HeapEstimate {
     byteCount += DEVICE_BYTES + 8L * deviceName.length();
   }
 
-  void addUpdateTime(Prefix prefix) {
+  void addEntry(Prefix prefix) {
     byteCount += ROW_BYTES + (countedValues.add(prefix) ? VALUE_BYTES : 0);
   }
 
   void addRoute(Prefix prefix, NextHops nextHops) {
-    addUpdateTime(prefix);
+    addEntry(prefix);
     byteCount += countedValues.add(nextHops) ? VALUE_BYTES + 24L * nextHops.ifindexes.length : 0;
   }
 
@@ -47,10 +46,5 @@ final class HeapEstimate {
     for (int row = 0; row < columns.size(); row++) {
       addRoute(columns.prefixes.get(row), columns.nextHops.get(row));
     }
-  }
-
-  void addReplacement(Prefix prefix, NextHops replaced) {
-    addRoute(prefix, replaced);
-    byteCount += REPLACEMENT_BYTES - ROW_BYTES;
   }
 }

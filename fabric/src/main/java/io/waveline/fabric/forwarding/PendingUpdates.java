@@ -3,8 +3,12 @@ package io.waveline.fabric.forwarding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** The updates that an update with an earlier time can still precede, in order of arrival. */
 final class PendingUpdates {
@@ -15,6 +19,24 @@ final class PendingUpdates {
   void addBatch(RouteBatch batch) {
     if (batch.getUpdateCount() > 0) {
       entries.add(new Entry(batch, batch.findEarliestTimeMs()));
+    }
+  }
+
+  /** Drops the updates that the {@link RouteUpdate.Kind#RESET} marks of a new batch supersede. */
+  void removeSuperseded(RouteBatch newBatch) {
+    Map<String, Long> resetTimesMs = new HashMap<>();
+    for (RouteUpdate mark : newBatch.listMarks()) {
+      if (mark.kind() == RouteUpdate.Kind.RESET) {
+        resetTimesMs.merge(mark.deviceName(), mark.timeMs(), Math::min);
+      }
+    }
+    if (!resetTimesMs.isEmpty()) {
+      replaceBatches(
+          batch ->
+              batch.filterUpdates(
+                  update ->
+                      update.timeMs()
+                          <= resetTimesMs.getOrDefault(update.deviceName(), Long.MAX_VALUE)));
     }
   }
 
@@ -42,9 +64,7 @@ final class PendingUpdates {
 
   /** Dates the updates after {@code limitMs} at {@code timeMs}. */
   void moveUpdates(long limitMs, long timeMs) {
-    List<Entry> previous = entries;
-    entries = new ArrayList<>();
-    previous.forEach(entry -> addBatch(entry.batch().moveTimes(limitMs, timeMs)));
+    replaceBatches(batch -> batch.moveTimes(limitMs, timeMs));
   }
 
   long estimateHeapBytes() {
@@ -59,5 +79,11 @@ final class PendingUpdates {
 
   void restoreFrom(BinaryReader reader) {
     reader.readList(_ -> RouteBatch.decode(reader.readBytes())).forEach(this::addBatch);
+  }
+
+  private void replaceBatches(UnaryOperator<RouteBatch> replacement) {
+    List<Entry> previous = entries;
+    entries = new ArrayList<>();
+    previous.forEach(entry -> addBatch(replacement.apply(entry.batch())));
   }
 }

@@ -106,6 +106,15 @@ public final class RoutingView {
         && forwarding.tables()[device].isRouted(GroupTimeline.AMBIGUOUS);
   }
 
+  /**
+   * Returns the exclusive end of the latest span of this view in which all routes of {@code device}
+   * are unknown: {@link Long#MAX_VALUE} if they are at toMs, and {@link Long#MIN_VALUE} without
+   * such a span. The other methods then describe its last known routes.
+   */
+  public long getUnknownUntilMs(int device) {
+    return topology.isHost(device) ? Long.MIN_VALUE : forwarding.tables()[device].unknownUntilMs;
+  }
+
   /** Returns the routed directed links from {@code device} to the devices of {@code targetTier}. */
   public int[] listRoutedLinks(int device, int targetTier) {
     return IntStream.range(0, topology.getPortCount(device))

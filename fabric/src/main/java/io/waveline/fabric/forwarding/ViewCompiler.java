@@ -21,6 +21,8 @@ final class ViewCompiler {
   private static final long MIN_GARBAGE_BYTES = 1 << 20;
 
   private final Topology topology;
+  private final FeedOutages outages;
+  private final String[] regions;
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
   private final Map<Prefix, Range> rangeByPrefix = new HashMap<>();
@@ -37,6 +39,7 @@ final class ViewCompiler {
     DeviceHistory routes = DeviceHistory.EMPTY;
     long fromVersion;
     long toVersion;
+    long unknownSpansDigest;
 
     long digest = DeviceRoutes.EMPTY.computeDigest();
     DeviceTable table = DeviceTable.EMPTY;
@@ -46,12 +49,15 @@ final class ViewCompiler {
     }
   }
 
-  ViewCompiler(Topology topology, Function<String, RouteSlot> getSlot) {
+  ViewCompiler(Topology topology, Function<String, RouteSlot> getSlot, FeedOutages outages) {
     this.topology = topology;
+    this.outages = outages;
+    regions = new String[topology.getSwitchCount()];
     switches = new CompiledSwitch[topology.getSwitchCount()];
     boolean hasCrc32 = false;
     for (int device = 0; device < switches.length; device++) {
       switches[device] = new CompiledSwitch(getSlot.apply(topology.getDeviceName(device)));
+      regions[device] = topology.getDevice(device).region();
       hasCrc32 |= topology.getDevice(device).ecmpHash() == EcmpHash.CRC32;
     }
     hasCrc32Switch = hasCrc32;
@@ -101,13 +107,18 @@ final class ViewCompiler {
       DeviceHistory routes = compiled.slot.routes;
       long fromVersion = routes.findVersion(fromMs);
       long toVersion = routes.findVersion(toMs);
+      TimeSpans unknownSpans =
+          compiled.slot.unknownSpans.union(outages.getSpans(regions[device])).slice(fromMs, toMs);
+      long unknownSpansDigest = unknownSpans.mixIntoDigest(0);
       if (!routes.equals(compiled.routes)
+          || unknownSpansDigest != compiled.unknownSpansDigest
           || fromVersion != compiled.fromVersion
           || toVersion != compiled.toVersion) {
         compiled.routes = routes;
+        compiled.unknownSpansDigest = unknownSpansDigest;
         compiled.fromVersion = fromVersion;
         compiled.toVersion = toVersion;
-        if (!updateTable(device, routes.sliceRoutes(fromMs, toMs))) {
+        if (!updateTable(device, routes.sliceRoutes(fromMs, toMs), unknownSpans)) {
           return false;
         }
       }
@@ -115,9 +126,9 @@ final class ViewCompiler {
     return true;
   }
 
-  private boolean updateTable(int device, DeviceRoutes visibleRoutes) {
+  private boolean updateTable(int device, DeviceRoutes visibleRoutes, TimeSpans unknownSpans) {
     CompiledSwitch compiled = switches[device];
-    long digest = visibleRoutes.computeDigest();
+    long digest = unknownSpans.mixIntoDigest(visibleRoutes.computeDigest());
     if (digest == compiled.digest) {
       return true;
     }
@@ -128,9 +139,9 @@ final class ViewCompiler {
       return false;
     }
     compiled.digest = digest;
-    compiled.table = table;
+    compiled.table = table.maskSpans(unknownSpans);
     if (flatBuilder.getSizeBytes() < maxFlatSizeBytes) {
-      flatBuilder.setTable(device, table);
+      flatBuilder.setTable(device, compiled.table);
     }
     return true;
   }

@@ -19,14 +19,14 @@ public final class NextHops {
     this.contentHash = Hashing.xxh3_64().hashToLong(ifindexes, (data, sink) -> sink.putInts(data));
   }
 
-  /** Returns a route whose flows are ambiguous, and that keeps the members of both lists routed. */
-  public static NextHops createUnknown(NextHops before, NextHops after) {
-    IntStream members =
-        IntStream.concat(Arrays.stream(before.ifindexes), Arrays.stream(after.ifindexes));
-    return new NextHops(
-        IntStream.concat(Arrays.stream(UNKNOWN_MARKER), members.distinct())
-            .limit(RouteUpdate.MAX_NEXT_HOPS)
-            .toArray());
+  /** Returns a route whose flows are ambiguous, and that keeps these members routed. */
+  public NextHops toUnknown() {
+    return isUnknown()
+        ? this
+        : new NextHops(
+            IntStream.concat(Arrays.stream(UNKNOWN_MARKER), Arrays.stream(ifindexes).distinct())
+                .limit(RouteUpdate.MAX_NEXT_HOPS)
+                .toArray());
   }
 
   public boolean isUnknown() {

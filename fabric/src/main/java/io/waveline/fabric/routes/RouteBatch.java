@@ -3,35 +3,28 @@ package io.waveline.fabric.routes;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
+import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.AbstractList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Route updates in any order, and the assertion that none is missing up to the watermark. The
  * encoding is a version byte, the watermark, and the columns as one length-prefixed Zstandard frame
- * (empty when there are no updates). An analyzer appends the {@link FeedScope} before it logs the
- * batch.
+ * (empty when there are no updates).
  */
 public final class RouteBatch {
-  /** Version 1 lacks the stated times. */
-  private static final int VERSION = 2;
+  /** Version 1 lacks the stated times, and version 2 the marks. */
+  private static final int VERSION = 3;
 
   private final RouteColumns columns;
   private final long watermarkMs;
-  private final boolean isVersion1;
-  private final FeedScope scope;
 
-  RouteBatch(RouteColumns columns, long watermarkMs) {
-    this(columns, watermarkMs, /* isVersion1= */ false, FeedScope.UNKNOWN);
-  }
-
-  private RouteBatch(RouteColumns columns, long watermarkMs, boolean isVersion1, FeedScope scope) {
-    this.scope = scope;
-    this.isVersion1 = isVersion1;
-
+  public RouteBatch(RouteColumns columns, long watermarkMs) {
     this.columns = columns;
     this.watermarkMs = watermarkMs;
   }
@@ -60,28 +53,22 @@ public final class RouteBatch {
   /** {@code onAllocation} gets the bytes of heap that each part needs, and may throw. */
   public static RouteBatch decode(byte[] encoded, LongConsumer onAllocation) {
     BinaryReader reader = new BinaryReader(encoded);
-    boolean isVersion1 = reader.readVersion("route batch", 1, VERSION) == 1;
+    int version = reader.readVersion("route batch", 1, VERSION);
     long watermarkMs = reader.readLong();
     byte[] frame = reader.readBytes();
-    FeedScope scope =
-        reader.getRemaining() > 0
-            ? new FeedScope(reader.readString(), reader.readVarInt())
-            : FeedScope.UNKNOWN;
     if (frame.length == 0) {
-      return new RouteBatch(new RouteColumns(), watermarkMs, isVersion1, scope);
+      return new RouteBatch(new RouteColumns(), watermarkMs);
     }
     onAllocation.accept(Compression.readContentSize(frame));
     BinaryReader body = new BinaryReader(Compression.decompress(frame));
     RouteColumns columns = RouteColumns.readFrom(body, RouteColumns.MAX_ROW_COUNT, onAllocation);
-    if (!isVersion1) {
+    if (version >= 2) {
       columns.readStatedTimes(body);
     }
-    return new RouteBatch(columns, watermarkMs, isVersion1, scope);
-  }
-
-  /** Returns whether the batch was decoded from version 1, which {@link #encode} never writes. */
-  public boolean isVersion1() {
-    return isVersion1;
+    if (version >= 3) {
+      columns.readKinds(body);
+    }
+    return new RouteBatch(columns, watermarkMs);
   }
 
   public byte[] encode() {
@@ -90,22 +77,14 @@ public final class RouteBatch {
       BinaryWriter body = new BinaryWriter();
       columns.writeTo(body);
       columns.writeStatedTimes(body);
+      columns.writeKinds(body);
       frame = Compression.compress(body.toByteArray());
     }
-    BinaryWriter writer =
-        new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeBytes(frame);
-    if (!scope.equals(FeedScope.UNKNOWN)) {
-      writer.writeString(scope.name()).writeVarLong(scope.switchCount());
-    }
-    return writer.toByteArray();
-  }
-
-  public RouteBatch withScope(FeedScope newScope) {
-    return new RouteBatch(columns, watermarkMs, isVersion1, newScope);
-  }
-
-  public FeedScope getScope() {
-    return scope;
+    return new BinaryWriter()
+        .writeByte(VERSION)
+        .writeLong(watermarkMs)
+        .writeBytes(frame)
+        .toByteArray();
   }
 
   public long getWatermarkMs() {
@@ -114,7 +93,12 @@ public final class RouteBatch {
 
   /** Returns the watermark, or the time of the latest update if that is later. */
   public long findLatestTimeMs() {
-    return columns.timesMs.getDictionary().stream().reduce(watermarkMs, Math::max);
+    return Math.max(watermarkMs, findLatestUpdateMs());
+  }
+
+  /** Returns the time of the latest update, or {@link Long#MIN_VALUE} if there is none. */
+  public long findLatestUpdateMs() {
+    return columns.timesMs.getDictionary().stream().reduce(Long.MIN_VALUE, Math::max);
   }
 
   /** Returns the time of the earliest update, or {@link Long#MAX_VALUE} if there is none. */
@@ -126,11 +110,36 @@ public final class RouteBatch {
   public RouteBatch selectUpdates(LongPredicate isSelected, long newWatermarkMs) {
     List<Long> timesMs = columns.timesMs.getDictionary();
     if (timesMs.stream().allMatch(isSelected::test)) {
-      return new RouteBatch(columns, newWatermarkMs, isVersion1, scope);
+      return new RouteBatch(columns, newWatermarkMs);
     }
+    return new RouteBatch(
+        filterUpdates(update -> isSelected.test(update.timeMs())).columns, newWatermarkMs);
+  }
+
+  public RouteBatch filterUpdates(Predicate<RouteUpdate> isSelected) {
     RouteColumns selected = new RouteColumns();
-    getUpdates().stream().filter(update -> isSelected.test(update.timeMs())).forEach(selected::add);
-    return new RouteBatch(selected, newWatermarkMs, isVersion1, scope);
+    getUpdates().stream().filter(isSelected).forEach(selected::add);
+    return new RouteBatch(selected, watermarkMs);
+  }
+
+  /** Replaces each mark of a region with marks of the switches that {@code listSwitches} names. */
+  public RouteBatch expandRegions(Function<String, List<String>> listSwitches) {
+    if (listMarks().stream().noneMatch(mark -> mark.kind() == Kind.UNKNOWN_REGION)) {
+      return this;
+    }
+    RouteColumns expanded = new RouteColumns();
+    for (RouteUpdate update : getUpdates()) {
+      if (update.kind() != Kind.UNKNOWN_REGION) {
+        expanded.add(update);
+        continue;
+      }
+      for (String name : listSwitches.apply(update.deviceName())) {
+        expanded.add(
+            RouteUpdate.createMark(Kind.UNKNOWN, update.statedTimeMs(), name)
+                .withTimeMs(update.timeMs()));
+      }
+    }
+    return new RouteBatch(expanded, watermarkMs);
   }
 
   /** Replaces every time after {@code limitMs} with {@code timeMs}. */
@@ -143,20 +152,25 @@ public final class RouteBatch {
       moved.add(
           update.timeMs() <= limitMs
               ? update
-              : new RouteUpdate(
-                  timeMs,
-                  update.deviceName(),
-                  update.prefix(),
-                  update.nextHops(),
-                  Math.min(timeMs, update.statedTimeMs())));
+              : update.withTimes(timeMs, Math.min(timeMs, update.statedTimeMs())));
     }
-    return new RouteBatch(moved, watermarkMs <= limitMs ? watermarkMs : timeMs, isVersion1, scope);
+    return new RouteBatch(moved, watermarkMs <= limitMs ? watermarkMs : timeMs);
   }
 
   public List<String> getDeviceNames() {
     return Collections.unmodifiableList(columns.deviceNames.getDictionary());
   }
 
+  public List<RouteUpdate> listMarks() {
+    return columns.listMarks();
+  }
+
+  /** Counts the routes and withdrawals. */
+  public int countRoutes() {
+    return columns.size() - listMarks().size();
+  }
+
+  /** Counts the marks too. */
   public int getUpdateCount() {
     return columns.size();
   }

@@ -5,14 +5,20 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
+import io.waveline.fabric.routes.RouteUpdate.Kind;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /** Route updates in 16 bytes each. Batches and snapshots share this form and its encoding. */
 public final class RouteColumns {
   static final int MAX_ROW_COUNT = 32_000_000;
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
   // Estimates of the heap that a node needs while it applies a batch and encodes a snapshot.
   private static final long ROW_BYTES = 128;
@@ -28,6 +34,9 @@ public final class RouteColumns {
 
   /** Has only the rows whose stated time is before their time. */
   private final Int2LongMap statedTimeMsByRow = new Int2LongLinkedOpenHashMap(0);
+
+  /** Has only the marks. */
+  private final Int2ObjectMap<Kind> kindByRow = new Int2ObjectLinkedOpenHashMap<>(0);
 
   private long heapBytes;
   private NextHops lastNextHops = NextHops.WITHDRAWN;
@@ -71,6 +80,9 @@ public final class RouteColumns {
     if (update.statedTimeMs() < update.timeMs()) {
       statedTimeMsByRow.put(size(), update.statedTimeMs());
     }
+    if (update.kind() != Kind.ROUTE) {
+      kindByRow.put(size(), update.kind());
+    }
     add(update.timeMs(), update.deviceName(), update.prefix(), lastNextHops);
   }
 
@@ -88,13 +100,22 @@ public final class RouteColumns {
     return statedTimeMsByRow.getOrDefault(row, timesMs.get(row).longValue());
   }
 
+  public Kind getKind(int row) {
+    return kindByRow.getOrDefault(row, Kind.ROUTE);
+  }
+
+  List<RouteUpdate> listMarks() {
+    return kindByRow.keySet().intStream().mapToObj(this::getUpdate).toList();
+  }
+
   RouteUpdate getUpdate(int row) {
     return new RouteUpdate(
         timesMs.get(row),
         deviceNames.get(row),
         prefixes.get(row),
         nextHops.get(row).ifindexes,
-        getStatedTimeMs(row));
+        getStatedTimeMs(row),
+        getKind(row));
   }
 
   public void writeTo(BinaryWriter writer) {
@@ -152,6 +173,26 @@ public final class RouteColumns {
                 .formatted(statedTimeMs, row, size()));
       }
       statedTimeMsByRow.put(row, statedTimeMs);
+    }
+  }
+
+  /** Writes the kinds, which {@link #writeTo} omits. */
+  void writeKinds(BinaryWriter writer) {
+    writer.writeList(
+        kindByRow.int2ObjectEntrySet(),
+        (entry, _) ->
+            writer.writeVarLong(entry.getIntKey()).writeVarLong(KINDS.indexOf(entry.getValue())));
+  }
+
+  void readKinds(BinaryReader reader) {
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      int row = reader.readVarInt();
+      int kind = reader.readVarInt();
+      if (row >= size() || kind == 0 || kind >= KINDS.size()) {
+        throw new InvalidInputException(
+            "invalid encoded routes: kind %d at row %d of %d".formatted(kind, row, size()));
+      }
+      kindByRow.put(row, KINDS.get(kind));
     }
   }
 

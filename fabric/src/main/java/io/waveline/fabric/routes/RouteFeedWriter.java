@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.exc.JacksonIOException;
@@ -17,6 +18,9 @@ public final class RouteFeedWriter implements Closeable, Flushable {
   }
 
   public void writeUpdate(RouteUpdate update) throws IOException {
+    if (update.kind() != RouteUpdate.Kind.ROUTE) {
+      throw new IllegalArgumentException("update is the mark " + update + "; expected a route");
+    }
     writeLine(
         update.timeMs(),
         () -> {
@@ -31,6 +35,26 @@ public final class RouteFeedWriter implements Closeable, Flushable {
             generator.writeNumberProperty("stated_time_ms", update.statedTimeMs());
           }
         });
+  }
+
+  /** Writes the lines that replace the table of {@code deviceName} with {@code routes}. */
+  public void writeSnapshot(long timeMs, String deviceName, List<RouteUpdate> routes)
+      throws IOException {
+    writeSnapshotBound(timeMs, deviceName, "begin");
+    for (RouteUpdate route : routes) {
+      writeUpdate(route.withTimes(timeMs, timeMs));
+    }
+    writeSnapshotBound(timeMs, deviceName, "end");
+  }
+
+  /** Writes that the routes of {@code deviceName} are unknown until its next snapshot. */
+  public void writeUnknown(long timeMs, String deviceName) throws IOException {
+    writeLine(
+        timeMs,
+        () ->
+            generator
+                .writeStringProperty("device", deviceName)
+                .writeBooleanProperty("unknown", true));
   }
 
   public void writeWatermark(long timeMs) throws IOException {
@@ -53,6 +77,15 @@ public final class RouteFeedWriter implements Closeable, Flushable {
   @Override
   public void close() throws IOException {
     runOutputAction(generator::close);
+  }
+
+  private void writeSnapshotBound(long timeMs, String deviceName, String bound) throws IOException {
+    writeLine(
+        timeMs,
+        () ->
+            generator
+                .writeStringProperty("device", deviceName)
+                .writeStringProperty("snapshot", bound));
   }
 
   private void writeLine(long timeMs, Runnable fieldWriter) throws IOException {

@@ -5,15 +5,38 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Replaces one device's entry for {@code prefix} from {@code timeMs} on.
+ * Replaces one device's entry for {@code prefix} from {@code timeMs} on, or marks its whole table.
  *
  * @param nextHops egress ifindexes in ECMP member order, empty to withdraw; must not be modified
  * @param statedTimeMs when the route changed, which orders the updates of one entry; before {@code
  *     timeMs} if the update is late
  */
 public record RouteUpdate(
-    long timeMs, String deviceName, Prefix prefix, int[] nextHops, long statedTimeMs) {
+    long timeMs, String deviceName, Prefix prefix, int[] nextHops, long statedTimeMs, Kind kind) {
   public static final int MAX_NEXT_HOPS = 4096;
+
+  private static final Prefix MARK_PREFIX = Prefix.parse("0.0.0.0/0");
+
+  /** All kinds but the first are marks, without prefix and next hops. Ordinals are stored. */
+  public enum Kind {
+    ROUTE,
+    /**
+     * Withdraws all routes that were stated up to its time, and ends an unknown span. The routes of
+     * the new table follow with the same times.
+     */
+    SNAPSHOT,
+    /** The device's routes are unknown until its next snapshot. */
+    UNKNOWN,
+    /** Stands for an {@link #UNKNOWN} mark of each switch in the region {@code deviceName}. */
+    UNKNOWN_REGION,
+    /**
+     * Another history of the device begins, so the stated times so far and the pending updates are
+     * void. The device is unknown until its next route, and each entry until it is stated again.
+     */
+    RESET,
+    /** Withdraws the entries that have not been stated again since a {@link #RESET}. */
+    SWEEP
+  }
 
   public RouteUpdate {
     if (nextHops.length > MAX_NEXT_HOPS) {
@@ -22,19 +45,34 @@ public record RouteUpdate(
     }
   }
 
+  public RouteUpdate(
+      long timeMs, String deviceName, Prefix prefix, int[] nextHops, long statedTimeMs) {
+    this(timeMs, deviceName, prefix, nextHops, statedTimeMs, Kind.ROUTE);
+  }
+
   /** Creates an update that takes effect at its stated time. */
   public RouteUpdate(long timeMs, String deviceName, Prefix prefix, int[] nextHops) {
     this(timeMs, deviceName, prefix, nextHops, timeMs);
   }
 
+  public static RouteUpdate createMark(Kind kind, long timeMs, String deviceName) {
+    return new RouteUpdate(
+        timeMs, deviceName, MARK_PREFIX, NextHops.WITHDRAWN.ifindexes, timeMs, kind);
+  }
+
+  RouteUpdate withTimes(long newTimeMs, long newStatedTimeMs) {
+    return new RouteUpdate(newTimeMs, deviceName, prefix, nextHops, newStatedTimeMs, kind);
+  }
+
   /** Returns the same change, taking effect at {@code newTimeMs}. */
   public RouteUpdate withTimeMs(long newTimeMs) {
-    return new RouteUpdate(newTimeMs, deviceName, prefix, nextHops, statedTimeMs);
+    return withTimes(newTimeMs, statedTimeMs);
   }
 
   @Override
   public boolean equals(Object other) {
     return other instanceof RouteUpdate update
+        && kind == update.kind
         && timeMs == update.timeMs
         && statedTimeMs == update.statedTimeMs
         && deviceName.equals(update.deviceName)
@@ -49,6 +87,7 @@ public record RouteUpdate(
 
   @Override
   public String toString() {
-    return timeMs + " " + deviceName + " " + prefix + " " + Arrays.toString(nextHops);
+    String content = kind == Kind.ROUTE ? prefix + " " + Arrays.toString(nextHops) : kind.name();
+    return timeMs + " " + deviceName + " " + content;
   }
 }

@@ -344,7 +344,9 @@ final class PathWalker {
     GroupTimeline timeline = tables[device].getTimeline(destinationClasses[flow]);
     int link;
     boolean isChanged = false;
-    if (statedTables.isOpaque(device)) {
+    if (statedTables.isOpaque(device) && timeline.isUnknownWithin(fromMs, toMs)) {
+      link = GroupTimeline.AMBIGUOUS;
+    } else if (statedTables.isOpaque(device)) {
       link = batch.pinnedLinks[flow];
       batch.isContradicted[flow] |= !timeline.containsLink(link, fromMs, toMs);
       isChanged = timeline.changesWithin(fromMs, toMs);

@@ -1,12 +1,19 @@
 package io.waveline.server.http;
 
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.RouteAdmission;
+import io.waveline.cluster.state.RouteLog;
+import io.waveline.cluster.state.RouteSubmission;
 import io.waveline.cluster.state.UploadBudget;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.fabric.routes.WriterStatus;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.UnavailableException;
 import java.io.EOFException;
@@ -14,6 +21,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Takes the route feed over HTTP. A request is committed as one batch, or not at all. */
 final class RouteEndpoints {
@@ -38,6 +47,9 @@ final class RouteEndpoints {
       long otherVrfUpdateCount,
       List<String> unknownDevices) {}
 
+  /** The response to a numbered request of a standby; see {@link WriterStatus}. */
+  record Conflict(String error, long epoch, long sequence, @Nullable Long watermarkMs) {}
+
   RouteEndpoints(NodeAccess node) {
     this.node = node;
   }
@@ -51,10 +63,7 @@ final class RouteEndpoints {
               InputStream body = Requests.openBody(context, MAX_JSON_LINES_BYTES);
               RouteFeedReader reader = new RouteFeedReader("request body", body, null)) {
             RouteBatch batch = readBatch(reader, body, reservation);
-            Responses.sendJson(
-                context,
-                appendRoutes(
-                    batch, context.queryParams("region"), reader.getOtherVrfUpdateCount()));
+            appendRoutes(context, batch, reader.getOtherVrfUpdateCount());
           } catch (EOFException _) {
             throw new InvalidInputException("the request body is truncated");
           }
@@ -74,7 +83,32 @@ final class RouteEndpoints {
     }
   }
 
-  private Result appendRoutes(RouteBatch batch, List<String> regions, long otherVrfUpdateCount) {
+  private static @Nullable WriterStamp readStamp(Context context) {
+    String writerId = context.queryParam("writer");
+    if (writerId == null
+        && context.queryParam("epoch") == null
+        && context.queryParam("sequence") == null) {
+      return null;
+    }
+    try {
+      return new WriterStamp(
+          Objects.requireNonNullElse(writerId, ""),
+          Long.parseLong(String.valueOf(context.queryParam("epoch"))),
+          Long.parseLong(String.valueOf(context.queryParam("sequence"))));
+    } catch (NumberFormatException _) {
+      throw new InvalidInputException(
+          "a numbered request needs writer, and integers in epoch and sequence");
+    }
+  }
+
+  private void appendRoutes(Context context, RouteBatch batch, long otherVrfUpdateCount) {
+    RouteSubmission submission =
+        new RouteSubmission(
+            _ -> batch,
+            (long) MIN_LINE_BYTES * batch.getUpdateCount(),
+            context.queryParams("region"),
+            RouteSubmission.Source.REQUEST,
+            readStamp(context));
     long previousWatermarkMs = getWatermarkMs();
     RouteAdmission.Outcome outcome =
         node.await(
@@ -82,12 +116,18 @@ final class RouteEndpoints {
                 analyzer
                     .getStateLog()
                     .createRouteAdmission(analyzer.getRouting())
-                    .appendRoutes(
-                        _ -> batch,
-                        (long) MIN_LINE_BYTES * batch.getUpdateCount(),
-                        regions,
-                        /* isFutureDataset= */ false,
-                        callback));
+                    .appendRoutes(submission, callback));
+    WriterStatus status = outcome.writerStatus();
+    if (status != null) {
+      Responses.sendJson(
+          context.status(HttpStatus.CONFLICT),
+          new Conflict(
+              outcome.refusal(),
+              status.epoch(),
+              status.sequence(),
+              status.watermarkMs() == RouteLog.NO_WATERMARK ? null : status.watermarkMs()));
+      return;
+    }
     if (outcome.result() == CommandResult.UNKNOWN && !outcome.refusal().isEmpty()) {
       throw new UnavailableException(outcome.refusal());
     }
@@ -96,16 +136,19 @@ final class RouteEndpoints {
     }
     long lateCount =
         batch.getUpdates().stream()
+            .filter(update -> update.kind() == RouteUpdate.Kind.ROUTE)
             .filter(
                 update ->
                     update.statedTimeMs() < Math.max(update.timeMs(), previousWatermarkMs + 1))
             .count();
-    return new Result(
-        getWatermarkMs(),
-        batch.getUpdateCount() - lateCount,
-        lateCount,
-        otherVrfUpdateCount,
-        outcome.unknownDevices());
+    Responses.sendJson(
+        context,
+        new Result(
+            getWatermarkMs(),
+            batch.countRoutes() - lateCount,
+            lateCount,
+            otherVrfUpdateCount,
+            outcome.unknownDevices()));
   }
 
   private long getWatermarkMs() {

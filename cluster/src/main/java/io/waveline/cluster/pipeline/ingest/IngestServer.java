@@ -9,6 +9,7 @@ import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Attempt;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.RouteAdmission;
+import io.waveline.cluster.state.RouteSubmission;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
@@ -284,10 +285,16 @@ public final class IngestServer implements Connection.Handler {
         .stateLog()
         .createRouteAdmission(services.routing())
         .appendRoutes(
-            routes::decodeBatch,
-            routes.content().length,
-            routes.regions(),
-            routes.encoding() == Frame.RouteEncoding.COMPACT_FUTURE,
+            new RouteSubmission(
+                routes::decodeBatch,
+                routes.content().length,
+                routes.regions(),
+                switch (routes.encoding()) {
+                  case COMPACT -> RouteSubmission.Source.STREAM;
+                  case COMPACT_FUTURE -> RouteSubmission.Source.FUTURE_DATASET;
+                  case JSON_LINES, COMPACT_FILE -> RouteSubmission.Source.REQUEST;
+                },
+                routes.stamp()),
             outcome -> answerRoutes(connection, routes, outcome));
   }
 
@@ -297,6 +304,10 @@ public final class IngestServer implements Connection.Handler {
     if (routes.encoding() != Frame.RouteEncoding.JSON_LINES
         && !outcome.unknownDevices().isEmpty()) {
       FrameCodec.send(connection, new Frame.UnknownDevices(outcome.unknownDevices()));
+    }
+    if (outcome.writerStatus() != null) {
+      FrameCodec.send(connection, new Frame.Standby(routes.requestId(), outcome.writerStatus()));
+      return;
     }
     switch (outcome.result()) {
       case ACCEPTED -> FrameCodec.send(connection, Frame.Acknowledgement.ofAll(routes.requestId()));

@@ -1,0 +1,211 @@
+package io.waveline.cluster.state;
+
+import io.waveline.common.ContentHash;
+import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.RouteValidator;
+import io.waveline.fabric.routes.RouteValidator.Defect;
+import io.waveline.fabric.routes.RouteValidator.Mismatch;
+import io.waveline.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes one submission, and validates it like the reader of a file. A feed and the inventory
+ * change at different times, so an update is valid if it matches any retained or scheduled
+ * topology. Others than the current one are loaded only while a mismatch remains.
+ */
+final class RouteBatchDecoder {
+  /** The leader sends an entry to every node itself, while a blob travels down a tree. */
+  private static final int MAX_INLINE_BYTES = 16 << 10;
+
+  private static final long MARK_BYTES = 192;
+
+  /**
+   * A valid batch without marks of regions.
+   *
+   * @param unknownNames some of its devices and interfaces that no topology has
+   */
+  record Decoded(
+      RouteBatch batch, byte[] encoded, RoutePayload payload, List<String> unknownNames) {}
+
+  private final EventLoop loop;
+  private final BlobCache<Topology> topologies;
+  private final RouteSubmission submission;
+  private final Consumer<Decoded> onDecoded;
+  private final Consumer<RouteAdmission.Outcome> onRejected;
+  private final Deque<ContentHash> remainingTopologies = new ArrayDeque<>();
+
+  /** Updates that were stated earlier belong to a topology that has been discarded. */
+  private final long retainedFromMs;
+
+  private final BitSet mismatchedRows = new BitSet();
+  private final Map<String, Set<String>> switchesByRegion = new HashMap<>();
+  private @Nullable RouteValidator currentValidator;
+  private LongConsumer onAllocation = _ -> {};
+
+  RouteBatchDecoder(
+      EventLoop loop,
+      ClusterState state,
+      BlobCache<Topology> topologies,
+      RouteSubmission submission,
+      Consumer<Decoded> onDecoded,
+      Consumer<RouteAdmission.Outcome> onRejected) {
+    this.loop = loop;
+    this.topologies = topologies;
+    this.submission = submission;
+    this.onDecoded = onDecoded;
+    this.onRejected = onRejected;
+    retainedFromMs =
+        state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
+    if (state.hasTopology()) {
+      Set<ContentHash> hashes = new LinkedHashSet<>(state.getUpcomingTopologies().values());
+      hashes.addAll(state.getRetainedTopologies().descendingMap().values());
+      remainingTopologies.addAll(hashes);
+    }
+  }
+
+  /** Runs exactly one of the callbacks, after this call. */
+  void decodeBatch(LongConsumer allocationListener) {
+    onAllocation = allocationListener;
+    runStep(
+        () -> {
+          RouteBatch batch = submission.decoder().apply(onAllocation);
+          for (int row = 0; row < batch.getUpdateCount(); row++) {
+            mismatchedRows.set(
+                row,
+                batch.getColumns().getStatedTimeMs(row) >= retainedFromMs
+                    && !batch.getColumns().nextHops.get(row).isUnknown());
+          }
+          batch.listMarks().stream()
+              .filter(mark -> mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION)
+              .forEach(mark -> switchesByRegion.put(mark.deviceName(), new LinkedHashSet<>()));
+          return () -> compareNextTopology(batch);
+        });
+  }
+
+  private void compareNextTopology(RouteBatch batch) {
+    if (remainingTopologies.isEmpty() || (mismatchedRows.isEmpty() && switchesByRegion.isEmpty())) {
+      runStep(
+          () -> {
+            Decoded decoded = encodeBatch(batch, reportMismatches(batch));
+            return () -> onDecoded.accept(decoded);
+          });
+      return;
+    }
+    topologies.load(
+        remainingTopologies.remove(),
+        result ->
+            result.ifPresentOrElse(
+                topology ->
+                    runStep(
+                        () -> {
+                          compareRows(batch, new RouteValidator(topology));
+                          return () -> compareNextTopology(batch);
+                        }),
+                () -> onRejected.accept(RouteAdmission.Outcome.ofRetry(""))));
+  }
+
+  private void compareRows(RouteBatch batch, RouteValidator validator) {
+    currentValidator = currentValidator == null ? validator : currentValidator;
+    switchesByRegion.forEach((region, names) -> names.addAll(validator.listSwitches(region)));
+    for (int row = mismatchedRows.nextSetBit(0);
+        row >= 0;
+        row = mismatchedRows.nextSetBit(row + 1)) {
+      mismatchedRows.set(row, validator.findMismatch(batch.getUpdates().get(row)).isPresent());
+    }
+  }
+
+  /** Throws for the first mismatch that is not tolerated, and returns the names of others. */
+  private List<String> reportMismatches(RouteBatch batch) {
+    if (currentValidator == null) {
+      if (!switchesByRegion.isEmpty()) {
+        throw new InvalidInputException("a line names a region, but the cluster has no topology");
+      }
+      return List.of();
+    }
+    Set<String> names = new LinkedHashSet<>();
+    for (int row : mismatchedRows.stream().toArray()) {
+      RouteUpdate update = batch.getUpdates().get(row);
+      Mismatch mismatch = currentValidator.findMismatch(update).orElseThrow();
+      if (mismatch.defect() != Defect.UNKNOWN_DEVICE
+          && !(mismatch.defect() == Defect.SOME_NEXT_HOPS_UNKNOWN && submission.isStream())) {
+        throw new InvalidInputException(
+            "the line at time_ms %d%s: %s"
+                .formatted(
+                    update.statedTimeMs(),
+                    update.kind() == RouteUpdate.Kind.ROUTE ? " for " + update.prefix() : "",
+                    mismatch.message()));
+      }
+      if (names.size() < RouteAdmission.MAX_LISTED_NAME_COUNT) {
+        names.add(mismatch.name());
+      }
+    }
+    return List.copyOf(names);
+  }
+
+  private Decoded encodeBatch(RouteBatch submitted, List<String> unknownNames) {
+    RouteBatch batch =
+        submitted.expandRegions(
+            region -> {
+              Set<String> names = switchesByRegion.getOrDefault(region, Set.of());
+              onAllocation.accept(MARK_BYTES * names.size());
+              return List.copyOf(names);
+            });
+    byte[] encoded = batch.encode();
+    if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
+      throw new InvalidInputException(
+          "the route batch has %d bytes; the limit is %d"
+              .formatted(encoded.length, RouteAdmission.MAX_BATCH_BYTES));
+    }
+    RoutePayload payload;
+    if (batch.getUpdateCount() == 0) {
+      payload = new RoutePayload.Empty();
+    } else if (encoded.length <= MAX_INLINE_BYTES) {
+      payload = new RoutePayload.Inline(encoded);
+    } else {
+      payload = new RoutePayload.Stored(ContentHash.of(encoded));
+    }
+    return new Decoded(batch, encoded, payload, unknownNames);
+  }
+
+  /** Runs {@code step} and then its result. A small batch does not queue behind analysis. */
+  private void runStep(Supplier<Runnable> step) {
+    Supplier<Runnable> guardedStep =
+        () -> {
+          try {
+            return step.get();
+          } catch (InvalidInputException failure) {
+            return createRejection(failure, /* isTemporary= */ false);
+          } catch (UploadBudget.ExceededException failure) {
+            return createRejection(failure, failure.isTemporary());
+          }
+        };
+    if (submission.inputBytes() <= MAX_INLINE_BYTES) {
+      loop.execute(() -> guardedStep.get().run());
+    } else {
+      loop.offload(guardedStep, Runnable::run);
+    }
+  }
+
+  private Runnable createRejection(RuntimeException failure, boolean isTemporary) {
+    String reason = String.valueOf(failure.getMessage());
+    return () ->
+        onRejected.accept(
+            isTemporary
+                ? RouteAdmission.Outcome.ofRetry(reason)
+                : RouteAdmission.Outcome.ofRefusal(reason));
+  }
+}

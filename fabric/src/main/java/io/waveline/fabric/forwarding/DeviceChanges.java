@@ -1,0 +1,39 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.routes.NextHops;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** What some updates did to one device. Changes are added in time order for each prefix. */
+final class DeviceChanges {
+  record Route(Prefix prefix, long timeMs, NextHops nextHops) {}
+
+  private record Bound(long timeMs, boolean isUnknown) {}
+
+  private final List<Route> routes = new ArrayList<>();
+  private final List<Bound> bounds = new ArrayList<>();
+
+  void addRoute(Prefix prefix, long timeMs, NextHops nextHops) {
+    routes.add(new Route(prefix, timeMs, nextHops));
+  }
+
+  void setUnknown(long timeMs, boolean isUnknown) {
+    bounds.add(new Bound(timeMs, isUnknown));
+  }
+
+  /** Returns the changes of routes by prefix and time. */
+  List<Route> sortRoutes() {
+    routes.sort(Comparator.comparing(Route::prefix));
+    return routes;
+  }
+
+  TimeSpans applyTo(TimeSpans unknownSpans) {
+    TimeSpans spans = unknownSpans;
+    for (Bound bound : bounds) {
+      spans = spans.setFrom(bound.timeMs(), bound.isUnknown());
+    }
+    return spans;
+  }
+}

@@ -1,0 +1,185 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.IndexGroups;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.routes.NextHops;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteColumns;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
+
+/**
+ * The state of a route feed at its watermark: every device's {@link StatedTable}, and the updates
+ * that are dated later. An update takes effect at its time, or 1 ms after the watermark if that is
+ * later, and those of one millisecond do so in order of arrival. The state therefore does not
+ * depend on the steps in which the watermark advances between two batches.
+ */
+final class StatedRoutes {
+  /** With more withdrawals than this, those beyond the retention time are discarded. */
+  private static final int MAX_WITHDRAWAL_COUNT = 100_000;
+
+  private static final long WITHDRAWAL_RETENTION_MS = 3_600_000;
+  private static final long WITHDRAWAL_CHECK_PERIOD_MS = 600_000;
+
+  final PendingUpdates pendingUpdates = new PendingUpdates();
+  long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
+
+  private final Map<String, StatedTable> tables = new HashMap<>();
+  private final BiConsumer<String, DeviceChanges> listener;
+  private long watermarkMs = Long.MIN_VALUE;
+
+  /** {@code listener} gets each device's changes before the watermark passes them. */
+  StatedRoutes(BiConsumer<String, DeviceChanges> listener) {
+    this.listener = listener;
+  }
+
+  long getWatermarkMs() {
+    return watermarkMs;
+  }
+
+  StatedTable getTable(String deviceName) {
+    return tables.computeIfAbsent(deviceName, _ -> new StatedTable());
+  }
+
+  List<String> listDeviceNames() {
+    return tables.keySet().stream().sorted().toList();
+  }
+
+  void addUpdates(RouteBatch batch) {
+    discardWithdrawals();
+    pendingUpdates.removeSuperseded(batch);
+    pendingUpdates.addBatch(batch);
+    applyPendingUpdates(watermarkMs + 1);
+  }
+
+  void advanceWatermark(long timeMs) {
+    if (timeMs > watermarkMs) {
+      // No later arrival can take effect before timeMs + 1.
+      applyPendingUpdates(Math.max(timeMs, timeMs + 1));
+      watermarkMs = timeMs;
+    }
+  }
+
+  /** Applies all pending updates, and lets any update replace those after {@code timeMs}. */
+  void rewindWatermark(long timeMs) {
+    applyPendingUpdates(Long.MAX_VALUE);
+    nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
+    watermarkMs = timeMs;
+    tables.values().forEach(table -> table.forgetTimesAfter(timeMs));
+  }
+
+  void addTo(HeapEstimate estimate) {
+    tables.values().forEach(table -> table.addTo(estimate));
+  }
+
+  boolean isRepeat(String deviceName, Prefix prefix, long statedTimeMs, NextHops nextHops) {
+    StatedTable table = tables.get(deviceName);
+    return table != null && table.isRepeat(prefix, statedTimeMs, nextHops);
+  }
+
+  /** Writes everything but the watermark. */
+  void writeTo(BinaryWriter writer) {
+    RouteColumns entries = new RouteColumns();
+    RouteColumns ties = new RouteColumns();
+    List<String> deviceNames = listDeviceNames();
+    for (String name : deviceNames) {
+      getTable(name)
+          .forEachEntry(
+              (prefix, entry) -> {
+                entries.add(entry.statedTimeMs(), name, prefix, entry.nextHops());
+                if (entry.hasTie()) {
+                  ties.add(entry.tieWatermarkMs(), name, prefix, NextHops.WITHDRAWN);
+                }
+              });
+    }
+    entries.writeTo(writer);
+    ties.writeTo(writer);
+    writer.writeList(deviceNames, (name, _) -> getTable(name).writeMarks(writer.writeString(name)));
+    pendingUpdates.writeTo(writer);
+    writer.writeLong(nextWithdrawalCheckMs);
+  }
+
+  void restoreFrom(BinaryReader reader) {
+    RouteColumns entries = RouteColumns.readFrom(reader);
+    for (int row = 0; row < entries.size(); row++) {
+      getTable(entries.deviceNames.get(row))
+          .putEntry(
+              entries.prefixes.get(row),
+              new StatedTable.Entry(entries.timesMs.get(row), entries.nextHops.get(row)));
+    }
+    readTies(reader);
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      getTable(reader.readString()).readMarks(reader);
+    }
+    pendingUpdates.restoreFrom(reader);
+    nextWithdrawalCheckMs = reader.readLong();
+  }
+
+  void readTies(BinaryReader reader) {
+    RouteColumns ties = RouteColumns.readFrom(reader);
+    for (int row = 0; row < ties.size(); row++) {
+      StatedTable table = getTable(ties.deviceNames.get(row));
+      StatedTable.Entry entry = table.getEntry(ties.prefixes.get(row));
+      table.putEntry(
+          ties.prefixes.get(row),
+          new StatedTable.Entry(entry.statedTimeMs(), entry.nextHops(), ties.timesMs.get(row)));
+    }
+  }
+
+  private void applyPendingUpdates(long throughMs) {
+    List<RouteBatch> batches = pendingUpdates.removeThrough(throughMs);
+    if (batches.isEmpty()) {
+      return;
+    }
+    long[] endRows = batches.stream().mapToLong(RouteBatch::getUpdateCount).toArray();
+    for (int index = 1; index < endRows.length; index++) {
+      endRows[index] += endRows[index - 1];
+    }
+    RouteColumns columns = RouteBatch.concatenate(batches).getColumns();
+    IntToLongFunction timesMs = row -> Math.max(watermarkMs + 1, columns.timesMs.get(row));
+    List<String> deviceNames = columns.deviceNames.getDictionary();
+    int[] deviceCodes = new int[columns.size()];
+    Arrays.setAll(deviceCodes, columns.deviceNames::getCode);
+    IndexGroups byDevice = new IndexGroups(deviceNames.size(), deviceCodes);
+    int[] rows = byDevice.indexes;
+    int[] scratch = rows.clone();
+    for (int code = 0; code < deviceNames.size(); code++) {
+      int start = byDevice.offsets[code];
+      int end = byDevice.offsets[code + 1];
+      IntArrays.mergeSort(
+          rows,
+          start,
+          end,
+          (a, b) -> Long.compare(timesMs.applyAsLong(a), timesMs.applyAsLong(b)),
+          scratch);
+      StatedTable table = getTable(deviceNames.get(code));
+      DeviceChanges changes = new DeviceChanges();
+      for (int index = start; index < end; index++) {
+        int row = rows[index];
+        RouteBatch batch = batches.get(SortedArrays.countAtMost(endRows, row));
+        table.applyRow(columns, row, timesMs.applyAsLong(row), batch.getWatermarkMs(), changes);
+      }
+      listener.accept(deviceNames.get(code), changes);
+    }
+  }
+
+  /** Runs only when a batch is added, where every replica has the same state. */
+  private void discardWithdrawals() {
+    if (watermarkMs <= nextWithdrawalCheckMs) {
+      return;
+    }
+    nextWithdrawalCheckMs = watermarkMs + WITHDRAWAL_CHECK_PERIOD_MS;
+    if (tables.values().stream().mapToLong(StatedTable::countWithdrawals).sum()
+        > MAX_WITHDRAWAL_COUNT) {
+      long beforeMs = watermarkMs - WITHDRAWAL_RETENTION_MS;
+      tables.values().forEach(table -> table.discardWithdrawals(beforeMs));
+    }
+  }
+}

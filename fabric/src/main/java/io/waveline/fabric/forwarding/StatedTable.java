@@ -1,0 +1,257 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.routes.NextHops;
+import io.waveline.fabric.routes.RouteColumns;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.RouteUpdate.Kind;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * What a feed has stated about one device so far: the latest route of each prefix, its latest
+ * snapshot, and whether its routes are unknown. Of two statements the later stated time wins,
+ * whatever the order of their arrival.
+ */
+final class StatedTable {
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  /** The stated time of an entry that has had no update since a {@link Kind#RESET}. */
+  private static final long STALE_TIME_MS = Long.MIN_VALUE;
+
+  /** The stated time of a valid entry that any update replaces. */
+  private static final long OLDEST_TIME_MS = Long.MIN_VALUE + 1;
+
+  /**
+   * A route or a withdrawal.
+   *
+   * @param tieWatermarkMs if it replaced an entry with the same stated time, the watermark of its
+   *     batch. A feed's watermarks never decrease, so they order such updates
+   */
+  record Entry(long statedTimeMs, NextHops nextHops, long tieWatermarkMs) {
+    Entry(long statedTimeMs, NextHops nextHops) {
+      this(statedTimeMs, nextHops, NO_TIME);
+    }
+
+    boolean isWithdrawal() {
+      return nextHops.ifindexes.length == 0;
+    }
+
+    boolean hasTie() {
+      return tieWatermarkMs != NO_TIME;
+    }
+  }
+
+  private final Object2ObjectOpenHashMap<Prefix, Entry> entries = new Object2ObjectOpenHashMap<>(0);
+
+  /** Tables repeat one entry for many prefixes, which then share it. */
+  private Entry lastEntry = new Entry(NO_TIME, NextHops.WITHDRAWN);
+
+  private long snapshotTimeMs = NO_TIME;
+
+  /** The stated time of a {@link Kind#UNKNOWN} mark that no snapshot has followed. */
+  private long unknownTimeMs = NO_TIME;
+
+  /** Whether no route has been stated since a {@link Kind#RESET}. */
+  private boolean isReset;
+
+  /** Every discarded withdrawal was stated before this time. */
+  private long discardedBeforeMs = NO_TIME;
+
+  /** Applies one update, which takes effect at {@code timeMs}. */
+  void applyRow(
+      RouteColumns columns, int row, long timeMs, long batchWatermarkMs, DeviceChanges changes) {
+    boolean wasUnknown = isUnknown();
+    long statedTimeMs = columns.getStatedTimeMs(row);
+    switch (columns.getKind(row)) {
+      case ROUTE -> {
+        isReset = false;
+        applyRoute(
+            columns.prefixes.get(row),
+            new Entry(statedTimeMs, columns.nextHops.get(row), batchWatermarkMs),
+            timeMs,
+            changes);
+      }
+      case SNAPSHOT -> applySnapshot(statedTimeMs, timeMs, changes);
+      case UNKNOWN -> {
+        if (statedTimeMs >= snapshotTimeMs) {
+          unknownTimeMs = Math.max(unknownTimeMs, statedTimeMs);
+        }
+      }
+      case RESET -> resetEntries(timeMs, changes);
+      case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
+      case UNKNOWN_REGION -> throw new IllegalArgumentException("a region has no table");
+    }
+    if (isUnknown() != wasUnknown) {
+      changes.setUnknown(timeMs, isUnknown());
+    }
+  }
+
+  boolean hasSnapshot() {
+    return snapshotTimeMs != NO_TIME;
+  }
+
+  /** Emits the updates that give another table this one's statements at {@code timeMs}. */
+  void restateTable(String deviceName, long timeMs, Consumer<RouteUpdate> output) {
+    if (hasSnapshot()) {
+      output.accept(
+          RouteUpdate.createMark(Kind.SNAPSHOT, snapshotTimeMs, deviceName).withTimeMs(timeMs));
+    }
+    forEachEntry(
+        (prefix, entry) ->
+            output.accept(
+                new RouteUpdate(
+                    timeMs, deviceName, prefix, entry.nextHops().ifindexes, entry.statedTimeMs())));
+    if (unknownTimeMs != NO_TIME) {
+      output.accept(
+          RouteUpdate.createMark(Kind.UNKNOWN, unknownTimeMs, deviceName).withTimeMs(timeMs));
+    }
+  }
+
+  /** Lets any update replace what was stated after {@code timeMs}. */
+  void forgetTimesAfter(long timeMs) {
+    entries.replaceAll(
+        (_, entry) ->
+            new Entry(
+                entry.statedTimeMs() > timeMs ? OLDEST_TIME_MS : entry.statedTimeMs(),
+                entry.nextHops(),
+                entry.tieWatermarkMs() > timeMs ? NO_TIME : entry.tieWatermarkMs()));
+    snapshotTimeMs = snapshotTimeMs > timeMs ? OLDEST_TIME_MS : snapshotTimeMs;
+    unknownTimeMs = unknownTimeMs > timeMs ? OLDEST_TIME_MS : unknownTimeMs;
+    discardedBeforeMs = Math.min(discardedBeforeMs, timeMs + 1);
+  }
+
+  long countWithdrawals() {
+    return entries.values().stream().filter(Entry::isWithdrawal).count();
+  }
+
+  void discardWithdrawals(long beforeMs) {
+    Predicate<Entry> isDiscarded = entry -> entry.isWithdrawal() && entry.statedTimeMs() < beforeMs;
+    entries.values().stream()
+        .filter(isDiscarded)
+        .forEach(entry -> recordDiscardedBefore(entry.statedTimeMs() + 1));
+    entries.values().removeIf(isDiscarded);
+    entries.trim();
+  }
+
+  void recordDiscardedBefore(long timeMs) {
+    discardedBeforeMs = Math.max(discardedBeforeMs, timeMs);
+  }
+
+  /** Returns whether a route would add neither an entry nor a change. */
+  boolean isRepeat(Prefix prefix, long statedTimeMs, NextHops nextHops) {
+    Entry entry = entries.get(prefix);
+    return entry == null
+        ? statedTimeMs < snapshotTimeMs
+        : statedTimeMs < entry.statedTimeMs() || nextHops.equals(entry.nextHops());
+  }
+
+  /** Returns a withdrawal that any update replaces if {@code prefix} has no entry. */
+  Entry getEntry(Prefix prefix) {
+    Entry entry = entries.get(prefix);
+    return entry == null ? new Entry(NO_TIME, NextHops.WITHDRAWN) : entry;
+  }
+
+  boolean hasEntry(Prefix prefix) {
+    return entries.containsKey(prefix);
+  }
+
+  void putEntry(Prefix prefix, Entry entry) {
+    lastEntry = entry.equals(lastEntry) ? lastEntry : entry;
+    entries.put(prefix, lastEntry);
+  }
+
+  /** Visits the entries in order of prefix. */
+  void forEachEntry(BiConsumer<Prefix, Entry> consumer) {
+    entries.keySet().stream().sorted().forEach(prefix -> consumer.accept(prefix, getEntry(prefix)));
+  }
+
+  void addTo(HeapEstimate estimate) {
+    entries.keySet().forEach(estimate::addEntry);
+  }
+
+  /** Writes everything but the entries. */
+  void writeMarks(BinaryWriter writer) {
+    writer.writeLong(snapshotTimeMs).writeLong(unknownTimeMs).writeLong(discardedBeforeMs);
+    writer.writeBoolean(isReset);
+  }
+
+  void readMarks(BinaryReader reader) {
+    snapshotTimeMs = reader.readLong();
+    unknownTimeMs = reader.readLong();
+    discardedBeforeMs = reader.readLong();
+    isReset = reader.readBoolean();
+  }
+
+  private boolean isUnknown() {
+    return isReset || unknownTimeMs != NO_TIME;
+  }
+
+  /** {@code update} has the watermark of its batch as its tie watermark. */
+  private void applyRoute(Prefix prefix, Entry update, long timeMs, DeviceChanges changes) {
+    Entry current = getEntry(prefix);
+    long statedTimeMs = update.statedTimeMs();
+    boolean isTie = statedTimeMs == current.statedTimeMs();
+    if (statedTimeMs < Math.max(snapshotTimeMs, current.statedTimeMs())
+        || (isTie && update.tieWatermarkMs() < current.tieWatermarkMs())) {
+      return;
+    }
+    NextHops nextHops = update.nextHops();
+    if (statedTimeMs < discardedBeforeMs
+        && !update.isWithdrawal()
+        && (current.isWithdrawal() || current.nextHops().isUnknown())) {
+      // The route is either very late, or a repeat of one whose withdrawal has been discarded.
+      nextHops = nextHops.toUnknown();
+    }
+    if (!nextHops.equals(current.nextHops())) {
+      changes.addRoute(prefix, timeMs, nextHops);
+      putEntry(
+          prefix, new Entry(statedTimeMs, nextHops, isTie ? update.tieWatermarkMs() : NO_TIME));
+    } else if (!isTie) {
+      putEntry(prefix, new Entry(statedTimeMs, current.nextHops()));
+    }
+  }
+
+  private void applySnapshot(long statedTimeMs, long timeMs, DeviceChanges changes) {
+    if (statedTimeMs >= snapshotTimeMs) {
+      snapshotTimeMs = statedTimeMs;
+      isReset = false;
+      unknownTimeMs = unknownTimeMs <= statedTimeMs ? NO_TIME : unknownTimeMs;
+      removeEntries(entry -> entry.statedTimeMs() <= statedTimeMs, timeMs, changes);
+    }
+  }
+
+  private void resetEntries(long timeMs, DeviceChanges changes) {
+    snapshotTimeMs = NO_TIME;
+    unknownTimeMs = NO_TIME;
+    discardedBeforeMs = NO_TIME;
+    entries.values().removeIf(Entry::isWithdrawal);
+    isReset = !entries.isEmpty();
+    Map<NextHops, Entry> staleEntries = new HashMap<>();
+    for (Prefix prefix : List.copyOf(entries.keySet())) {
+      Entry stale =
+          staleEntries.computeIfAbsent(
+              getEntry(prefix).nextHops(),
+              nextHops -> new Entry(STALE_TIME_MS, nextHops.toUnknown()));
+      entries.put(prefix, stale);
+      changes.addRoute(prefix, timeMs, stale.nextHops());
+    }
+  }
+
+  private void removeEntries(Predicate<Entry> isRemoved, long timeMs, DeviceChanges changes) {
+    entries.forEach(
+        (prefix, entry) -> {
+          if (isRemoved.test(entry) && !entry.isWithdrawal()) {
+            changes.addRoute(prefix, timeMs, NextHops.WITHDRAWN);
+          }
+        });
+    entries.values().removeIf(isRemoved);
+  }
+}

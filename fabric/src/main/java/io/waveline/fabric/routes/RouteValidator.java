@@ -1,0 +1,71 @@
+package io.waveline.fabric.routes;
+
+import io.waveline.fabric.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Compares route updates with a topology, for the file reader and for the cluster. */
+public final class RouteValidator {
+  /** What an update names that the topology lacks. */
+  public enum Defect {
+    UNKNOWN_DEVICE,
+    UNKNOWN_REGION,
+    SOME_NEXT_HOPS_UNKNOWN,
+    ALL_NEXT_HOPS_UNKNOWN
+  }
+
+  /** A defect, with the name of the missing device, region or interface. */
+  public record Mismatch(Defect defect, String name, String message) {}
+
+  private final Topology topology;
+
+  public RouteValidator(Topology topology) {
+    this.topology = topology;
+  }
+
+  public Optional<Mismatch> findMismatch(RouteUpdate update) {
+    String name = update.deviceName();
+    if (update.kind() == RouteUpdate.Kind.UNKNOWN_REGION) {
+      return listSwitches(name).isEmpty()
+          ? Optional.of(
+              new Mismatch(Defect.UNKNOWN_REGION, name, "no switch has region '" + name + "'"))
+          : Optional.empty();
+    }
+    int device = topology.findDevice(name);
+    if (device == Topology.NONE) {
+      return Optional.of(
+          new Mismatch(Defect.UNKNOWN_DEVICE, name, "unknown device '" + name + "'"));
+    }
+    for (int ifindex : update.nextHops()) {
+      if (!isLink(device, ifindex)) {
+        String text = Integer.toUnsignedString(ifindex);
+        return Optional.of(
+            new Mismatch(
+                Arrays.stream(update.nextHops()).anyMatch(member -> isLink(device, member))
+                    ? Defect.SOME_NEXT_HOPS_UNKNOWN
+                    : Defect.ALL_NEXT_HOPS_UNKNOWN,
+                "ifindex " + text + " of " + name,
+                "next hop %s is not the ifindex of any link of '%s'".formatted(text, name)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  public List<String> listSwitches(String region) {
+    return IntStream.range(0, topology.getSwitchCount())
+        .filter(device -> topology.getDevice(device).region().equals(region))
+        .mapToObj(topology::getDeviceName)
+        .toList();
+  }
+
+  /** Returns false for a fabric whose switches only deliver to their own hosts. */
+  boolean requiresRoutes() {
+    return topology.getLinkCount() > topology.getHostCount();
+  }
+
+  private boolean isLink(int device, int ifindex) {
+    return topology.findEgressLink(device, ifindex) != Topology.NONE;
+  }
+}
