@@ -57,6 +57,15 @@ interface Monitoring {
   monitored_link_count: number;
   gaps: { link_count: number; summary: string; remedy: string; subjects: string[] }[];
 }
+interface Maintenance {
+  id: string;
+  link?: string;
+  device?: string;
+  region?: string;
+  reason: string;
+  end_ms: number;
+}
+
 interface ClusterStatus {
   monitoring: Monitoring;
   cluster_id: string;
@@ -68,6 +77,7 @@ interface ClusterStatus {
   open_alarm_count: number;
   alarm_event_count: number;
   muted_links: { link: string; comment: string; until_ms: number }[];
+  maintenance: Maintenance[];
   advisory_event_count: number;
   senders: string[];
   nodes: { id: number; zone: string; http_url: string; voter: boolean; alive: boolean }[];

@@ -14,6 +14,7 @@ import io.waveline.analysis.verdict.Evidence;
 import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.Symptom;
+import io.waveline.common.Json;
 import io.waveline.runtime.Permission;
 import io.waveline.runtime.security.Authority;
 import io.waveline.runtime.security.Credentials;
@@ -202,6 +203,25 @@ class ConsoleTest {
     assertThat(evaluateNumber("scrollY")).isGreaterThan(200);
     assertThat(evaluateNumber("document.getElementById('error').getBoundingClientRect().top"))
         .isZero();
+  }
+
+  @Test
+  void showsMaintenanceAndKeepsItsReasonAsText() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "").start(0)) {
+      cluster.send("POST", "/api/v1/routes", WATERMARK);
+      cluster.publishWindow(0);
+      cluster.send(
+          "POST",
+          "/api/v1/maintenance",
+          Json.MAPPER.writeValueAsString(
+              Map.of("link", "core1", "reason", MARKUP, "duration_ms", 60_000)));
+      browser.get("http://127.0.0.1:" + cluster.getHttpPort(0));
+      waitForText("Links in maintenance raise no alarm", "2023-11-14 22:14:25 UTC", MARKUP);
+
+      sendKeys(By.linkText("core1"), Keys.ENTER);
+
+      waitForText("Link core1 maintenance", MARKUP);
+    }
   }
 
   @Test

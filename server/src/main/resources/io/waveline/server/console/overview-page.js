@@ -24,6 +24,7 @@ import {
   formatPercent,
   formatTime,
 } from "./format.js";
+import { createMaintenanceSection } from "./maintenance.js";
 import { createPager, createTable, getFirstRowIndex, PAGE_SIZE } from "./tables.js";
 
 const WINDOW_MS = 5000;
@@ -84,6 +85,7 @@ export async function renderOverview(parameters, cluster) {
           ),
         ),
     createSection(`Open advisories${timeSuffix}`, createOpenAdvisoryTable(openAdvisories)),
+    selectedMs === null ? createMaintenanceSection(cluster.maintenance) : [],
     createSection("Windows", createTimeline(windows, [...events, ...openAlarms])),
     createHalfSection(`Suspects ${period}`, suspectTable),
     createHalfSection(`Congestion ${period}`, congestionTable),
