@@ -21,6 +21,7 @@ import io.waveline.analysis.detection.localization.Positions;
 import io.waveline.analysis.detection.observation.Capacities;
 import io.waveline.analysis.detection.observation.LocalCoverage;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.detection.rounds.CountQuery;
 import io.waveline.analysis.detection.rounds.CountSummary;
 import io.waveline.analysis.detection.rounds.CounterMap;
@@ -69,6 +70,7 @@ public final class Detector {
       new Section("next_model", AnalysisSettings.ANALYSIS_VERSION);
 
   private final Parallelism parallelism;
+  private final AlarmPolicy policy;
   private final DetectorState state;
   private final NullModel model;
   private final OutsideLoad outsideLoad;
@@ -99,7 +101,9 @@ public final class Detector {
       GroupHistograms histograms,
       EvidenceQuery query) {}
 
-  public Detector(WindowContext context, Checkpoint previous, Parallelism parallelism) {
+  public Detector(
+      WindowContext context, Checkpoint previous, Parallelism parallelism, AlarmPolicy policy) {
+    this.policy = policy;
     this.parallelism = parallelism;
     this.context = context;
     this.state = DetectorState.readFrom(previous, context);
@@ -337,7 +341,9 @@ public final class Detector {
     Lifecycle lifecycle = new Lifecycle(state.watchlist(), observation, positions, isComplete);
     Map.Entry<Inference, Diagnostics> results =
         parallelism.combineResults(
-            () -> new Inference(state.watchlist(), lifecycle, observation, window.query, summary),
+            () ->
+                new Inference(
+                    state.watchlist(), lifecycle, policy, observation, window.query, summary),
             () -> createDiagnostics(true, window),
             Map::entry);
     Inference inference = results.getKey();

@@ -8,6 +8,7 @@ import io.waveline.analysis.coverage.CoverageEstimator;
 import io.waveline.analysis.coverage.WindowCoverage;
 import io.waveline.analysis.detection.Detection;
 import io.waveline.analysis.detection.Detector;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
@@ -64,7 +65,7 @@ public final class Localizer {
     }
     coverageEstimator = CoverageEstimator.readFrom(previous);
     sflowHistory = SflowHistory.readCheckpoint(previous, coverageEstimator);
-    detector = new Detector(context, previous, parallelism);
+    detector = new Detector(context, previous, parallelism, AlarmPolicy.DEFAULT);
 
     BinaryWriter writer =
         new BinaryWriter().writeBoolean(true).writeBytes(detector.getFirstQuery());

@@ -5,6 +5,7 @@ import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.observation.TopologyChange;
+import io.waveline.analysis.detection.policy.FaultEvidence.Source;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
@@ -233,7 +234,12 @@ public final class MissingTraffic {
                 ? "while connection attempts go on"
                 : "although its routes and its parallel links are unchanged"),
         Optional.of(
-            new Measurement(location, true, directedLink & 1, collapse.summarizeEvidence())));
+            new Measurement(
+                Source.MISSING_TRAFFIC,
+                location,
+                true,
+                directedLink & 1,
+                collapse.summarizeEvidence())));
   }
 
   public void writeTo(BinaryWriter writer) {

@@ -11,6 +11,7 @@ import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.LocalCoverage;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.policy.Decision;
 import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.fabric.Topology;
@@ -24,6 +25,7 @@ import java.util.Optional;
  * @param isCovered whether enough records of the exporters below the link were counted
  * @param revision the conclusion from packet deficits or port counters, which takes precedence
  * @param slowdown of the host or its services, if that explains the flows better than a fault
+ * @param decision of the alarm policy, once the link fault has won
  */
 record Assessment(
     WindowEvidence evidence,
@@ -31,7 +33,8 @@ record Assessment(
     boolean isThinned,
     boolean isCovered,
     Optional<Conclusion> revision,
-    Optional<HostSlowdown> slowdown) {
+    Optional<HostSlowdown> slowdown,
+    Optional<Decision> decision) {
 
   /** In an episode's first windows, a cause wins only for want of evidence against it. */
   private static final int UNSETTLED_WINDOWS = 2;
@@ -53,11 +56,17 @@ record Assessment(
         isThinned,
         episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE,
         Optional.empty(),
+        Optional.empty(),
         Optional.empty());
   }
 
   Assessment withSlowdown(Optional<HostSlowdown> fitted) {
-    return new Assessment(evidence, attribution, isThinned, isCovered, revision, fitted);
+    return new Assessment(evidence, attribution, isThinned, isCovered, revision, fitted, decision);
+  }
+
+  Assessment withDecision(Decision result) {
+    return new Assessment(
+        evidence, attribution, isThinned, isCovered, revision, slowdown, Optional.of(result));
   }
 
   Assessment addSwitchEvidence(SwitchEvidence switches, Observation observation) {
@@ -68,7 +77,8 @@ record Assessment(
         isCovered,
         SwitchAttribution.reviseConclusion(this, switches, observation)
             .or(() -> UntracedPaths.reviseConclusion(this, observation)),
-        slowdown);
+        slowdown,
+        decision);
   }
 
   Candidate getCandidate() {
@@ -186,6 +196,10 @@ record Assessment(
 
   /** Returns what was seen and how certain its cause is, as lowercase text for the operator. */
   String describeConclusion() {
+    return describeCause() + decision.map(result -> "; " + result.reason()).orElse("");
+  }
+
+  private String describeCause() {
     if (revision.isPresent()) {
       return revision.get().description();
     }
@@ -200,10 +214,7 @@ record Assessment(
     }
     return findObjection()
         .map(other -> "could be " + other.cause().getName() + ": " + other.comparison().detail())
-        .orElseGet(
-            () ->
-                "%s; a link fault is over %d times as likely as any other cause"
-                    .formatted(attribution.get().fault().describeHarm(), Cause.MIN_ODDS));
+        .orElseGet(attribution.get().fault()::describeHarm);
   }
 
   List<LinkExplanation.Alternative> describeAlternatives() {

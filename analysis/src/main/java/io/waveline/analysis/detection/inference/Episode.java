@@ -4,6 +4,7 @@ import static io.waveline.analysis.detection.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.analysis.detection.scoring.Severity.BAND_COUNT;
 
 import io.waveline.analysis.detection.attribution.model.Harm;
+import io.waveline.analysis.detection.policy.PolicyState;
 import io.waveline.analysis.detection.rounds.Codecs;
 import io.waveline.analysis.detection.scoring.FastLog;
 import io.waveline.common.BinaryReader;
@@ -61,6 +62,8 @@ public final class Episode {
 
   /** Whether another cause fitted the flows' durations better in the latest attribution. */
   boolean isObjected;
+
+  PolicyState policyState = PolicyState.INITIAL;
 
   /** The start of the latest window that lacked records which could show the link's load. */
   long lastUncoveredMs = NO_TIME;
@@ -156,6 +159,7 @@ public final class Episode {
     loads.forEach(load -> Codecs.writeFloats(writer, load.sums));
 
     Codecs.writeFloats(writer, counts);
+    policyState.writeTo(writer);
   }
 
   static Episode readFrom(BinaryReader reader, int version) {
@@ -178,6 +182,9 @@ public final class Episode {
     if (version == 2 && reader.readBoolean()) {
       // The factor of a slow host, which is fitted again.
       Harm.readFrom(reader);
+    }
+    if (version > 4) {
+      episode.policyState = PolicyState.readFrom(reader);
     }
     return episode;
   }

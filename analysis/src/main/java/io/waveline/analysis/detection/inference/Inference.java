@@ -12,17 +12,22 @@ import io.waveline.analysis.detection.baseline.LinkBaselines;
 import io.waveline.analysis.detection.baseline.Screen;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.lifecycle.Lifecycle;
+import io.waveline.analysis.detection.lifecycle.LocatedConclusion;
+import io.waveline.analysis.detection.lifecycle.OpenAlarm;
 import io.waveline.analysis.detection.localization.Explainer;
 import io.waveline.analysis.detection.localization.ReportedHops;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.Incasts;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
+import io.waveline.analysis.detection.policy.Decision;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
 import io.waveline.analysis.detection.scoring.LogThroughput;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +67,7 @@ public final class Inference {
   private final Siblings siblings;
 
   private final Lifecycle lifecycle;
+  private final AlarmPolicy policy;
   private final List<Assessment> assessments;
   private final BitSet frozenLinks = new BitSet();
   private final BitSet changedLinks = new BitSet();
@@ -74,12 +80,14 @@ public final class Inference {
   public Inference(
       Watchlist watchlist,
       Lifecycle lifecycle,
+      AlarmPolicy policy,
       Observation observation,
       EvidenceQuery query,
       EvidenceSummary summary) {
     this.watchlist = watchlist;
     this.observation = observation;
     this.lifecycle = lifecycle;
+    this.policy = policy;
 
     List<OutlierFlow> records = summary.decodeFlows();
     ReportedHops reportedHops =
@@ -101,9 +109,9 @@ public final class Inference {
     evidences.forEach(this::advanceLifecycle);
     SampleCollector.collectSamples(evidences, query.samples(), records, reportedHops, observation);
     Assessor.reviewAlarms(evidences, watchlist, observation);
-    assessments = Assessor.assessCandidates(evidences, watchlist, observation);
+    assessments = new ArrayList<>(Assessor.assessCandidates(evidences, watchlist, observation));
 
-    assessments.forEach(this::applyAssessment);
+    assessments.replaceAll(this::applyAssessment);
     evidences.forEach(this::freezeCrossedLinks);
     evidences.forEach(this::markTiedLinks);
     evidences.forEach(this::retainOrDismiss);
@@ -191,7 +199,8 @@ public final class Inference {
         && endMs - candidate.lastLoadedMs >= 2 * observation.getSliceLatencyMs(candidate.link);
   }
 
-  private void applyAssessment(Assessment assessment) {
+  /** Returns the assessment with the decision of the policy, if the link fault has won. */
+  private Assessment applyAssessment(Assessment assessment) {
     Candidate candidate = assessment.getCandidate();
 
     if (assessment.hasObjection(Cause.Category.CONGESTION)) {
@@ -227,16 +236,36 @@ public final class Inference {
     assessment
         .slowdown()
         .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.link, slowdown));
-    boolean hadAlarm = candidate.alarm != null;
-    lifecycle.applyConclusion(assessment.evidence(), concludeWithOutages(assessment));
-    if (!hadAlarm && candidate.alarm != null) {
-      assessment.attribution().ifPresent(candidate.alarm::setHarmIfAbsent);
-      candidate.alarmReason = assessment.describeConclusion();
-      candidate.alarmAlternatives = assessment.describeAlternatives();
-      if (new BaselineChange(candidate, observation).isStartUpFault()) {
-        startUpFaultLinks.set(candidate.link);
-      }
+    return lifecycle
+        .locateConclusion(assessment.evidence(), concludeWithOutages(assessment))
+        .map(located -> publishConclusion(assessment, located))
+        .orElse(assessment);
+  }
+
+  private Assessment publishConclusion(Assessment assessment, LocatedConclusion located) {
+    Candidate candidate = assessment.getCandidate();
+    if (located.conclusion().kind() != Conclusion.Kind.LINK_FAULT) {
+      lifecycle.proposeAdvisory(candidate, located);
+      return assessment;
     }
+    Decision decision =
+        policy.decide(
+            new FaultEvidenceFactory(watchlist, observation).createEvidence(assessment, located),
+            candidate.episode.policyState);
+    candidate.episode.policyState = decision.state();
+    Assessment decided = assessment.withDecision(decision);
+    if (!located.canAlarm() || !decision.isAlarm()) {
+      lifecycle.proposeAdvisory(candidate, located.withDescription(decided.describeConclusion()));
+      return decided;
+    }
+    OpenAlarm alarm = lifecycle.raiseAlarm(assessment.evidence(), located.conclusion());
+    assessment.attribution().ifPresent(alarm::setHarmIfAbsent);
+    candidate.alarmReason = decided.describeConclusion();
+    candidate.alarmAlternatives = decided.describeAlternatives();
+    if (new BaselineChange(candidate, observation).isStartUpFault()) {
+      startUpFaultLinks.set(candidate.link);
+    }
+    return decided;
   }
 
   /** An advisory needs all flows of a host to be slow, and then stays while most of them are. */

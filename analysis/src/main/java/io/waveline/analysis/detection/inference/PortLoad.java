@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.observation.Capacities;
+import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
 import java.util.List;
@@ -28,10 +29,24 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
   boolean hasSpareCapacity() {
     List<PortTraffic> intervals = listIntervals();
     return intervals.stream().map(PortTraffic::directedLink).distinct().count() == 2
-        && intervals.stream()
-            .noneMatch(
-                traffic ->
-                    isFull(traffic) || traffic.computeDiscardRate() >= PortTraffic.MIN_LOSS_RATE);
+        && intervals.stream().noneMatch(traffic -> isFull(traffic) || hasDiscards(traffic));
+  }
+
+  PortState findState() {
+    if (ports.isDown()) {
+      return PortState.DOWN;
+    }
+    if (listIntervals().stream().anyMatch(this::isFull)) {
+      return PortState.FULL;
+    }
+    if (listIntervals().stream().anyMatch(PortLoad::hasDiscards)) {
+      return PortState.DISCARDING;
+    }
+    return hasSpareCapacity() ? PortState.SPARE_CAPACITY : PortState.UNKNOWN;
+  }
+
+  private static boolean hasDiscards(PortTraffic traffic) {
+    return traffic.computeDiscardRate() >= PortTraffic.MIN_LOSS_RATE;
   }
 
   boolean isFull(PortTraffic traffic) {

@@ -99,8 +99,7 @@ final class Suspects {
     return new Suspect.Load(
         List.of(describeDirection(0), describeDirection(1)),
         sliceLatencyMs,
-        observation.capacities().isLoadTrusted(link)
-            && observation.context().getEndMs() - episode.lastUncoveredMs >= sliceLatencyMs,
+        isLoadKnown(candidate, observation),
         watchlist.queueDepths,
         hasSpareCapacity
             ? 1
@@ -108,6 +107,13 @@ final class Suspects {
                 .mapToInt(member -> member.flow.record.samplingInterval())
                 .max()
                 .orElse(Integer.MAX_VALUE));
+  }
+
+  /** Returns whether the link's exported load is trusted, and no record of it can be missing. */
+  static boolean isLoadKnown(Candidate candidate, Observation observation) {
+    return observation.capacities().isLoadTrusted(candidate.link)
+        && observation.context().getEndMs() - candidate.episode.lastUncoveredMs
+            >= observation.getSliceLatencyMs(candidate.link);
   }
 
   private Suspect.Direction describeDirection(int direction) {

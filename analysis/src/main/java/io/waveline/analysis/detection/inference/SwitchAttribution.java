@@ -9,6 +9,7 @@ import io.waveline.analysis.detection.lifecycle.Conclusion.Kind;
 import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.policy.FaultEvidence.Source;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
 import io.waveline.analysis.detection.scoring.FabricLayout;
@@ -129,7 +130,9 @@ final class SwitchAttribution {
         onsetMs,
         Topology.NONE,
         description,
-        Optional.of(new Measurement(location, false, direction, candidate.summarizeEvidence())));
+        Optional.of(
+            new Measurement(
+                Source.PORT_COUNTERS, location, false, direction, candidate.summarizeEvidence())));
   }
 
   private boolean isFault(PacketLoss loss) {
@@ -203,7 +206,11 @@ final class SwitchAttribution {
                 formatNumber(100 * loss.lossRate())),
         Optional.of(
             new Measurement(
-                location, !hasExportersAtBothEnds, loss.directedLink() & 1, loss.counts())));
+                Source.PACKET_DEFICIT,
+                location,
+                !hasExportersAtBothEnds,
+                loss.directedLink() & 1,
+                loss.counts())));
   }
 
   /** Settles a silent host by its port being down, and slow flows by the link being full. */

@@ -7,6 +7,7 @@ import io.waveline.analysis.detection.lifecycle.Conclusion.Kind;
 import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.policy.FaultEvidence.Source;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.List;
@@ -64,6 +65,7 @@ final class UntracedPaths {
             description,
             Optional.of(
                 new Measurement(
+                    Source.FLOW_DURATIONS,
                     new Location(links, 0, description),
                     false,
                     0,

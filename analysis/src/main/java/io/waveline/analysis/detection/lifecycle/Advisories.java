@@ -39,7 +39,7 @@ public final class Advisories {
 
   /**
    * Gives each advisory one of a window's {@code proposals}, which are ordered strongest first: the
-   * first with its subject, or else the first that matches.
+   * first suspected fault, the first with its subject, or else the first that matches.
    */
   List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs) {
     Map<Advisory, Proposal> selected = new LinkedHashMap<>();
@@ -51,9 +51,7 @@ public final class Advisories {
                       advisory,
                       proposal,
                       (first, later) ->
-                          advisory.isOpen
-                                  && !first.subject().equals(advisory.subject)
-                                  && later.subject().equals(advisory.subject)
+                          rankProposal(later, advisory) > rankProposal(first, advisory)
                               ? later
                               : first));
     }
@@ -61,6 +59,13 @@ public final class Advisories {
     selected.forEach(
         (advisory, proposal) -> changes.addAll(advisory.applyProposal(proposal, endMs)));
     return changes;
+  }
+
+  private static int rankProposal(Proposal proposal, Advisory advisory) {
+    if (proposal.subject().isSuspectedFault()) {
+      return 2;
+    }
+    return (advisory.isOpen && proposal.subject().equals(advisory.subject)) ? 1 : 0;
   }
 
   /** The feed identifies an advisory by its subject, so an equal subject takes precedence. */

@@ -74,6 +74,13 @@ final class Advisory {
   /** Returns whether {@code proposal} is about this impairment. Adjacent switches share a link. */
   boolean matchesProposal(Proposal proposal) {
     Subject proposed = proposal.subject();
+    if (subject.isSuspectedFault()) {
+      return subject.containsLink(proposal.linkId());
+    }
+    if (proposed.isSuspectedFault() && subject.cause() == AdvisoryCause.SWITCH) {
+      // The fault of one link does not account for the other links of a switch.
+      return false;
+    }
     return (subject.cause() == AdvisoryCause.SWITCH && proposed.cause() == AdvisoryCause.SWITCH)
         ? subject.device().equals(proposed.device())
         : subject.containsLink(proposal.linkId()) || proposed.containsLink(leadingLinkId);
@@ -94,11 +101,13 @@ final class Advisory {
     onsetMs = Math.min(onsetMs, proposal.conclusion().onsetMs());
     long durationMs =
         endMs - proposal.candidate().countQuietWindows() * Windows.LENGTH_MS - onsetMs;
-    boolean isStable = repeatCount >= requiredRepeatCount;
+    // A win of the link fault has already outlasted the other causes.
+    boolean isStable = repeatCount >= requiredRepeatCount || proposedSubject.isSuspectedFault();
+    boolean isLasting = durationMs >= MIN_DURATION_MS || proposedSubject.isSuspectedFault();
     boolean isDue =
         isOpen
             ? isStable && !proposedSubject.equals(subject)
-            : (isStable || proposalCount >= MAX_PENDING_COUNT) && durationMs >= MIN_DURATION_MS;
+            : (isStable || proposalCount >= MAX_PENDING_COUNT) && isLasting;
     List<AdvisoryChange> changes = new ArrayList<>();
     if (isDue && isOpen) {
       changes.add(

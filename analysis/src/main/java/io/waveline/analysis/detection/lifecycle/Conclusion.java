@@ -49,7 +49,7 @@ public record Conclusion(
     return new Conclusion(newKind, symptom, onsetMs, device, description, measurement);
   }
 
-  Conclusion withDescription(String newDescription) {
+  public Conclusion withDescription(String newDescription) {
     return new Conclusion(kind, symptom, onsetMs, device, newDescription, measurement);
   }
 

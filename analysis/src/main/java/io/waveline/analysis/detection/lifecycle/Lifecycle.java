@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ public final class Lifecycle {
   private final Map<Integer, WindowEvidence> evidenceByLink = new HashMap<>();
   private final BitSet advisedLinks;
   private final BitSet raisedLinks = new BitSet();
+
+  /** The links whose fault has won in this window, without an alarm. */
+  private final BitSet suspectedLinks = new BitSet();
+
   private final BitSet otherCauseLinks = new BitSet();
 
   public Lifecycle(
@@ -83,8 +88,11 @@ public final class Lifecycle {
     return reason != null;
   }
 
-  /** Takes a candidate's conclusion. Call it for every candidate, from the strongest. */
-  public void applyConclusion(WindowEvidence evidence, Conclusion conclusion) {
+  /**
+   * Returns what can be published of a conclusion. Call it for every candidate, from the strongest.
+   */
+  public Optional<LocatedConclusion> locateConclusion(
+      WindowEvidence evidence, Conclusion conclusion) {
     Candidate candidate = evidence.candidate;
     Kind kind = conclusion.kind();
     otherCauseLinks.set(candidate.link, kind == Kind.OTHER_CAUSE && canShowOtherCause(evidence));
@@ -94,11 +102,12 @@ public final class Lifecycle {
         || observation.isWarmingUp()
         || observation.isExcluded(candidate.link)
         || !observation.isRouted(candidate.link)) {
-      return;
+      return Optional.empty();
     }
     Location location =
         conclusion.measurement().map(Measurement::location).orElseGet(evidence::findLocation);
-    boolean isTiedWithAlarm = location.links().stream().anyMatch(watchlist::hasOpenAlarm);
+    boolean isTiedWithFault =
+        location.links().stream().anyMatch(link -> link != candidate.link && hasNamedFault(link));
     if (conclusion.isTraced()) {
       Location widened = positions.widenLocation(location, evidence, evidenceByLink);
       // Wrong paths spread one link's slow flows over the links of a healthy switch.
@@ -115,16 +124,30 @@ public final class Lifecycle {
         && location.links().stream()
             .anyMatch(observation.context().getMaintainedLinks()::containsLink)) {
       // The maintenance accounts for the slow flows.
-      return;
+      return Optional.empty();
     }
-    if (kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete) {
-      if (!conclusion.isTraced() || !wasPossibleCopy(candidate)) {
-        raiseAlarm(evidence, conclusion);
-      }
-    } else if (candidate.countQuietWindows() <= MAX_QUIET_WINDOWS
-        && (kind == Kind.SWITCH || !isTiedWithAlarm)) {
-      proposals.add(Proposal.create(candidate, kind, conclusion, location, topology));
+    boolean canAlarm = kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete;
+    boolean isPublished =
+        canAlarm
+            ? !(conclusion.isTraced() && wasPossibleCopy(candidate))
+                && !createAlarm(candidate, conclusion).isWithdrawn(evidence, observation)
+            : candidate.countQuietWindows() <= MAX_QUIET_WINDOWS
+                && (kind == Kind.SWITCH || !isTiedWithFault);
+    return isPublished
+        ? Optional.of(new LocatedConclusion(conclusion.withKind(kind), location, canAlarm))
+        : Optional.empty();
+  }
+
+  /** Proposes an advisory for a result of {@link #locateConclusion} that gets no alarm. */
+  public void proposeAdvisory(Candidate candidate, LocatedConclusion located) {
+    if (located.canAlarm()) {
+      suspectedLinks.set(candidate.link);
     }
+    proposals.add(Proposal.create(candidate, located, topology));
+  }
+
+  private boolean hasNamedFault(int link) {
+    return watchlist.hasOpenAlarm(link) || suspectedLinks.get(link);
   }
 
   /**
@@ -142,7 +165,7 @@ public final class Lifecycle {
                         || advisory
                             .proposedSubject
                             .listLinks(topology)
-                            .anyMatch(watchlist::hasOpenAlarm)));
+                            .anyMatch(this::hasNamedFault)));
   }
 
   /** Peers that give up on an unreachable host say nothing about the cause, but its port does. */
@@ -242,18 +265,19 @@ public final class Lifecycle {
     return evidenceByLink.get(topology.findLink(advisory.leadingLinkId));
   }
 
-  private void raiseAlarm(WindowEvidence evidence, Conclusion conclusion) {
+  private OpenAlarm createAlarm(Candidate candidate, Conclusion conclusion) {
+    return new OpenAlarm(
+        conclusion
+            .measurement()
+            .filter(_ -> candidate.getScore() < Hypotheses.computeThreshold(topology))
+            .map(measurement -> Hypotheses.getWidespreadFault(measurement.direction()))
+            .orElseGet(candidate::findBestHypothesis));
+  }
+
+  /** Raises the alarm of a conclusion that {@link LocatedConclusion#canAlarm}. */
+  public OpenAlarm raiseAlarm(WindowEvidence evidence, Conclusion conclusion) {
     Candidate candidate = evidence.candidate;
-    OpenAlarm alarm =
-        new OpenAlarm(
-            conclusion
-                .measurement()
-                .filter(_ -> candidate.getScore() < Hypotheses.computeThreshold(topology))
-                .map(measurement -> Hypotheses.getWidespreadFault(measurement.direction()))
-                .orElseGet(candidate::findBestHypothesis));
-    if (alarm.isWithdrawn(evidence, observation)) {
-      return;
-    }
+    OpenAlarm alarm = createAlarm(candidate, conclusion);
     candidate.alarm = alarm;
     raisedLinks.set(candidate.link);
     AlarmChange change =
@@ -266,6 +290,7 @@ public final class Lifecycle {
             .filter(_ -> conclusion.isTraced())
             .map(change::withCaveat)
             .orElse(change));
+    return alarm;
   }
 
   private static Evidence getLatestEvidence(Candidate candidate) {

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.lifecycle;
 
 import io.waveline.analysis.detection.localization.Location;
+import io.waveline.analysis.detection.policy.FaultEvidence.Source;
 import io.waveline.analysis.verdict.Evidence;
 
 /**
@@ -8,4 +9,5 @@ import io.waveline.analysis.verdict.Evidence;
  *
  * @param isTraced whether the location also rests on the stated hashes and routes
  */
-public record Measurement(Location location, boolean isTraced, int direction, Evidence counts) {}
+public record Measurement(
+    Source source, Location location, boolean isTraced, int direction, Evidence counts) {}

@@ -15,13 +15,10 @@ import java.util.stream.IntStream;
  */
 record Proposal(
     Subject subject, String linkId, Candidate candidate, Conclusion conclusion, String summary) {
-  /** A link fault with a single link is proposed only in an incomplete window. */
-  static Proposal create(
-      Candidate candidate,
-      Conclusion.Kind kind,
-      Conclusion conclusion,
-      Location location,
-      Topology topology) {
+  static Proposal create(Candidate candidate, LocatedConclusion located, Topology topology) {
+    Conclusion conclusion = located.conclusion();
+    Conclusion.Kind kind = conclusion.kind();
+    Location location = located.location();
     List<Integer> links = location.links();
     AdvisoryCause cause;
     String device = "";
@@ -41,6 +38,8 @@ record Proposal(
       if (topology.isHostLink(candidate.link)) {
         device = topology.getDeviceName(topology.getSourceDevice(2 * candidate.link));
       }
+    } else if (located.canAlarm()) {
+      cause = AdvisoryCause.SUSPECTED_FAULT;
     } else {
       cause = AdvisoryCause.INCOMPLETE_WINDOW;
       reason =

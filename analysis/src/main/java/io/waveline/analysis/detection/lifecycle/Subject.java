@@ -19,6 +19,10 @@ record Subject(AdvisoryCause cause, List<String> linkIds, String device) {
     linkIds = linkIds.stream().sorted().toList();
   }
 
+  boolean isSuspectedFault() {
+    return cause == AdvisoryCause.SUSPECTED_FAULT;
+  }
+
   boolean containsLink(String linkId) {
     return Collections.binarySearch(linkIds, linkId) >= 0;
   }
