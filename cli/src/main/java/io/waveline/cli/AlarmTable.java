@@ -23,9 +23,14 @@ final class AlarmTable {
         event ->
             List.of(
                 Instant.ofEpochSecond(
-                    event.at(event.has("comment") ? "/published_ms" : "/window/end_ms").asLong()
+                    event
+                            .at(
+                                event.has("comment") || !event.has("window")
+                                    ? "/published_ms"
+                                    : "/window/end_ms")
+                            .asLong()
                         / 1000),
-                event.path("sequence").asLong(),
+                event.path("sequence").asString(""),
                 event.path("type").asString(),
                 event.path("headline").asString(""),
                 event.has("safe_to_drain")

@@ -157,7 +157,10 @@ abstract class FeedCommand implements Callable<Integer> {
 
   /** Returns whether any event passed the link filter. */
   private boolean printEvents(List<JsonNode> events) {
-    List<JsonNode> selected = events.stream().filter(this::matchesLink).toList();
+    List<JsonNode> selected =
+        events.stream()
+            .filter(event -> event.has("first_lost_offset") || matchesLink(event))
+            .toList();
     if (!selected.isEmpty()) {
       AlarmTable.printEvents(spec.commandLine().getOut(), output, selected);
       output.omitHeader();

@@ -129,10 +129,15 @@ public final class Analyzer {
           "the last checkpoint, blobs/%s, is missing or corrupt on every reachable node; start a node that has it, or restore a backup"
               .formatted(lastWindow.checkpointHash()));
     }
-    if (topologyConfigured && !state.hasTopology()) {
+    if (isAwaitingInitialState()) {
       return Optional.of("the first topology is not committed yet");
     }
     return Optional.empty();
+  }
+
+  /** Returns whether this node's topology files or backup are yet to be committed. */
+  public boolean isAwaitingInitialState() {
+    return topologyConfigured && !state.hasTopology();
   }
 
   public boolean isReady() {

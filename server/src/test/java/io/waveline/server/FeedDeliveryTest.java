@@ -8,7 +8,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.waveline.client.ClusterClient;
+import io.waveline.cluster.state.Backup;
 import io.waveline.common.Json;
+import io.waveline.server.config.NodeSettings;
+import io.waveline.server.node.NodeServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -184,11 +188,12 @@ class FeedDeliveryTest {
   }
 
   private Process startAlertmanager(String address) throws IOException {
+    return startAlertmanager(address, "{route: {receiver: none}, receivers: [{name: none}]}");
+  }
+
+  private Process startAlertmanager(String address, String configYaml) throws IOException {
     TestCluster.requireProgram("prometheus-alertmanager");
-    Path config =
-        Files.writeString(
-            directory.resolve("alertmanager.yaml"),
-            "{route: {receiver: none}, receivers: [{name: none}]}");
+    Path config = Files.writeString(directory.resolve("alertmanager.yaml"), configYaml);
     return new ProcessBuilder(
             "prometheus-alertmanager",
             "--config.file=" + config,
@@ -334,6 +339,120 @@ class FeedDeliveryTest {
     } finally {
       alertmanager.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void restoreSupersedesTheLostEventsForAWebhookAndForAReaderWithACursor() throws Exception {
+    List<JsonNode> bodies = new CopyOnWriteArrayList<>();
+    HttpServer webhook = startRecordingServer(bodies);
+    String receivers =
+        "receivers: [{name: hook, type: webhook, monitoring: false, advisories: false, url: 'http://127.0.0.1:%d/'}]"
+            .formatted(webhook.getAddress().getPort());
+    try (TestCluster cluster = new TestCluster(directory, 1, receivers).start(0)) {
+      cluster.publishWindow(0, raise("core1"));
+      Path backup = writeBackup(cluster);
+      cluster.publishWindow(1, raise("edge0"));
+      waitUntil(() -> bodies.toString().contains("edge0"));
+      cluster.stopNode(0);
+      bodies.clear();
+
+      restoreBackup(cluster, backup);
+      cluster.publishWindow(1, raise("edge1"));
+
+      waitUntil(() -> bodies.toString().contains("edge1"));
+      JsonNode body = bodies.get(bodies.size() - 2);
+      JsonNode restore = body.path("restore");
+      long offset = restore.path("offset").asLong();
+      assertThat(body.path("events").isEmpty()).isTrue();
+      assertThat(restore.path("reason").asString()).isEqualTo("restored");
+      assertThat(restore.path("first_lost_offset").asLong()).isEqualTo(2);
+      assertThat(restore.path("last_lost_offset").asLong()).isEqualTo(offset - 1);
+      assertThat(bodies.getLast().at("/events/0/offset").asLong()).isEqualTo(offset + 1);
+
+      List<String> alarms = cluster.get("/api/v1/alarms").body().lines().toList();
+      assertThat(alarms).hasSize(2);
+      assertThat(cluster.get("/api/v1/alarms?after=2").body().lines())
+          .containsExactly(restore.toString(), alarms.getLast());
+      assertThat(cluster.get("/api/v1/alarms?after=2&limit=1").body().lines())
+          .containsExactly(restore.toString());
+      assertThat(cluster.get("/api/v1/alarms?after=2&limit=0").body()).isEmpty();
+      assertThat(cluster.get("/api/v1/alarms/restores").body().lines())
+          .containsExactly(restore.toString());
+      for (long cursor : List.of(1L, offset)) {
+        assertThat(cluster.get("/api/v1/alarms?after=" + cursor).body().lines())
+            .containsExactly(alarms.getLast());
+      }
+    } finally {
+      webhook.stop(0);
+    }
+  }
+
+  @Test
+  void restoreResolvesTheLostAlarmsInAlertmanager() throws Exception {
+    List<JsonNode> notifications = new CopyOnWriteArrayList<>();
+    HttpServer pager = startRecordingServer(notifications);
+    String address = "127.0.0.1:" + TestCluster.findFreePorts(1).getFirst();
+    Process alertmanager =
+        startAlertmanager(
+            address,
+            """
+            route: {receiver: pager, group_by: ['...'], group_wait: 0s, group_interval: 1s}
+            receivers: [{name: pager, webhook_configs: [{url: 'http://127.0.0.1:%d/'}]}]
+            """
+                .formatted(pager.getAddress().getPort()));
+    try (TestCluster cluster = createCluster(address).start(0)) {
+      cluster.publishWindow(0, raise("core1"));
+      Path backup = writeBackup(cluster);
+      cluster.publishWindow(1, raise("edge0"));
+      waitUntil(() -> notifications.size() == 2);
+      cluster.stopNode(0);
+
+      restoreBackup(cluster, backup);
+
+      waitUntil(() -> notifications.size() == 3);
+      JsonNode alert = notifications.getLast().at("/alerts/0");
+      assertThat(alert.path("status").asString()).isEqualTo("resolved");
+      assertThat(alert.at("/labels/link").asString()).isEqualTo("edge0");
+      assertThat(alert.at("/annotations/reason").asString()).isEqualTo("restored");
+      assertThat(listFiringEvents(cluster, address))
+          .containsExactly(cluster.get("/api/v1/alarms/open").body().strip());
+    } finally {
+      alertmanager.destroyForcibly().waitFor();
+      pager.stop(0);
+    }
+  }
+
+  private static HttpServer startRecordingServer(List<JsonNode> bodies) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              bodies.add(Json.MAPPER.readTree(exchange.getRequestBody()));
+              exchange.sendResponseHeaders(200, -1);
+              exchange.close();
+            });
+    server.start();
+    return server;
+  }
+
+  private Path writeBackup(TestCluster cluster) throws IOException {
+    Path file = directory.resolve("backup.zip");
+    try (ClusterClient client =
+        ClusterClient.open("http://127.0.0.1:" + cluster.getHttpPort(0), null)) {
+      Backup.writeArchive(
+          client.get("/api/v1/backup/state"),
+          hash -> client.get("/api/v1/backup/blobs/" + hash),
+          Files.newOutputStream(file));
+    }
+    return file;
+  }
+
+  private void restoreBackup(TestCluster cluster, Path backup) throws Exception {
+    Files.move(directory.resolve("data-0"), directory.resolve("former"));
+    NodeServer.restoreBackup(NodeSettings.load(directory.resolve("node.yaml"), 0), backup);
+    cluster.start(0);
   }
 
   private static List<String> listFiringEvents(TestCluster cluster, String address)

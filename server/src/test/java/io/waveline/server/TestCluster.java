@@ -3,6 +3,7 @@ package io.waveline.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AdvisoryReason;
@@ -15,6 +16,10 @@ import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.Verdict;
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.cluster.pipeline.protocol.WindowManifest;
+import io.waveline.cluster.segment.SegmentId;
+import io.waveline.cluster.segment.SegmentKind;
+import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Compression;
@@ -258,7 +263,15 @@ public final class TestCluster implements AutoCloseable {
                             List.of(new InputProblem.Subject("s0", 0))))))
             .encode();
     byte[] checkpoint = Compression.compress(new byte[0]);
-    ContentHash absentManifest = new ContentHash(0, 0);
+    SegmentId absentSegment =
+        new SegmentId(SegmentKind.DATA, startMs, 0, ContentHash.of(checkpoint));
+    byte[] manifest =
+        new WindowManifest(
+                new StoredSegment(absentSegment, List.of()),
+                List.of(),
+                List.of(),
+                new RejectedMessages())
+            .encode();
     NodeAccess node = servers.get(waitForLeader()).getNode();
     waitUntil(
         () ->
@@ -272,12 +285,12 @@ public final class TestCluster implements AutoCloseable {
                           advisories,
                           ContentHash.of(checkpoint),
                           ContentHash.of(verdict),
-                          absentManifest,
+                          ContentHash.of(manifest),
                           System.currentTimeMillis() + publisherClockOffsetMs);
                   analyzer
                       .getBlobs()
                       .replicate(
-                          List.of(verdict, checkpoint),
+                          List.of(verdict, checkpoint, manifest),
                           lease -> analyzer.getStateLog().propose(commit, lease, callback),
                           _ -> callback.accept(CommandResult.REFUSED));
                 }));

@@ -11,6 +11,12 @@ public final class FeedOffsets {
   /** The first entry of a range of consecutive offsets. */
   private record Range(long index, long offset) {}
 
+  /**
+   * The offsets that a restore skipped. The former cluster may have given events those from {@code
+   * firstOffset} on. No alarm or advisory has {@code endOffset}, which is the time of the restore.
+   */
+  public record Gap(long firstOffset, long endOffset) {}
+
   private final LongSupplier eventCount;
   private List<Range> ranges = new ArrayList<>(List.of(new Range(0, 1)));
 
@@ -47,6 +53,17 @@ public final class FeedOffsets {
       rangeEndIndex = range.index();
     }
     return 0;
+  }
+
+  /** Returns one gap for each restore, oldest first. */
+  public List<Gap> listGaps() {
+    List<Gap> gaps = new ArrayList<>();
+    for (int position = 1; position < ranges.size(); position++) {
+      Range previous = ranges.get(position - 1);
+      Range next = ranges.get(position);
+      gaps.add(new Gap(previous.offset() + next.index() - previous.index(), next.offset() - 1));
+    }
+    return gaps;
   }
 
   /** Gives the next entry an offset above {@code usedOffset}. */

@@ -191,8 +191,7 @@ class ClusterStateTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cluster 11", message = "links with an event after the restore")
-  void supersedesAlarmsThatWereRaisedAfterTheBackup() {
+  void listsTheOffsetsThatEachRestoreLost() {
     apply(createCommit(1, 0));
     Command restore = new Command.Restore(state.encodeSnapshot(), 1_000);
     apply(createCommit(1, 1, raise("a")));
@@ -202,10 +201,15 @@ class ClusterStateTest {
     restored.apply(new Command.StartAttempt(1_001, new byte[] {7}));
     assertThat(restored.apply(createCommit(1_001, 1, raise("b")))).isTrue();
 
-    assertThat(restored.getAlarms().getEntries().copyTail(0, 1))
-        .as("links with an event after the restore")
-        .map(entry -> entry.event().link())
-        .contains("a");
+    ClusterState restoredTwice = new ClusterState();
+    restoredTwice.apply(new Command.Restore(restored.encodeSnapshot(), 2_000));
+
+    assertThat(restoredTwice.getAlarmOffsets().listGaps())
+        .containsExactly(
+            new FeedOffsets.Gap(state.getLastAlarmOffset(), 1_000),
+            new FeedOffsets.Gap(1_002, 2_000));
+    assertThat(restoredTwice.getAdvisoryOffsets().listGaps())
+        .containsExactly(new FeedOffsets.Gap(1, 1_000), new FeedOffsets.Gap(1_002, 2_000));
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.waveline.analysis.verdict.AdvisoryEvent;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.FeedEvent;
+import io.waveline.common.Json;
 import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.EventViews.Description;
@@ -18,6 +19,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -90,6 +92,21 @@ record Alert(
         isFiring ? now.toString() : null,
         (isFiring ? now.plus(FIRING_DURATION) : now.minus(CLOCK_MARGIN)).toString(),
         consoleUrl);
+  }
+
+  /** Returns the offset in the annotation {@code event}, or 0 if it has none. */
+  long readEventOffset() {
+    try {
+      return Json.MAPPER.readTree(annotations.getOrDefault("event", "{}")).path("offset").asLong(0);
+    } catch (JacksonException _) {
+      return 0;
+    }
+  }
+
+  Alert withAnnotation(String name, String value) {
+    Map<String, String> newAnnotations = new TreeMap<>(annotations);
+    newAnnotations.put(name, value);
+    return new Alert(labels, newAnnotations, startsAt, endsAt, generatorUrl);
   }
 
   boolean hasLabels(Map<String, String> expectedLabels) {

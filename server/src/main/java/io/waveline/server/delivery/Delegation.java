@@ -35,6 +35,10 @@ final class Delegation {
   }
 
   boolean isLocalNodeSelected(Analyzer analyzer) {
+    // Until a backup is applied no alarm is open, so every firing alert would be resolved.
+    if (analyzer.isAwaitingInitialState()) {
+      return false;
+    }
     Membership membership = analyzer.getControlLog();
     long cursor = analyzer.getState().getDeliveryCursor(cursorKey);
     int delegateId = (int) (cursor / TIME_MODULUS_S % ID_MODULUS);

@@ -8,6 +8,7 @@ import io.waveline.cluster.state.FeedOffsets;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.Feed;
+import io.waveline.server.views.RestoreEvent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one feed to one receiver while its {@link Delegation} selects this node.
@@ -40,7 +42,11 @@ public final class FeedDelivery implements Closeable {
   private long nextRefreshNs = System.nanoTime();
 
   private record Progress(
-      boolean isSelected, long cursor, long lastOffset, List<FeedEvent> openEvents) {}
+      boolean isSelected,
+      long cursor,
+      long lastOffset,
+      List<FeedEvent> openEvents,
+      List<RestoreEvent> pendingRestores) {}
 
   private FeedDelivery(NodeAccess node, Receiver receiver, Feed feed, String clusterId) {
     this.node = node;
@@ -55,7 +61,8 @@ public final class FeedDelivery implements Closeable {
             receiver,
             clusterId,
             feed == Feed.ALARMS ? Alert.ALARM_NAME : Alert.ADVISORY_NAME,
-            this::listOpenLabels);
+            this::listOpenLabels,
+            (state, offset) -> feed.findRestore(state, offset).isPresent());
   }
 
   public static FeedDelivery start(
@@ -78,7 +85,8 @@ public final class FeedDelivery implements Closeable {
   public long countPendingEvents(ClusterState state) {
     FeedOffsets offsets = feed.getOffsets(state);
     return offsets.getEventCount()
-        - offsets.findIndexAfter(state.getDeliveryCursor(getCursorKey()));
+        - offsets.findIndexAfter(state.getDeliveryCursor(getCursorKey()))
+        + listPendingRestores(state).size();
   }
 
   public long getFailureCount() {
@@ -94,6 +102,11 @@ public final class FeedDelivery implements Closeable {
     return feed.getCursorKey(receiver.getName());
   }
 
+  private List<RestoreEvent> listPendingRestores(ClusterState state) {
+    long cursor = state.getDeliveryCursor(getCursorKey());
+    return feed.listRestores(state).stream().filter(restore -> restore.offset() > cursor).toList();
+  }
+
   private boolean deliverNext(HttpClient client) throws IOException, InterruptedException {
     Progress progress =
         node.query(
@@ -104,24 +117,44 @@ public final class FeedDelivery implements Closeable {
                   loop.isLocalNodeSelected(analyzer),
                   state.getDeliveryCursor(getCursorKey()),
                   offsets.getLastOffset(),
-                  feed.getOpenEvents(state));
+                  feed.getOpenEvents(state),
+                  listPendingRestores(state));
             });
     if (!progress.isSelected()) {
       return false;
     }
-    if (progress.cursor() < progress.lastOffset()) {
-      List<FeedEvent> events = feed.loadEvents(node, progress.cursor(), MAX_EVENTS_PER_REQUEST);
-      sendEvents(client, events);
+    if (progress.cursor() < progress.lastOffset() || !progress.pendingRestores().isEmpty()) {
+      long sentOffset = sendPendingEvents(client, progress);
       hasUnverifiedEvents = true;
-      node.commit(
-          new Command.SetDeliveryCursor(
-              getCursorKey(), Objects.requireNonNull(events.getLast().offset())));
+      node.commit(new Command.SetDeliveryCursor(getCursorKey(), sentOffset));
       return true;
     }
     if (receiver.isAlertmanager()) {
       refreshAlerts(client, progress.openEvents());
     }
     return false;
+  }
+
+  /**
+   * Sends the events before the next restore, or else that restore. Returns the last offset sent.
+   */
+  private long sendPendingEvents(HttpClient client, Progress progress)
+      throws IOException, InterruptedException {
+    List<RestoreEvent> restores = progress.pendingRestores();
+    long endOffset = restores.isEmpty() ? Long.MAX_VALUE : restores.getFirst().offset();
+    List<FeedEvent> events =
+        feed.loadEvents(node, progress.cursor(), MAX_EVENTS_PER_REQUEST).stream()
+            .filter(event -> Objects.requireNonNull(event.offset()) < endOffset)
+            .toList();
+    if (!events.isEmpty()) {
+      sendEvents(client, events);
+      return Objects.requireNonNull(events.getLast().offset());
+    }
+    // In Alertmanager, the resolver ends the alerts of lost events.
+    if (!receiver.isAlertmanager()) {
+      receiver.post(client, new WebhookBody(clusterId, List.of(), List.of(), restores.getFirst()));
+    }
+    return endOffset;
   }
 
   private void refreshAlerts(HttpClient client, List<FeedEvent> openEvents)
@@ -194,11 +227,15 @@ public final class FeedDelivery implements Closeable {
       receiver.post(
           client,
           feed == Feed.ALARMS
-              ? new WebhookBody(clusterId, described, List.of())
-              : new WebhookBody(clusterId, List.of(), described));
+              ? new WebhookBody(clusterId, described, List.of(), null)
+              : new WebhookBody(clusterId, List.of(), described, null));
     }
   }
 
-  /** Advisories have their own key, so a program that drains the links in events never sees one. */
-  private record WebhookBody(String clusterId, List<?> events, List<?> advisories) {}
+  /**
+   * Advisories and restores have their own keys, so a program that drains the links in events never
+   * sees one.
+   */
+  private record WebhookBody(
+      String clusterId, List<?> events, List<?> advisories, @Nullable RestoreEvent restore) {}
 }

@@ -49,7 +49,12 @@ public final class MonitoringDelivery implements Closeable {
     restartDetector = new RestartDetector(node, receiver, cursorKey);
     resolver =
         new StaleAlertResolver(
-            node, receiver, clusterId, Alert.MONITORING_NAME, this::listOpenLabels);
+            node,
+            receiver,
+            clusterId,
+            Alert.MONITORING_NAME,
+            this::listOpenLabels,
+            (_, _) -> false);
     loop = new DeliveryLoop(node, receiver, this::deliverStatus);
   }
 

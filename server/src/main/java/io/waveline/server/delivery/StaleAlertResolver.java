@@ -4,10 +4,12 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.common.Json;
 import io.waveline.server.NodeAccess;
+import io.waveline.server.views.RestoreEvent;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +33,10 @@ final class StaleAlertResolver {
   private final String clusterId;
   private final String alertName;
   private final Function<ClusterState, List<Map<String, String>>> listOpenLabels;
+
+  /** Tests whether a restore has lost the event with an offset. */
+  private final BiPredicate<ClusterState, Long> isEventLost;
+
   private boolean hasReportedFailure;
 
   StaleAlertResolver(
@@ -38,12 +44,14 @@ final class StaleAlertResolver {
       Receiver receiver,
       String clusterId,
       String alertName,
-      Function<ClusterState, List<Map<String, String>>> listOpenLabels) {
+      Function<ClusterState, List<Map<String, String>>> listOpenLabels,
+      BiPredicate<ClusterState, Long> isEventLost) {
     this.node = node;
     this.receiver = receiver;
     this.clusterId = clusterId;
     this.alertName = alertName;
     this.listOpenLabels = listOpenLabels;
+    this.isEventLost = isEventLost;
   }
 
   void resolveStaleAlerts(HttpClient client) throws IOException, InterruptedException {
@@ -56,7 +64,7 @@ final class StaleAlertResolver {
     node.commit(new Command.SetDeliveryCursor(receiver.getName(), 0));
     resolutions = excludeOpenAlerts(resolutions);
     if (!resolutions.isEmpty()) {
-      receiver.post(client, resolutions);
+      receiver.post(client, resolutions.stream().map(this::addRestoreReason).toList());
     }
   }
 
@@ -93,6 +101,13 @@ final class StaleAlertResolver {
         null,
         alert.path("updatedAt").asString(),
         alert.path("generatorURL").asString(""));
+  }
+
+  private Alert addRestoreReason(Alert resolution) {
+    long offset = resolution.readEventOffset();
+    return node.query(analyzer -> isEventLost.test(analyzer.getState(), offset))
+        ? resolution.withAnnotation("reason", RestoreEvent.REASON)
+        : resolution;
   }
 
   private List<Alert> excludeOpenAlerts(List<Alert> alerts) {

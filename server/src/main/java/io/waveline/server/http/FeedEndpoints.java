@@ -8,10 +8,13 @@ import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.Feed;
 import io.waveline.server.views.PastEvents;
+import io.waveline.server.views.RestoreEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The events of the alarm feed or of the advisory feed. */
 final class FeedEndpoints {
@@ -26,6 +29,11 @@ final class FeedEndpoints {
   void register(RoutesConfig routes) {
     routes.get(feed.getPath(), this::listEvents);
     routes.get(feed.getPath() + "/open", this::listOpenEvents);
+    routes.get(
+        feed.getPath() + "/restores",
+        context ->
+            Responses.sendLines(
+                context, node.query(analyzer -> feed.listRestores(analyzer.getState()))));
   }
 
   private void listEvents(Context context) throws IOException {
@@ -36,13 +44,29 @@ final class FeedEndpoints {
             cursor,
             node.query(
                 analyzer -> feed.getOffsets(analyzer.getState()).getOffset(skippedCount - 1)));
-    Responses.<FeedEvent>streamLines(
+    Function<FeedEvent, Object> view = selectView(context);
+    Responses.<Object>streamLines(
         context,
         Requests.getLong(context, "limit", Long.MAX_VALUE, 0, Long.MAX_VALUE),
-        selectView(context).andThen(Json.MAPPER::writeValueAsBytes),
+        line ->
+            Json.MAPPER.writeValueAsBytes(
+                line instanceof FeedEvent event ? view.apply(event) : line),
         (last, limit) ->
-            feed.loadEvents(
-                node, last == null ? afterOffset : Objects.requireNonNull(last.offset()), limit));
+            loadLines(
+                last instanceof FeedEvent event
+                    ? Objects.requireNonNull(event.offset())
+                    : afterOffset,
+                limit));
+  }
+
+  /** A reader that has seen an event which a restore lost gets that restore's event first. */
+  private List<Object> loadLines(long afterOffset, int limit) {
+    Optional<RestoreEvent> restore =
+        node.query(analyzer -> feed.findRestore(analyzer.getState(), afterOffset));
+    return Stream.<Object>concat(
+            restore.stream(), feed.loadEvents(node, afterOffset, limit).stream())
+        .limit(limit)
+        .toList();
   }
 
   private void listOpenEvents(Context context) throws IOException {

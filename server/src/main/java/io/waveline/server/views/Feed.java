@@ -8,6 +8,7 @@ import io.waveline.cluster.state.FeedOffsets;
 import io.waveline.server.NodeAccess;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** The two published feeds, which are served and delivered in the same way. */
 public enum Feed {
@@ -15,7 +16,11 @@ public enum Feed {
   ADVISORIES;
 
   public String getPath() {
-    return "/api/v1/" + name().toLowerCase(Locale.ROOT);
+    return "/api/v1/" + getName();
+  }
+
+  private String getName() {
+    return name().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the key of a receiver's cursor in the state. A receiver's name has no slash. */
@@ -25,6 +30,19 @@ public enum Feed {
 
   public FeedOffsets getOffsets(ClusterState state) {
     return this == ALARMS ? state.getAlarmOffsets() : state.getAdvisoryOffsets();
+  }
+
+  public List<RestoreEvent> listRestores(ClusterState state) {
+    return getOffsets(state).listGaps().stream()
+        .map(gap -> RestoreEvent.of(getName(), gap))
+        .toList();
+  }
+
+  /** Returns the restore that superseded the event at {@code offset}, if there is one. */
+  public Optional<RestoreEvent> findRestore(ClusterState state, long offset) {
+    return listRestores(state).stream()
+        .filter(restore -> restore.supersedesOffset(offset))
+        .findFirst();
   }
 
   public List<FeedEvent> getOpenEvents(ClusterState state) {

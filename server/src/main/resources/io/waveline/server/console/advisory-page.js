@@ -30,7 +30,7 @@ export async function renderAdvisory(parameters) {
     getJsonLines("advisories/open"),
   ]);
   const id = nearby.find((event) => event.offset === offset)?.id;
-  const events = nearby.filter((event) => event.id === id);
+  const events = nearby.filter((event) => id !== undefined && event.id === id);
   /** @type {AdvisoryEvent[]} */
   const [advisory] = events[0]
     ? await getJsonLines(`advisories?describe=true&limit=1&after=${events[0].offset - 1}`)

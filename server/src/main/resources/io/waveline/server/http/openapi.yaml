@@ -92,6 +92,12 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/AlarmEvents"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/alarms/restores:
+    get:
+      summary: One event for each restore of a backup, oldest first.
+      responses:
+        "200": {$ref: "#/components/responses/RestoreEvents"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/advisories:
     get:
       summary: The advisory feed, in order of offset.
@@ -109,6 +115,12 @@ paths:
       parameters: [{$ref: "#/components/parameters/Describe"}, {$ref: "#/components/parameters/OpenAt"}]
       responses:
         "200": {$ref: "#/components/responses/AdvisoryEvents"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/advisories/restores:
+    get:
+      summary: One event for each restore of a backup, oldest first.
+      responses:
+        "200": {$ref: "#/components/responses/RestoreEvents"}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/links:
     get:
@@ -419,7 +431,7 @@ components:
     bearer: {type: http, scheme: bearer}
     basic: {type: http, scheme: basic, description: Any user name; the password is the token.}
   parameters:
-    After: {name: after, in: query, description: Only events with a higher offset., schema: {type: integer, default: 0}}
+    After: {name: after, in: query, description: "Only events with a higher offset. If a restore has lost this offset, the first line is its RestoreEvent.", schema: {type: integer, default: 0}}
     Skip: {name: skip, in: query, description: Leaves out this many events from the start of the feed., schema: {type: integer, default: 0}}
     FeedLimit: {name: limit, in: query, description: No limit by default., schema: {type: integer, minimum: 0}}
     OpenAt: {name: window_ms, in: query, description: "Selects the events that were open after the window with this start, in order of offset.", schema: {type: integer}}
@@ -453,6 +465,9 @@ components:
     AlarmEvents:
       description: Alarm events.
       content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/AlarmEvent"}}}
+    RestoreEvents:
+      description: Restore events.
+      content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/RestoreEvent"}}}
     AdvisoryEvents:
       description: Advisory events.
       content: {application/x-ndjson: {schema: {$ref: "#/components/schemas/AdvisoryEvent"}}}
@@ -611,6 +626,18 @@ components:
         explanation: {$ref: "#/components/schemas/Explanation"}
         caveat: {type: string, description: An unconfirmed input on which the choice of this link depends.}
         comment: {type: string}
+    RestoreEvent:
+      type: object
+      description: Supersedes the events that were published after a restored backup.
+      properties:
+        type: {enum: [superseded]}
+        reason: {enum: [restored]}
+        feed: {enum: [alarms, advisories]}
+        first_lost_offset: {type: integer}
+        last_lost_offset: {type: integer}
+        headline: {type: string}
+        offset: {type: integer}
+        published_ms: {type: integer}
     AdvisoryEvent:
       allOf: [{$ref: "#/components/schemas/FeedEvent"}]
       required: [id, links, cause]
