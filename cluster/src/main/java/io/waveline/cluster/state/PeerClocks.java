@@ -114,7 +114,7 @@ public final class PeerClocks {
    * earlier time: a clock that is behind delays windows, while one that is ahead would close them
    * on stale routes.
    */
-  long estimateConfirmedTimeMs() {
+  public long estimateConfirmedTimeMs() {
     long[] timesMs = listSortedTimesMs();
     return timesMs[(timesMs.length - 1) / 2];
   }

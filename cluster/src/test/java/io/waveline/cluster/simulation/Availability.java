@@ -1,6 +1,7 @@
 package io.waveline.cluster.simulation;
 
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.cluster.pipeline.localizer.RouteFeedTimer;
 import io.waveline.common.Windows;
 
 /** Compares publication with whether a majority of the analyzers is reachable. */
@@ -14,6 +15,13 @@ final class Availability {
   private long availableSinceMs;
   private long majorityLostMs = NEVER;
   private long lastInterruptionMs = Long.MIN_VALUE;
+  private long feedTimeoutExpectedUntilMs;
+  private long lastUpdateMs;
+  private boolean wasEveryRegionFed = true;
+
+  /** The total time in which a region has had no working route feed. */
+  private long feedOutageMs;
+
   private long maxDelayMs;
   private long measuredFromMs;
 
@@ -25,6 +33,24 @@ final class Availability {
   /** Allows time for the backlog that the run starts with. */
   void startMeasuringAt(long timeMs) {
     measuredFromMs = timeMs;
+  }
+
+  /**
+   * Up to {@code timeMs}, windows must be published in time although a region has no route feed.
+   */
+  void expectFeedTimeoutUntil(long timeMs) {
+    feedTimeoutExpectedUntilMs = timeMs;
+  }
+
+  /** The reconnection of a feed can use up a third of the timeout. */
+  boolean mayHaveExpiredFeed() {
+    return feedOutageMs >= RouteFeedTimer.TIMEOUT_MS * 2 / 3;
+  }
+
+  /** Call it when a feed has expired. */
+  void checkFeedExpiry() {
+    Invariant.P4_CONNECTED_FEED_IS_AWAITED.require(
+        mayHaveExpiredFeed(), "a route feed expired after outages of only %d ms", feedOutageMs);
   }
 
   /** Returns the longest time that a complete window waited while a majority was reachable. */
@@ -48,12 +74,17 @@ final class Availability {
   /** Runs periodically, and after each change of the faults. */
   void update() {
     long nowMs = cluster.getTimeMs();
+    feedOutageMs += wasEveryRegionFed ? 0 : nowMs - lastUpdateMs;
+    lastUpdateMs = nowMs;
+    wasEveryRegionFed = RouteFeedHost.isEveryRegionFed(cluster.routeFeeds);
     boolean available =
         countSpareAnalyzers() >= 0
-            && RouteFeedHost.isEveryRegionFed(cluster.routeFeeds)
+            && (wasEveryRegionFed || nowMs < feedTimeoutExpectedUntilMs)
             && cluster.relays.stream().anyMatch(relay -> !relay.isImpaired());
     availableSinceMs = available ? Math.min(availableSinceMs, nowMs) : NEVER;
-    if (!available || cluster.relays.stream().anyMatch(SimulatedHost::isImpaired)) {
+    if (!available
+        || !wasEveryRegionFed
+        || cluster.relays.stream().anyMatch(SimulatedHost::isImpaired)) {
       lastInterruptionMs = nowMs;
     }
     majorityLostMs = cluster.network.isMajorityPossible() ? NEVER : Math.min(majorityLostMs, nowMs);

@@ -101,6 +101,7 @@ final class FaultInjector {
               name, host -> cluster.simulation.getNetwork().resetConnections(host.toString()));
       case SENDER_DEATH -> stopHosts(name, selectSender(), durationMs, this::stopAbruptly);
       case SENDER_STALL -> stallSender(name, selectSender(), durationMs);
+      case REGION_OUTAGE -> loseRegion(name, Availability.MAX_DELAY_MS + 10_000);
       case FUTURE_ROUTE_WATERMARK ->
           RouteFeedHost.sendFutureWatermarks(cluster, active, name, durationMs);
       case SLOW_SENDER -> slowRelay(name, durationMs);
@@ -261,6 +262,20 @@ final class FaultInjector {
             impaired,
             new Partition(getNames(first), getNames(second), Direction.BOTH),
             durationMs);
+  }
+
+  private boolean loseRegion(String name, long durationMs) {
+    int minoritySize = (cluster.analyzers.size() - 1) / 2;
+    if (cluster.availability.countSpareAnalyzers() < minoritySize
+        || cluster.getSenders().stream().anyMatch(SimulatedHost::isImpaired)) {
+      return false;
+    }
+    List<SimulatedHost> hosts = new ArrayList<>(RouteFeedHost.selectFeedsOfRegion(cluster));
+    hosts.addAll(limitAnalyzers(selectZone(), minoritySize));
+    cluster.relays.stream().skip(1).limit(1).forEach(hosts::add);
+    exclusiveUntilMs = cluster.getTimeMs() + durationMs;
+    cluster.availability.expectFeedTimeoutUntil(exclusiveUntilMs);
+    return stopHosts(name, hosts, durationMs, this::stopAbruptly);
   }
 
   private boolean slowRelay(String name, long durationMs) {

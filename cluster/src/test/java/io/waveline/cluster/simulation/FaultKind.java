@@ -31,6 +31,10 @@ enum FaultKind {
   CONNECTION_RESET,
   SENDER_DEATH,
   SENDER_STALL,
+  /**
+   * As the only fault, a zone, a relay and the route feeds of a region outlast the feed timeout.
+   */
+  REGION_OUTAGE,
   FUTURE_ROUTE_WATERMARK,
   /** A relay advances at a fraction of real time. */
   SLOW_SENDER,

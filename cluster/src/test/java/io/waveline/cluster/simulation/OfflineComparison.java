@@ -17,6 +17,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.RouteBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,9 +74,10 @@ final class OfflineComparison {
               VersionedSteps.markSettings(settings, state.getAnalysisVersion(published.startMs())));
       WindowResult result =
           WindowAnalyzer.analyze(
-              context.withMaintenance(
-                  WindowMaintenance.selectPeriods(
-                      cluster.maintenance.listPeriods(), published.startMs(), settings)),
+              applyUnknownSpans(context, cluster)
+                  .withMaintenance(
+                      WindowMaintenance.selectPeriods(
+                          cluster.maintenance.listPeriods(), published.startMs(), settings)),
               checkpoint,
               counted.stream().map(Message::bytes).toList());
       WindowLine expected = result.verdict().window();
@@ -114,6 +116,49 @@ final class OfflineComparison {
         publishedAdvisories,
         advisories);
     return comparedCount;
+  }
+
+  /**
+   * When a feed expires and returns is the control log's decision, so such a window takes the
+   * cluster's routes. Those that it calls known must be the fabric's.
+   */
+  private static WindowContext applyUnknownSpans(WindowContext context, SimulatedCluster cluster) {
+    if (!cluster.availability.mayHaveExpiredFeed()
+        || SimulatedCluster.toRunTimeMs(context.startMs()) < 0) {
+      return context;
+    }
+    List<RoutingView> answers = new ArrayList<>();
+    cluster
+        .analyzers
+        .getFirst()
+        .getAnalyzer()
+        .getRouting()
+        .queryContext(context.startMs(), answer -> answers.add(answer.orElseThrow().routing()));
+    while (answers.isEmpty()) {
+      cluster.simulation.runFor(10);
+    }
+    RoutingView logged = answers.getFirst();
+    Topology topology = context.topology();
+    boolean hasUnknownSpan = false;
+    for (int link = 0; link < topology.getDirectedLinkCount(); link++) {
+      long unknownUntilMs = logged.getUnknownUntilMs(topology.getSourceDevice(link));
+      hasUnknownSpan |= unknownUntilMs != Long.MIN_VALUE;
+      Invariant.P2_KNOWN_ROUTES_ARE_CURRENT.require(
+          unknownUntilMs == Long.MAX_VALUE
+              || logged.isRouted(link) == context.routing().isRouted(link),
+          "window %d has stale routes over %s",
+          SimulatedCluster.toRunTimeMs(context.startMs()),
+          topology.getLinkId(link >> 1));
+    }
+    return hasUnknownSpan
+        ? new WindowContext(
+            context.startMs(),
+            topology,
+            context.previousTopology(),
+            logged,
+            context.settings(),
+            context.maintenance())
+        : context;
   }
 
   private static Topology findTopology(SimulatedCluster cluster, ContentHash hash) {

@@ -126,6 +126,9 @@ final class Publications {
 
     void readState() {
       ClusterState state = analyzer.getState();
+      if (!state.getExpiredRouteFeeds().isEmpty()) {
+        cluster.availability.checkFeedExpiry();
+      }
       long firstMs = state.getFirstWindowStartMs();
       Invariant.P1_CONNECTED_SENDER_LOSES_NOTHING.require(
           firstMs == ClusterState.NO_WINDOW || firstMs == cluster.workload.startMs,

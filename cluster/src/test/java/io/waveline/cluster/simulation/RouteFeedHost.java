@@ -49,6 +49,11 @@ final class RouteFeedHost extends SenderHost {
     return feeds;
   }
 
+  static List<RouteFeedHost> selectFeedsOfRegion(SimulatedCluster cluster) {
+    String region = REGIONS.get(cluster.simulation.getRandom().nextInt(REGIONS.size()));
+    return cluster.routeFeeds.stream().filter(feed -> feed.coversRegion(region)).toList();
+  }
+
   static boolean isEveryRegionFed(List<RouteFeedHost> feeds) {
     return REGIONS.stream()
         .allMatch(

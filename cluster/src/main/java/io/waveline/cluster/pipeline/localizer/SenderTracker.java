@@ -341,12 +341,20 @@ public final class SenderTracker {
         });
   }
 
-  private long findHighestLiveWatermarkMs() {
+  long findHighestLiveWatermarkMs() {
     return senders.values().stream()
         .filter(Sender::isLive)
         .mapToLong(sender -> sender.watermarkMs)
         .max()
         .orElse(NO_TIME);
+  }
+
+  /** Like {@link #findHighestLiveWatermarkMs}, with the input that back-pressure holds back. */
+  long findHighestInputMs() {
+    return senders.values().stream()
+        .filter(Sender::isLive)
+        .mapToLong(sender -> sender.liveWatermarkMs)
+        .reduce(findHighestLiveWatermarkMs(), Math::max);
   }
 
   int getNearestNodeIndex(long senderId) {

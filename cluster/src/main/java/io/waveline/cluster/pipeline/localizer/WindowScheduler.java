@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 
 /** The localizer's role in one attempt: it freezes windows and takes them to their commits. */
 public final class WindowScheduler {
@@ -43,6 +44,7 @@ public final class WindowScheduler {
   private final LocalizerWatchdog watchdog;
   private final Assignment assignment;
   private final SenderTracker senders;
+  private final RouteFeedTimer routeFeeds;
   private final GapPublisher gaps;
   private final BacklogSkipper skipper;
   private final Deque<WindowCommit> frozenWindows = new ArrayDeque<>();
@@ -74,7 +76,11 @@ public final class WindowScheduler {
     this.counters = counters;
     this.assignment = assignment;
     this.senders =
-        new SenderTracker(assignment.attempt(), state.getSenders(), assignment.senderDelays());
+        new SenderTracker(
+            assignment.attempt(),
+            state.getSenders(),
+            RouteFeedTimer.selectSenderDelays(assignment.senderDelays()));
+    this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
     this.loads = new LoadTracker(services.loop(), root, assignment);
     this.steps =
         new StepRunner(services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
@@ -125,6 +131,7 @@ public final class WindowScheduler {
     ageMs += TICK_MS;
     senders.advanceTime(TICK_MS);
     long startMs = findOpenWindowMs();
+    routeFeeds.onTick(startMs);
     if (ownersAnswered && services.membership().isReady()) {
       senders.advanceGracePeriods(TICK_MS);
       if (startMs != NO_WINDOW) {
@@ -132,7 +139,7 @@ public final class WindowScheduler {
         senders.advanceStalls(
             frozenWindows.isEmpty() ? TICK_MS : 0,
             startMs + Windows.LENGTH_MS,
-            state.getRoutingWatermarkMs());
+            routeFeeds.predictWatermarkMs());
         senders.expireSenders(startMs + Windows.LENGTH_MS);
       }
     }
@@ -174,7 +181,7 @@ public final class WindowScheduler {
   public List<SenderDelay> listSenderDelays() {
     Set<String> unloggedIds = senders.listRegisteredIds();
     unloggedIds.removeAll(state.getSenders());
-    return senders.listSenderDelays().stream()
+    return Stream.concat(senders.listSenderDelays().stream(), routeFeeds.listDelays())
         .filter(delay -> !unloggedIds.contains(delay.senderId()))
         .toList();
   }
@@ -233,6 +240,9 @@ public final class WindowScheduler {
         window.setMessages(new FrozenMessages(List.of(), List.of()));
       }
       steps.addWindow(window);
+    }
+    if (!closed) {
+      routeFeeds.expireFeedsIfDue(findOpenWindowMs());
     }
     if (!frozenWindows.isEmpty()) {
       frozenWindows.getFirst().setNext();
