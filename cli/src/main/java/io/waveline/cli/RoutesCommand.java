@@ -1,25 +1,22 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
-import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
-import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
-import io.waveline.runtime.Permission;
 import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -54,7 +51,10 @@ final class RoutesCommand {
               paramLabel = "FILE",
               description = "Link events as JSON lines; - is standard input.")
           @Nullable Path eventsFile,
-      @Option(names = "--live", description = "Add a watermark from the clock every second.")
+      @Option(
+              names = "--live",
+              description =
+                  "Begin with snapshots, and add a watermark from the clock every second.")
           boolean isLive,
       @Option(
               names = "--max-delay-ms",
@@ -71,9 +71,14 @@ final class RoutesCommand {
       @Option(
               names = "--replace",
               paramLabel = "FILE",
-              description = "A route feed whose entries are withdrawn at --from-ms.")
+              description =
+                  "A route feed whose entries are withdrawn at --from-ms; not needed with --live.")
           @Nullable Path previousFile,
-      @Mixin ClusterOptions cluster)
+      // Accepted so that the command lines of earlier releases work.
+      @Option(
+              names = {"--cluster", "--credentials"},
+              hidden = true)
+          @Nullable List<String> ignoredOptions)
       throws IOException, InterruptedException {
     if (isLive && eventsFile == null) {
       throw new InvalidInputException("--live needs --events; use '--events -' for a pipe");
@@ -85,7 +90,7 @@ final class RoutesCommand {
       throw new InvalidInputException(
           "--from-ms is " + fromMs + "; expected the Unix milliseconds of the topology change");
     }
-    long startMs = System.currentTimeMillis();
+
     Topology topology = Topology.load(directory);
     // System.out would hide a closed pipe, and the command would run on.
     RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
@@ -96,42 +101,26 @@ final class RoutesCommand {
         feed.withdrawRoutes(previousFeed);
       }
     }
-    try (LinkEventReader events = openEvents(eventsFile, topology)) {
+    boolean isStandardInput = String.valueOf(eventsFile).equals("-");
+    String sourceName = isStandardInput ? "standard input" : String.valueOf(eventsFile);
+    try (InputStream events =
+        isStandardInput ? new FileInputStream(FileDescriptor.in) : openEvents(eventsFile)) {
       if (isLive) {
-        feed.setPreviousRunEndMs(startMs - maxDelayMs);
-        events.skipUnknownLinks(System.err::println);
-        events.acceptLateLines(InstantSource.system(), System.err::println);
-        if (cluster.isSpecified()) {
-          feed.setCommittedRoutes(() -> loadCommittedRoutes(cluster));
-        }
-        feed.followEvents(events, InstantSource.system(), maxDelayMs);
+        feed.followEvents(sourceName, events, InstantSource.system(), maxDelayMs);
       } else {
-        feed.convertEvents(events);
+        feed.convertEvents(new LinkEventReader(sourceName, events, topology));
       }
     } finally {
       writer.flush();
     }
   }
 
-  /** Returns an empty history if the cluster does not answer, so that all events are derived. */
-  private static RoutingHistory loadCommittedRoutes(ClusterOptions cluster) {
-    try (ClusterClient client = cluster.openClient(Permission.READ)) {
-      client.discoverSeeds();
-      return StateDownload.readState(client, Backup::loadRoutes);
-    } catch (IOException | InvalidInputException failure) {
-      System.err.println(
-          "cannot read the cluster's routes; continuing without them: " + failure.getMessage());
-      return new RoutingHistory();
-    }
-  }
-
-  private static LinkEventReader openEvents(@Nullable Path file, Topology topology)
-      throws IOException {
+  /** Only a {@link FileInputStream} tells how many bytes a pipe holds while it is being read. */
+  private static InputStream openEvents(@Nullable Path file) throws IOException {
     if (file == null) {
-      return new LinkEventReader("no events", InputStream.nullInputStream(), topology);
+      return InputStream.nullInputStream();
     }
-    return file.toString().equals("-")
-        ? new LinkEventReader("standard input", System.in, topology)
-        : new LinkEventReader(file.toString(), Files.newInputStream(file), topology);
+    file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
+    return new FileInputStream(file.toFile());
   }
 }

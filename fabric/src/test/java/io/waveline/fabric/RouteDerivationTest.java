@@ -2,53 +2,31 @@ package io.waveline.fabric;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.fabric.routes.LinkEventReader;
-import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.PipedInputStream;
-import java.io.PipedOutputStream;
-import java.io.SequenceInputStream;
-import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class RouteDerivationTest {
   private static final String DOWN_EVENT =
       "{\"time_ms\":5000,\"link\":\"t1-s2\",\"state\":\"down\"}\n";
-  private static final String FUTURE_AND_PRESENT_EVENTS =
-      DOWN_EVENT.replace("5000", "3600000")
-          + DOWN_EVENT.replace("5000", "25000").replace("t1", "t2");
-  private static final String CONTRADICTED_FUTURE_EVENT =
-      DOWN_EVENT.replace("5000", "3600000")
-          + DOWN_EVENT.replace("5000", "25000").replace("down", "up");
 
   private final Topology leafSpine = new LeafSpine(EcmpHash.OPAQUE).topology;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -127,30 +105,6 @@ final class RouteDerivationTest {
   }
 
   @Test
-  void liveFeedWritesWatermarksWhenIdleAndMovesALateEvent() throws Exception {
-    PipedOutputStream pipe = new PipedOutputStream();
-    InputStream input = new PipedInputStream(pipe);
-    // The first reading of the clock follows an idle second; the late event arrives then.
-    InstantSource clock =
-        () -> {
-          try (pipe) {
-            if (output.size() == 0) {
-              pipe.write(DOWN_EVENT.getBytes(UTF_8));
-            }
-          } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-          }
-          return Instant.ofEpochMilli(9000);
-        };
-    feed.followEvents(new LinkEventReader("events", input, leafSpine), clock, 1000);
-    assertThat(output.toString(UTF_8))
-        .containsSubsequence(
-            "{\"time_ms\":8000,\"watermark\":true}", "{\"time_ms\":8001,\"device\":\"t1\"")
-        .endsWith("{\"time_ms\":8001,\"watermark\":true}\n");
-    assertThat(warnings).singleElement().asString().contains("'t1-s2' at time_ms 5000");
-  }
-
-  @Test
   void derivesOnceForLateEventsThatTakeEffectTogether() throws IOException {
     feed.convertEvents(openEvents("{\"time_ms\":6000,\"watermark\":true}"));
     feed.convertEvents(
@@ -190,7 +144,7 @@ final class RouteDerivationTest {
 
     assertThat(openFeed(output.toString(UTF_8)).readThrough(9_000).getUpdates())
         .extracting(RouteUpdate::timeMs)
-        .containsOnly(0L, 5_000L, 5_002L);
+        .containsOnly(0L, 4_999L, 5_002L);
   }
 
   @Test
@@ -199,177 +153,6 @@ final class RouteDerivationTest {
         .hasMessage("events:1: unknown link 't1-s3'");
     assertThatThrownBy(() -> feed.convertEvents(openEvents(DOWN_EVENT.replace("down", "off"))))
         .hasMessage("events:1: state is \"off\"; expected up or down");
-  }
-
-  @Test
-  void liveFeedReportsAnUnknownLinkAndContinues() throws IOException {
-    LinkEventReader events = openEvents(DOWN_EVENT.replace("s2", "s3") + DOWN_EVENT);
-    events.skipUnknownLinks(warnings::add);
-
-    assertThat(events.readEvent().link()).isEqualTo(leafSpine.findLink("t1-s2"));
-    assertThat(warnings).singleElement().asString().contains("events:1: unknown link 't1-s3'");
-  }
-
-  @Test
-  void liveFeedCountsAnEventThatIsOverTenSecondsOutOfOrder() throws Exception {
-    followLiveEvents(
-        DOWN_EVENT.replace("5000", "25000")
-            + DOWN_EVENT.replace("t1", "t2")
-            + DOWN_EVENT.replace("down", "up"));
-
-    RoutingHistory history = new RoutingHistory();
-    history.apply(openFeed(output.toString(UTF_8)).readThrough(26_000));
-    BitSet downLinks = new BitSet();
-    downLinks.set(leafSpine.findLink("t1-s2"));
-    downLinks.set(leafSpine.findLink("t2-s2"));
-    assertSameTablesAsFreshStart(history.getView(leafSpine, 26_000, 26_000), downLinks);
-    assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("time_ms 5000 is before"));
-  }
-
-  @Test
-  void liveFeedContinuesAfterAFutureEvent() throws Exception {
-    followLiveEvents(FUTURE_AND_PRESENT_EVENTS);
-
-    RoutingHistory history = new RoutingHistory();
-    history.apply(openFeed(output.toString(UTF_8)).readThrough(25_000));
-    assertDownLinks(history, 25_000, "t1-s2", "t2-s2");
-    assertThat(output.toString(UTF_8)).endsWith("{\"time_ms\":25000,\"watermark\":true}\n");
-    assertThat(warnings).singleElement().asString().contains("events:1: time_ms 3600000 is in");
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {40_000, 3_595_000, 4_000_000})
-  void restartAfterABackdatedEventKeepsTheLinkStates(long restartMs) throws Exception {
-    followLiveEvents(FUTURE_AND_PRESENT_EVENTS);
-    RoutingHistory history = new RoutingHistory();
-    history.apply(openFeed(output.toString(UTF_8)).readThrough(26_000));
-    output.reset();
-
-    DerivedRouteFeed restarted =
-        new DerivedRouteFeed(leafSpine, new RouteFeedWriter(output), warnings::add);
-    restarted.setPreviousRunEndMs(restartMs - 1_000);
-    followLiveEvents(
-        restarted,
-        FUTURE_AND_PRESENT_EVENTS
-            + DOWN_EVENT.replace("5000", "35000").replace("t1", "t2").replace("down", "up"),
-        restartMs);
-
-    history.apply(openFeed(output.toString(UTF_8)).readThrough(4_000_000));
-    assertDownLinks(history, history.getWatermarkMs(), "t1-s2");
-  }
-
-  @Test
-  void liveFeedConfirmsNoRoutesPastAnEventThatContradictsAFutureOne() {
-    assertThatThrownBy(() -> followLiveEvents(CONTRADICTED_FUTURE_EVENT))
-        .hasMessageContaining("events:1: time_ms 3600000 is in the future, and line 2");
-    assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("watermark")))
-        .isSubsetOf("{\"time_ms\":24999,\"watermark\":true}");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "future-link-event", message = "feed after a contradicted future event")
-  void liveFeedContinuesAfterAnEventThatContradictsAFutureOne() {
-    assertThatCode(() -> followLiveEvents(CONTRADICTED_FUTURE_EVENT))
-        .as("feed after a contradicted future event")
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void liveFeedRefusesAnEventAfterAFutureWatermark() {
-    assertThatThrownBy(
-            () -> followLiveEvents("{\"time_ms\":3600000,\"watermark\":true}" + DOWN_EVENT))
-        .hasMessageContaining("before an earlier line's 3600000");
-  }
-
-  @Test
-  void scheduledEventKeepsItsTimeWhileTheInputIsIdle() throws IOException {
-    AtomicLong nowMs = new AtomicLong(30_000);
-    try (PipedOutputStream pipe = new PipedOutputStream()) {
-      LinkEventReader events = openLiveEvents(pipe, nowMs);
-      writeLines(
-          pipe, DOWN_EVENT.replace("5000", "3600000") + "{\"time_ms\":29000,\"watermark\":true}");
-
-      assertThat(events.readEvent().timeMs()).isEqualTo(29_000);
-      nowMs.set(3_595_000);
-      assertThat(events.readEvent().timeMs()).isEqualTo(3_600_000);
-      assertThat(warnings).isEmpty();
-    }
-  }
-
-  @Test
-  void futureEventAfterABackdatedOneDoesNotWaitForAnotherLine() throws IOException {
-    try (PipedOutputStream pipe = new PipedOutputStream()) {
-      LinkEventReader events = openLiveEvents(pipe, new AtomicLong(90_000));
-      writeLines(
-          pipe,
-          FUTURE_AND_PRESENT_EVENTS + DOWN_EVENT.replace("5000", "3660000").replace("down", "up"));
-
-      int link = leafSpine.findLink("t1-s2");
-      assertThat(List.of(events.readEvent(), events.readEvent(), events.readEvent()))
-          .containsExactly(
-              new LinkEvent(25_000, link, false),
-              new LinkEvent(25_000, leafSpine.findLink("t2-s2"), false),
-              new LinkEvent(80_000, link, true));
-    }
-  }
-
-  @Test
-  void futureEventAfterABackdatedOneDoesNotWaitForAPauseOfTheInput() throws IOException {
-    String watermark = "{\"time_ms\":29000,\"watermark\":true}\n";
-    InputStream watermarks =
-        new FilterInputStream(InputStream.nullInputStream()) {
-          @Override
-          public int read(byte[] buffer, int offset, int length) {
-            new CompletableFuture<>().completeOnTimeout(null, 100, TimeUnit.MILLISECONDS).join();
-            return new ByteArrayInputStream(watermark.getBytes(UTF_8)).read(buffer, offset, length);
-          }
-        };
-    String lines =
-        FUTURE_AND_PRESENT_EVENTS + DOWN_EVENT.replace("5000", "3660000").replace("down", "up");
-    LinkEventReader events =
-        new LinkEventReader(
-            "events",
-            new SequenceInputStream(new ByteArrayInputStream(lines.getBytes(UTF_8)), watermarks),
-            leafSpine);
-    events.acceptLateLines(InstantSource.fixed(Instant.ofEpochMilli(90_000)), warnings::add);
-
-    LinkEvent expected = new LinkEvent(80_000, leafSpine.findLink("t1-s2"), true);
-    List<LinkEvent> returned = new ArrayList<>();
-    while (returned.size() < 50 && !returned.contains(expected)) {
-      returned.add(events.readEvent());
-    }
-
-    assertThat(returned).contains(expected);
-  }
-
-  private LinkEventReader openLiveEvents(PipedOutputStream pipe, AtomicLong nowMs)
-      throws IOException {
-    LinkEventReader events = new LinkEventReader("events", new PipedInputStream(pipe), leafSpine);
-    events.acceptLateLines(() -> Instant.ofEpochMilli(nowMs.get()), warnings::add);
-    return events;
-  }
-
-  private static void writeLines(PipedOutputStream pipe, String text) throws IOException {
-    pipe.write(text.getBytes(UTF_8));
-    pipe.flush();
-  }
-
-  private void assertDownLinks(RoutingHistory history, long timeMs, String... linkIds) {
-    BitSet downLinks = new BitSet();
-    Arrays.stream(linkIds).mapToInt(leafSpine::findLink).forEach(downLinks::set);
-    assertSameTablesAsFreshStart(history.getView(leafSpine, timeMs, timeMs), downLinks);
-  }
-
-  private void followLiveEvents(String text) throws Exception {
-    followLiveEvents(feed, text, 30_000);
-  }
-
-  private void followLiveEvents(DerivedRouteFeed liveFeed, String text, long nowMs)
-      throws Exception {
-    InstantSource clock = InstantSource.fixed(Instant.ofEpochMilli(nowMs));
-    LinkEventReader events = openEvents(text);
-    events.acceptLateLines(clock, warnings::add);
-    liveFeed.followEvents(events, clock, 1_000);
   }
 
   private LinkEventReader openEvents(String text) {

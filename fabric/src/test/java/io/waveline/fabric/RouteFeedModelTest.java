@@ -2,21 +2,13 @@ package io.waveline.fabric;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waveline.fabric.derivation.DerivedRouteFeed;
-import io.waveline.fabric.derivation.ShortestPathRoutes;
 import io.waveline.fabric.forwarding.RoutingHistory;
-import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
-import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,7 +27,6 @@ final class RouteFeedModelTest {
   private static final long END_MS = 40_000;
   private static final List<String> PREFIXES = List.of("0.0.0.0/0", "10.0.2.0/24");
   private static final int[][] NEXT_HOPS = {{}, {11}, {12}, {11, 12}};
-  private static final List<String> LINKS = List.of("t1-s1", "t1-s2", "t2-s1", "h1-t1");
 
   private final Topology topology = new LeafSpine(EcmpHash.MURMUR3).topology;
 
@@ -133,96 +124,6 @@ final class RouteFeedModelTest {
       }
       assertMatchesModel(history, requests.stream().flatMap(List::stream).toList(), seed);
     }
-  }
-
-  @Test
-  void derivedFeedHasTheLatestLinkStatesAfterDelaysAndRestarts() throws Exception {
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
-      Random random = new Random(seed);
-      RoutingHistory history = new RoutingHistory();
-      ShortestPathRoutes model = new ShortestPathRoutes(topology);
-      List<String> events = new ArrayList<>();
-      long eventMs = 0;
-      long nowMs = 0;
-      for (int run = 0; run < 4; run++) {
-        for (int count = random.nextInt(4); count > 0; count--) {
-          String link = LINKS.get(random.nextInt(LINKS.size()));
-          boolean isUp = random.nextBoolean();
-          eventMs += 1 + random.nextInt(2_000);
-          events.add(formatEvent(eventMs, link, isUp));
-          model.setLinkState(topology.findLink(link), isUp);
-        }
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        DerivedRouteFeed feed =
-            new DerivedRouteFeed(topology, new RouteFeedWriter(output), _ -> {});
-        for (String event : events) {
-          nowMs = Math.max(nowMs, eventMs) + 2_000 + random.nextInt(15_000);
-          if (random.nextInt(3) == 0) {
-            followEvents(feed, Line.ofWatermark(nowMs - 1_000).formatJson(), nowMs);
-          }
-          followEvents(feed, event, nowMs);
-        }
-        RouteFeedReader reader = openText(output.toString(UTF_8));
-        for (RouteBatch batch; (batch = reader.readBatch()) != null; ) {
-          history = commitBatch(history, batch);
-        }
-      }
-      if (!events.isEmpty()) {
-        history.advanceWatermark(nowMs);
-        assertRoutes(history, nowMs, model.deriveUpdates(0), seed);
-      }
-    }
-  }
-
-  @Test
-  void flappingPortDoesNotStopLiveWatermarks() throws Exception {
-    StringBuilder events = new StringBuilder();
-    for (int index = 1; index <= 50; index++) {
-      events.append(formatEvent(800L * index, "t1-s1", index % 2 == 0));
-    }
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    // Unbuffered input, so that the clock shows the time of the last event that was read.
-    long[] nowMs = {0};
-    ByteArrayInputStream input =
-        new ByteArrayInputStream(events.toString().getBytes(UTF_8)) {
-          @Override
-          public synchronized int read(byte[] bytes, int offset, int length) {
-            int count = super.read(bytes, offset, Math.min(length, 1));
-            nowMs[0] += count == 1 && bytes[offset] == '}' ? 800 : 0;
-            return count;
-          }
-        };
-
-    new DerivedRouteFeed(topology, new RouteFeedWriter(output), _ -> {})
-        .followEvents(
-            new LinkEventReader("events", input, topology),
-            () -> Instant.ofEpochMilli(nowMs[0]),
-            1_000);
-
-    assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("watermark")))
-        .hasSizeGreaterThanOrEqualTo(40);
-  }
-
-  @Test
-  void liveFeedEndsWhenItsClockStepsBack() throws Exception {
-    DerivedRouteFeed feed =
-        new DerivedRouteFeed(topology, new RouteFeedWriter(new ByteArrayOutputStream()), _ -> {});
-    followEvents(feed, formatEvent(300_000, "t1-s1", false), 301_000);
-
-    assertThatThrownBy(() -> followEvents(feed, formatEvent(1_000, "t1-s1", true), 1_000))
-        .hasMessageContaining("stepped back by 300000 ms");
-  }
-
-  private void followEvents(DerivedRouteFeed feed, String text, long nowMs) throws Exception {
-    feed.followEvents(
-        new LinkEventReader("events", new ByteArrayInputStream(text.getBytes(UTF_8)), topology),
-        InstantSource.fixed(Instant.ofEpochMilli(nowMs)),
-        1_000);
-  }
-
-  private static String formatEvent(long timeMs, String link, boolean isUp) {
-    return "{\"time_ms\":%d,\"link\":\"%s\",\"state\":\"%s\"}"
-        .formatted(timeMs, link, isUp ? "up" : "down");
   }
 
   /** Each update arrives up to twice, from 3 s before its time to 4 s after it. */

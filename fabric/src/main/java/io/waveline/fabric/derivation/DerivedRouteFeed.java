@@ -1,8 +1,10 @@
 package io.waveline.fabric.derivation;
 
+import static io.waveline.fabric.routes.LinkEventReader.MAX_DISORDER_MS;
+
+import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
-import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.LinkEventReader.LinkEvent;
 import io.waveline.fabric.routes.RouteBatch;
@@ -10,57 +12,51 @@ import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.InstantSource;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Turns link events into a route feed. Each line states a route as it is after the events up to its
- * stated time, so the lines of restarted and redundant feeds agree.
+ * Turns link events into a route feed. A live feed begins with a snapshot of every switch, so it
+ * depends on nothing that an earlier or a redundant run has sent.
  */
 public final class DerivedRouteFeed {
   private static final long WATERMARK_INTERVAL_MS = 1000;
   private static final long POLL_INTERVAL_MS = 10;
   private static final long MAX_CLOCK_STEP_MS = 10_000;
 
+  /** No group of events that share a derivation spans a multiple of this time. */
+  private static final long GROUP_INTERVAL_MS = 500;
+
+  /** How many tables may be built for one interval; a derivation can rebuild every switch's. */
+  private static final int MAX_INTERVAL_TABLE_COUNT = 50_000;
+
+  /** The same for all events before a live feed's start. Older events enter its snapshots. */
+  private static final int MAX_BACKLOG_TABLE_COUNT = 500_000;
+
   private final Topology topology;
   private final ShortestPathRoutes routes;
   private final RouteFeedWriter writer;
   private final Consumer<String> warnings;
-
-  private final LinkEventQueue pendingEvents;
-  private final IntermediateRoutes intermediateRoutes;
-  private final TiedUpdates tiedUpdates = new TiedUpdates();
+  private final LinkStates linkStates = new LinkStates();
   private final Map<String, Set<Prefix>> replacedPrefixes = new LinkedHashMap<>();
-
-  private @Nullable EventBacklog backlog;
-  private Predicate<List<LinkEvent>> splitGroupPredicate = _ -> false;
-  private LongSupplier committedWatermarkMs = () -> Long.MIN_VALUE;
+  private BitSet unknownSwitches = new BitSet();
   private boolean isLive;
   private long startMs;
-  private long previousRunEndMs = -1;
   private long latestClockMs;
-  private final IdleTimer idleTimer = new IdleTimer(WATERMARK_INTERVAL_MS, System.nanoTime());
-
+  private long inputWatermarkMs = -1;
   private long watermarkMs = -1;
-  private boolean hasLinesAfterWatermark;
 
   public DerivedRouteFeed(Topology topology, RouteFeedWriter writer, Consumer<String> warnings) {
     this.topology = topology;
     this.routes = new ShortestPathRoutes(topology);
-    this.pendingEvents = new LinkEventQueue(topology.getSwitchCount());
-    this.intermediateRoutes = new IntermediateRoutes(topology, warnings);
     this.writer = writer;
     this.warnings = warnings;
   }
@@ -73,120 +69,59 @@ public final class DerivedRouteFeed {
     startMs = timeMs;
   }
 
-  /** States that an earlier run of the feed may have ended after any event up to {@code timeMs}. */
-  public void setPreviousRunEndMs(long timeMs) {
-    previousRunEndMs = timeMs;
-  }
-
-  /**
-   * Lets {@link #followEvents} date the full tables later, where {@code committedRoutes} agree with
-   * the events of the previous run, and withdraw what that run left of a large burst. Each call of
-   * the supplier returns a new history.
-   */
-  public void setCommittedRoutes(Supplier<RoutingHistory> committedRoutes) {
-    backlog = new EventBacklog(topology, committedRoutes);
-    committedWatermarkMs = backlog::loadCommittedWatermarkMs;
-    intermediateRoutes.setCommittedRoutes(committedRoutes);
-  }
-
   /**
    * Withdraws every entry of {@code previousFeed} at the time of the full tables, which follow.
-   * Otherwise a longer prefix of an earlier topology would stay in force, as would all routes of a
-   * switch that a later topology has again.
+   * Without snapshots, a longer prefix of an earlier topology would otherwise stay in force.
    */
   public void withdrawRoutes(RouteFeedReader previousFeed) throws IOException {
     for (RouteBatch batch; (batch = previousFeed.readBatch()) != null; ) {
       for (RouteUpdate update : batch.getUpdates()) {
-        replacedPrefixes
-            .computeIfAbsent(update.deviceName(), _ -> new LinkedHashSet<>())
-            .add(update.prefix());
+        if (update.kind() == RouteUpdate.Kind.ROUTE) {
+          replacedPrefixes
+              .computeIfAbsent(update.deviceName(), _ -> new LinkedHashSet<>())
+              .add(update.prefix());
+        }
       }
     }
   }
 
-  /** Converts all events, and repeats their watermarks. */
+  /** Converts all events to plain lines, and repeats their watermarks. */
   public void convertEvents(LinkEventReader events) throws IOException {
     for (LinkEvent event = events.readEvent(); event != null; event = events.readEvent()) {
       acceptEvent(event);
+      writeWatermark(inputWatermarkMs);
     }
-    finishFeed();
+    finishFeed(Long.MAX_VALUE);
   }
 
   /**
-   * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock every second.
-   * While events with increasing times after it arrive, it stays before the latest, so it does not
-   * overtake a backlog.
+   * Converts all events, and writes a watermark {@code maxDelayMs} behind the clock every second,
+   * once it has read all that {@code input} held at that time.
    */
-  public void followEvents(LinkEventReader events, InstantSource clock, long maxDelayMs)
+  public void followEvents(
+      String sourceName, InputStream input, InstantSource clock, long maxDelayMs)
       throws IOException, InterruptedException {
     isLive = true;
-    long newestEventMs = -1;
-    boolean hasTimeAdvanced = true;
-    while (true) {
-      if (hasTimeAdvanced) {
-        idleTimer.restartInterval(System.nanoTime());
-      } else {
-        // Events that are late or out of order cause no watermark themselves.
-        idleTimer.resumeInterval(System.nanoTime());
-      }
-      FutureTask<@Nullable LinkEvent> nextEvent = new FutureTask<>(events::readEvent);
-      Thread.ofVirtual().start(nextEvent);
-      LinkEvent event = waitForEvent(nextEvent, clock, maxDelayMs);
-      hasTimeAdvanced = event != null && event.timeMs() > Math.max(newestEventMs, watermarkMs);
-      if (event != null) {
-        newestEventMs = Math.max(newestEventMs, event.timeMs());
-      }
-      if (backlog != null && event != null && event.timeMs() <= previousRunEndMs) {
-        backlog.addEvent(event);
-        continue;
-      }
-      followBacklog(clock, maxDelayMs);
-      if (event == null) {
-        finishFeed();
-        return;
-      }
-      followEvent(event, clock, maxDelayMs);
-    }
-  }
-
-  private void followBacklog(InstantSource clock, long maxDelayMs) throws IOException {
-    if (backlog != null) {
-      startMs = backlog.findStartMs(startMs);
-      splitGroupPredicate = backlog.createSplitGroupPredicate();
-      for (LinkEvent event : backlog.removeEvents()) {
-        followEvent(event, clock, maxDelayMs);
-      }
-      backlog = null;
-    }
-  }
-
-  private void followEvent(LinkEvent event, InstantSource clock, long maxDelayMs)
-      throws IOException {
-    acceptEvent(event);
-    // An event completes only the time before it: after a pause, timely events can wait behind it.
-    long completeTimeMs = Math.min(event.timeMs() - 1, readClockMs(clock) - maxDelayMs);
-    if (completeTimeMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS) {
-      writeWatermark(completeTimeMs, /* keepsLastGroup= */ true);
-    }
-  }
-
-  private @Nullable LinkEvent waitForEvent(
-      FutureTask<@Nullable LinkEvent> nextEvent, InstantSource clock, long maxDelayMs)
-      throws IOException, InterruptedException {
-    while (true) {
-      try {
-        return LinkEventReader.awaitRead(nextEvent, POLL_INTERVAL_MS);
-      } catch (TimeoutException _) {
-        if (idleTimer.pollInterval(System.nanoTime())) {
-          long nowMs = readClockMs(clock);
-          // The second poll notices a pause just before the clock was read.
-          if (backlog == null && idleTimer.pollInterval(System.nanoTime())) {
-            writeWatermark(nowMs - maxDelayMs);
-          }
-          followBacklog(clock, maxDelayMs);
-          idleTimer.restartInterval(System.nanoTime());
-        } else if (intermediateRoutes.hasNextStep() && !idleTimer.wasInterrupted()) {
-          writeUpdates(intermediateRoutes.runNextStep());
+    try (LiveEventInput events = new LiveEventInput(sourceName, input, topology, warnings)) {
+      while (true) {
+        long nowMs = readClockMs(clock);
+        // Bytes can be on their way to the parser during one check, but not during two.
+        boolean isDrained = events.isDrained();
+        Thread.sleep(POLL_INTERVAL_MS);
+        isDrained &= events.isDrained();
+        boolean hasEnded = events.hasEnded();
+        for (LinkEvent event : events.removeEvents()) {
+          checkEventTime(event, clock);
+          acceptEvent(event);
+        }
+        if (hasEnded) {
+          finishFeed(nowMs + MAX_DISORDER_MS);
+          return;
+        }
+        long dueMs = nowMs - maxDelayMs;
+        boolean isDue = dueMs / WATERMARK_INTERVAL_MS > watermarkMs / WATERMARK_INTERVAL_MS;
+        if (isDrained) {
+          writeWatermark(isDue ? Math.max(dueMs, inputWatermarkMs) : inputWatermarkMs);
         }
       }
     }
@@ -204,116 +139,152 @@ public final class DerivedRouteFeed {
     return nowMs;
   }
 
-  private void acceptEvent(LinkEvent event) throws IOException {
-    if (event.link() == Topology.NONE) {
-      writeWatermark(event.timeMs());
+  private void checkEventTime(LinkEvent event, InstantSource clock) {
+    if (event.timeMs() <= clock.millis() + MAX_DISORDER_MS) {
+      return;
+    }
+    if (event.isWatermark()) {
+      throw new InvalidInputException(
+          "the watermark at time_ms %d is in the future, and would postpone all events"
+              .formatted(event.timeMs()));
+    }
+    warnings.accept(describeEvent(event) + " is in the future and waits for that time");
+  }
+
+  private void acceptEvent(LinkEvent event) {
+    if (event.isWatermark()) {
+      inputWatermarkMs = Math.max(inputWatermarkMs, event.timeMs());
       return;
     }
     if (event.timeMs() <= watermarkMs) {
       warnings.accept(
-          "the event of link '%s' at time_ms %d arrived after watermark %d and takes effect then"
-              .formatted(topology.getLinkId(event.link()), event.timeMs(), watermarkMs));
+          "%s arrived after watermark %d and takes effect then"
+              .formatted(describeEvent(event), watermarkMs));
     }
-    if (event.timeMs() <= startMs && watermarkMs < startMs) {
-      routes.setLinkState(event.link(), event.isUp());
-      intermediateRoutes.addGroup(List.of(event));
-    } else {
-      pendingEvents.addEvent(
-          new LinkEvent(Math.max(startMs, event.timeMs()), event.link(), event.isUp()),
-          watermarkMs);
-    }
+    linkStates.addEvent(event);
   }
 
-  private void finishFeed() throws IOException {
-    writeWatermark(
-        pendingEvents.isEmpty()
-            ? startMs
-            : Math.max(Math.max(startMs, watermarkMs + 1), pendingEvents.getLatestTimeMs()));
-    writeIntermediateRoutes();
-    if (hasLinesAfterWatermark) {
-      writer.writeWatermark(watermarkMs);
-      writer.flush();
-    }
+  private String describeEvent(LinkEvent event) {
+    return "the event of link '%s' at time_ms %d"
+        .formatted(topology.getLinkId(event.link()), event.timeMs());
   }
 
-  private void writeWatermark(long timeMs) throws IOException {
-    writeWatermark(timeMs, /* keepsLastGroup= */ false);
+  private void finishFeed(long limitMs) throws IOException {
+    long latestMs = linkStates.findLatestTimeMs(limitMs);
+    long eventsMs = latestMs == Long.MIN_VALUE ? latestMs : Math.max(watermarkMs + 1, latestMs);
+    writeWatermark(Math.max(Math.max(startMs, inputWatermarkMs), eventsMs));
   }
 
   /** Writes the routes up to {@code timeMs}, and then the watermark. */
-  private void writeWatermark(long timeMs, boolean keepsLastGroup) throws IOException {
+  private void writeWatermark(long timeMs) throws IOException {
     if (timeMs <= watermarkMs || timeMs < startMs) {
       return;
     }
+    long fromMs = Math.max(startMs, watermarkMs + 1);
+    List<List<LinkEvent>> groups = groupEvents(linkStates.removeEventsThrough(timeMs), fromMs);
     if (watermarkMs < startMs) {
-      writeFullTables();
+      fromMs = writeFullTables(groups);
     }
-    for (List<LinkEvent> group : pendingEvents.removeGroupsThrough(timeMs, keepsLastGroup)) {
-      writeUpdates(deriveGroup(group));
-      if (group.getFirst().timeMs() <= previousRunEndMs) {
-        intermediateRoutes.addGroup(group);
-        tiedUpdates.addGroup(group);
-        if (splitGroupPredicate.test(group)) {
-          // Otherwise the watermark would confirm the prefixes that the previous run left.
-          writeIntermediateRoutes();
-        }
+    for (List<LinkEvent> group : groups) {
+      applyEvents(group);
+      for (RouteUpdate update : routes.deriveUpdates(Math.max(fromMs, group.getLast().timeMs()))) {
+        writer.writeUpdate(update);
       }
     }
-    for (RouteUpdate update :
-        tiedUpdates.takeDueUpdates(watermarkMs, timeMs, committedWatermarkMs, previousRunEndMs)) {
-      writeUpdate(update);
-    }
+    writeUnknownSwitches(timeMs);
     watermarkMs = timeMs;
-    hasLinesAfterWatermark = false;
     writer.writeWatermark(timeMs);
     writer.flush();
   }
 
-  /**
-   * A redundant feed may have ended after a part of {@code group}. So where the limit allows, a
-   * live feed also restates the routes that change only in between.
-   */
-  private Collection<RouteUpdate> deriveGroup(List<LinkEvent> group) {
-    long timeMs = group.getLast().timeMs();
-    if (!isLive || !pendingEvents.reserveDerivations(group) || group.size() == 1) {
-      group.forEach(event -> routes.setLinkState(event.link(), event.isUp()));
-      return routes.deriveUpdates(timeMs);
+  /** Groups the events that share a derivation. None takes effect before {@code fromMs}. */
+  private List<List<LinkEvent>> groupEvents(List<LinkEvent> events, long fromMs) {
+    List<List<LinkEvent>> groups = new ArrayList<>();
+    long previousMs = Long.MIN_VALUE;
+    int groupCount = 0;
+    for (LinkEvent event : events) {
+      long timeMs = Math.max(fromMs, event.timeMs());
+      if (timeMs / GROUP_INTERVAL_MS != previousMs / GROUP_INTERVAL_MS || previousMs == startMs) {
+        groupCount = 0;
+      }
+      if (timeMs != previousMs && groupCount < countDerivations(MAX_INTERVAL_TABLE_COUNT)) {
+        groups.add(new ArrayList<>());
+        groupCount++;
+      }
+      groups.getLast().add(event);
+      previousMs = timeMs;
     }
-    Map<RouteKey, RouteUpdate> updates = new LinkedHashMap<>();
-    for (LinkEvent event : group) {
-      routes.setLinkState(event.link(), event.isUp());
-      routes.deriveUpdates(timeMs).forEach(update -> updates.put(RouteKey.of(update), update));
-    }
-    return updates.values();
+    return groups;
   }
 
-  private void writeIntermediateRoutes() throws IOException {
-    while (intermediateRoutes.hasNextStep()) {
-      List<RouteUpdate> updates = intermediateRoutes.runNextStep();
-      writeUpdates(updates);
-      updates.forEach(tiedUpdates::addUpdate);
-    }
+  private int countDerivations(int tableCount) {
+    return Math.max(1, tableCount / Math.max(1, topology.getSwitchCount()));
   }
 
-  private void writeFullTables() throws IOException {
+  private void applyEvents(List<LinkEvent> events) {
+    events.forEach(event -> routes.setLinkState(event.link(), event.isUp()));
+  }
+
+  /** Removes the groups that the tables include from {@code groups}, and returns their time. */
+  private long writeFullTables(List<List<LinkEvent>> groups) throws IOException {
+    int includedCount =
+        !groups.isEmpty() && groups.getFirst().getLast().timeMs() <= startMs ? 1 : 0;
+    if (isLive) {
+      includedCount =
+          Math.max(includedCount, groups.size() - countDerivations(MAX_BACKLOG_TABLE_COUNT));
+    }
+    long timeMs = startMs;
+    for (List<LinkEvent> group : groups.subList(0, includedCount)) {
+      applyEvents(group);
+      timeMs = Math.max(timeMs, group.getLast().timeMs());
+    }
+    groups.subList(0, includedCount).clear();
     for (Map.Entry<String, Set<Prefix>> device : replacedPrefixes.entrySet()) {
       for (Prefix prefix : device.getValue()) {
-        writer.writeUpdate(new RouteUpdate(startMs, device.getKey(), prefix, new int[0]));
+        writer.writeUpdate(new RouteUpdate(timeMs, device.getKey(), prefix, new int[0]));
       }
     }
     replacedPrefixes.clear();
-    writeUpdates(routes.deriveUpdates(startMs));
-  }
-
-  private void writeUpdates(Collection<RouteUpdate> updates) throws IOException {
-    for (RouteUpdate update : updates) {
-      tiedUpdates.removeReplacedUpdate(update);
-      writeUpdate(update);
+    List<RouteUpdate> tables = routes.deriveUpdates(timeMs);
+    if (isLive) {
+      for (int device = 0; device < topology.getSwitchCount(); device++) {
+        writeSnapshot(device, timeMs);
+      }
+    } else {
+      for (RouteUpdate update : tables) {
+        writer.writeUpdate(update);
+      }
     }
+    return timeMs;
   }
 
-  private void writeUpdate(RouteUpdate update) throws IOException {
-    writer.writeUpdate(update.withTimeMs(Math.max(update.timeMs(), watermarkMs + 1)));
-    hasLinesAfterWatermark = true;
+  private void writeSnapshot(int device, long timeMs) throws IOException {
+    writer.writeSnapshot(timeMs, topology.getDeviceName(device), routes.listRoutes(device, timeMs));
+  }
+
+  /** Keeps the switches at both ends of a link unknown while its state is in doubt. */
+  private void writeUnknownSwitches(long timeMs) throws IOException {
+    BitSet switches = new BitSet();
+    for (int link : linkStates.findDoubtfulLinks().stream().toArray()) {
+      if (topology.isHostLink(link)) {
+        continue;
+      }
+      for (int directedLink = 2 * link; directedLink <= 2 * link + 1; directedLink++) {
+        int device = topology.getSourceDevice(directedLink);
+        if (!switches.get(device) && !unknownSwitches.get(device)) {
+          writer.writeUnknown(timeMs, topology.getDeviceName(device));
+          warnings.accept(
+              "an event of link '%s' is over %d ms newer than a later line; the routes of '%s' are unknown until the link's events agree again"
+                  .formatted(
+                      topology.getLinkId(link), MAX_DISORDER_MS, topology.getDeviceName(device)));
+        }
+        switches.set(device);
+      }
+    }
+    unknownSwitches.andNot(switches);
+    for (int device : unknownSwitches.stream().toArray()) {
+      writeSnapshot(device, timeMs);
+    }
+    unknownSwitches = switches;
   }
 }

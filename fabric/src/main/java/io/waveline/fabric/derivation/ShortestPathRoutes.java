@@ -83,6 +83,17 @@ public final class ShortestPathRoutes {
     return updates;
   }
 
+  /** Returns the table of {@code device} as of the last {@link #deriveUpdates}. */
+  List<RouteUpdate> listRoutes(int device, long timeMs) {
+    String name = topology.getDeviceName(device);
+    return new TreeMap<>(tables.get(device))
+        .entrySet().stream()
+            .map(
+                route ->
+                    new RouteUpdate(timeMs, name, route.getKey(), route.getValue().toIntArray()))
+            .toList();
+  }
+
   @SuppressWarnings("ReferenceEquality") // Blocks with equal neighbors share one array.
   private void updateDistances() {
     Map<IntArrayList, byte[]> current = new HashMap<>();

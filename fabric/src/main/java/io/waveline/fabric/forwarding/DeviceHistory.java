@@ -20,7 +20,7 @@ final class DeviceHistory {
   static final DeviceHistory EMPTY = new DeviceHistory(DeviceRoutes.EMPTY);
 
   /** Has the routes after all changes. */
-  final DeviceRoutes latestSegment;
+  private final DeviceRoutes latestSegment;
 
   private final DeviceRoutes[] earlierSegments;
 

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.IntStream;
 
 /**
  * One device's routes over time, immutable: rows sorted by prefix and then by time. Each row
@@ -80,18 +79,6 @@ final class DeviceRoutes {
   NextHops findLatestNextHops(Prefix prefix) {
     int row = Arrays.binarySearch(prefixes, prefix);
     return row < 0 ? NextHops.WITHDRAWN : nextHops[findEndRow(row) - 1];
-  }
-
-  /** Returns the prefixes that have next hops after all changes, ascending. */
-  List<Prefix> listLatestPrefixes() {
-    return IntStream.range(0, size())
-        .filter(row -> isLatestRow(row) && !nextHops[row].equals(NextHops.WITHDRAWN))
-        .mapToObj(row -> prefixes[row])
-        .toList();
-  }
-
-  private boolean isLatestRow(int row) {
-    return !hasPrefix(row + 1, prefixes[row]);
   }
 
   /**

@@ -252,27 +252,6 @@ public final class RoutingHistory {
     return estimate.getByteCount();
   }
 
-  /** Returns the next hops of {@code prefix} after all updates that have taken effect. */
-  public NextHops findLatestNextHops(String deviceName, Prefix prefix) {
-    RouteSlot slot = slotByDeviceName.get(deviceName);
-    return slot == null ? NextHops.WITHDRAWN : slot.routes.latestSegment.findLatestNextHops(prefix);
-  }
-
-  /** Returns whether a route in force was stated up to {@code timeMs}, but changed after it. */
-  public boolean hasLateRouteAt(long timeMs) {
-    for (RouteSlot slot : slots) {
-      DeviceRoutes routes = slot.routes.sliceRoutes(timeMs, Long.MAX_VALUE);
-      for (int row = 0; row < routes.size(); row++) {
-        long statedTimeMs =
-            stated.getTable(slot.deviceName).getEntry(routes.prefixes[row]).statedTimeMs();
-        if (routes.timesMs[row] > timeMs && statedTimeMs >= 0 && statedTimeMs <= timeMs) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   /** Returns the earliest {@code fromMs} of a view. */
   public long getRetainedFromMs() {
     return retainedFromMs;

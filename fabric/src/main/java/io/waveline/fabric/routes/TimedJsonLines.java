@@ -52,20 +52,15 @@ final class TimedJsonLines implements Closeable {
   private long latestTimeMs = Long.MIN_VALUE;
   private long watermarkMs = Long.MIN_VALUE;
   private boolean isWatermark;
-  private DisorderPolicy disorderPolicy = _ -> false;
-
-  /** Decides on a line that is over {@link #MAX_DISORDER_MS} older than an earlier one. */
-  interface DisorderPolicy {
-    boolean acceptLine(long watermarkMs);
-  }
+  private boolean isOrderRequired = true;
 
   TimedJsonLines(String sourceName, InputStream input) {
     this.sourceName = sourceName;
     this.input = input;
   }
 
-  void setDisorderPolicy(DisorderPolicy policy) {
-    disorderPolicy = policy;
+  void acceptAnyOrder() {
+    isOrderRequired = false;
   }
 
   /**
@@ -126,16 +121,8 @@ final class TimedJsonLines implements Closeable {
     return statedTimeMs;
   }
 
-  int getLineNumber() {
-    return lineNumber;
-  }
-
   InvalidInputException createError(String cause) {
-    return createError(lineNumber, cause);
-  }
-
-  InvalidInputException createError(int errorLineNumber, String cause) {
-    return new InvalidInputException(sourceName, errorLineNumber, cause);
+    return new InvalidInputException(sourceName, lineNumber, cause);
   }
 
   static String readString(String name, JsonParser parser) {
@@ -192,7 +179,7 @@ final class TimedJsonLines implements Closeable {
       throw createError("time_ms " + timeMs + " is in seconds; expected Unix milliseconds");
     }
     long previousTimeMs = isWatermark ? watermarkMs : latestTimeMs;
-    if (timeMs + MAX_DISORDER_MS < previousTimeMs && !disorderPolicy.acceptLine(watermarkMs)) {
+    if (timeMs + MAX_DISORDER_MS < previousTimeMs && isOrderRequired) {
       throw createError(
           "time_ms %d is before an earlier line's %d; lines must be in time order, within %d ms"
               .formatted(timeMs, previousTimeMs, MAX_DISORDER_MS));
