@@ -20,7 +20,7 @@ final class AlarmRules {
   private static final long FALSE_ALARM_LOOKBACK_MS = 120_000;
   private static final int MIN_COMPLETE_WINDOWS = 6;
   private static final Set<String> REASONS =
-      Set.of("recovered", "drained", "relocalized", "operator");
+      Set.of("recovered", "drained", "relocalized", "inconclusive", "operator");
 
   /** The time to name a fault: by the wall clock, and counting only time with a ready majority. */
   record Naming(FaultKind kind, String link, long startMs, double wallSeconds, long readySeconds) {}

@@ -14,5 +14,8 @@ public enum AdvisoryReason {
   DRAINED,
   /** Another cause or another set of links explains the impairment. */
   @JsonProperty("relocalized")
-  RELOCALIZED
+  RELOCALIZED,
+  /** Congestion has hidden for a long time whether the impairment lasts. */
+  @JsonProperty("inconclusive")
+  INCONCLUSIVE
 }

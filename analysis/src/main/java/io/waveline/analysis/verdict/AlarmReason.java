@@ -11,5 +11,8 @@ public enum AlarmReason {
   @JsonProperty("relocalized")
   RELOCALIZED,
   @JsonProperty("operator")
-  OPERATOR
+  OPERATOR,
+  /** Another cause keeps the flows slow, so they show neither the fault nor a repair. */
+  @JsonProperty("inconclusive")
+  INCONCLUSIVE
 }

@@ -1,14 +1,22 @@
 package io.waveline.analysis.verdict;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Results weaker than an alarm, strongest first. */
+/**
+ * Results weaker than an alarm, strongest first.
+ *
+ * @param confirmedAlarms the links with an earlier alarm whose fault this window shows again. It is
+ *     never truncated, since a muted alarm is raised again only in such a window
+ */
 public record Findings(
     List<Suspect> suspects,
     List<Congestion> congestion,
     List<SlowSwitch> switches,
-    List<SlowService> services) {
+    List<SlowService> services,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> confirmedAlarms) {
   public static final Findings NONE = new Findings(List.of(), List.of(), List.of(), List.of());
 
   /** The most findings of each kind in a window line, which is kept for months. */
@@ -17,12 +25,25 @@ public record Findings(
   /** The most findings of each kind in {@link Details}. */
   public static final int MAX_DETAIL_COUNT = 512;
 
+  public Findings {
+    confirmedAlarms = Objects.requireNonNullElse(confirmedAlarms, List.of());
+  }
+
+  public Findings(
+      List<Suspect> suspects,
+      List<Congestion> congestion,
+      List<SlowSwitch> switches,
+      List<SlowService> services) {
+    this(suspects, congestion, switches, services, List.of());
+  }
+
   public Findings truncateLists(int maxCount) {
     return new Findings(
         suspects.stream().limit(maxCount).toList(),
         congestion.stream().limit(maxCount).toList(),
         switches.stream().limit(maxCount).toList(),
-        services.stream().limit(maxCount).toList());
+        services.stream().limit(maxCount).toList(),
+        confirmedAlarms);
   }
 
   /** Returns whether a list has {@code maxCount} entries or more. */

@@ -29,6 +29,15 @@ class AlarmReviewTest {
   }
 
   @Test
+  void confirmsTheAlarmOnlyInWindowsThatShowTheFault() {
+    assertThat(fabric.verdicts.reversed().subList(0, 4))
+        .flatMap(verdict -> verdict.window().findings().confirmedAlarms())
+        .containsOnly("host20");
+    fabric.runWindows(2, HEALTHY);
+    assertThat(fabric.verdicts.getLast().window().findings().confirmedAlarms()).isEmpty();
+  }
+
+  @Test
   void keepsTheAlarmWhileTheFaultHurtsOtherPorts() {
     fabric.runWindows(50, SLOW_SERVICE.andThen(AlarmReviewTest::blockSomeFlows));
 

@@ -90,34 +90,43 @@ class OpenMemoryBugsTest {
     for (int pause = 0; pause < 6; pause++) {
       RareOutagesTest.runPeriod(fabric, 12);
     }
-    assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+    assertThat(fabric.listAlarmChanges())
+        .as(STALE_ALARM)
+        .containsExactly("host20 raised", "host20 INCONCLUSIVE");
   }
 
   @Test
-  @ExpectedFailure(bug = "W63", message = STALE_ALARM)
   void endsTheAlarmOfARepairedLinkWhoseQueueResemblesAMilderFault() {
     raiseAlarm(delayFlows(80, flow -> flow.hasHost(HOST)));
     AlarmReviewTest.runIncast(fabric, HEALTHY);
-    assertThat(fabric.listAlarmChanges()).as(STALE_ALARM).hasSize(2);
+    assertThat(fabric.listAlarmChanges())
+        .as(STALE_ALARM)
+        .containsExactly("host20 raised", "host20 INCONCLUSIVE");
   }
 
   @Test
-  @ExpectedFailure(bug = "long-congestion", message = "advisory changes of a slow host")
   void keepsTheAdvisoryOfASlowHostThroughElevenMinutesOfCongestion() {
     Consumer<TestFabric.Flow> slowHost = SlowHostTest.slowHost(6);
     fabric.isGenerated = flow -> flow.key.sourcePort() % 3 == 0;
     fabric.runWindows(30, HEALTHY).runWindows(12, slowHost);
     List<String> changes = AdvisoryTest.listAdvisoryChanges(fabric);
     assertThat(changes).containsExactly("HOST_OR_LINK [host20] raised");
-    for (int window = 0; window < 132; window++) {
+    runIncast(132, slowHost);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .as("advisory changes of a slow host")
+        .isEqualTo(changes);
+    runIncast(250, slowHost);
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
+        .endsWith("HOST_OR_LINK [host20] INCONCLUSIVE");
+  }
+
+  private void runIncast(int windowCount, Consumer<TestFabric.Flow> slowHost) {
+    for (int window = 0; window < windowCount; window++) {
       for (int sender = 0; sender < 200; sender++) {
         fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));
       }
       fabric.runWindows(1, slowHost.andThen(delayFlows(flow -> flow.destination == HOST)));
     }
-    assertThat(AdvisoryTest.listAdvisoryChanges(fabric))
-        .as("advisory changes of a slow host")
-        .isEqualTo(changes);
   }
 
   private void raiseAlarm(Consumer<TestFabric.Flow> fault) {

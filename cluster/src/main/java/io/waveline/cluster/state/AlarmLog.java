@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The published alarm feed. Each entry points to its link's previous one, so one link's feed is
@@ -62,11 +63,18 @@ final class AlarmLog {
     return lastOffsetByLink.getOrDefault(link, 0L);
   }
 
-  void applyChanges(WindowLine window, List<AlarmChange> changes, long publishedMs) {
+  /** {@code isConfirmed} selects the links whose muted alarm this window may raise again. */
+  void applyChanges(
+      WindowLine window,
+      List<AlarmChange> changes,
+      long publishedMs,
+      Predicate<String> isConfirmed) {
     changes.forEach(change -> mutedAlarmByLink.remove(change.link()));
     List<AlarmChange> allChanges = new ArrayList<>(changes);
     for (MutedAlarm muted : getMutedAlarms()) {
-      if (window.status() == WindowLine.Status.COMPLETE && window.endMs() >= muted.untilMs()) {
+      if (window.status() == WindowLine.Status.COMPLETE
+          && window.endMs() >= muted.untilMs()
+          && isConfirmed.test(muted.alarm().link())) {
         mutedAlarmByLink.remove(muted.alarm().link());
         allChanges.add(muted.createRaise());
       }

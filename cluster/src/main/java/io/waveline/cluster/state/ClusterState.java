@@ -46,6 +46,8 @@ public final class ClusterState {
   /** Log entries of earlier analysis versions must keep their effect when they are replayed. */
   private static final int MIN_VERSION_WITH_MUTE_EXTENSION = 5;
 
+  private static final int MIN_VERSION_WITH_CONFIRMED_ALARMS = 8;
+
   private final List<Runnable> listeners = new ArrayList<>();
   private final Timeline<ContentHash> topologies = new Timeline<>();
   private final Timeline<AnalysisSettings> settings = new Timeline<>();
@@ -640,7 +642,13 @@ public final class ClusterState {
     if (line.status() != WindowLine.Status.COMPLETE) {
       extendMutes(startMs, commit.line().endMs());
     }
-    alarms.applyChanges(commit.line(), commit.alarmChanges(), commit.publishedMs());
+    alarms.applyChanges(
+        commit.line(),
+        commit.alarmChanges(),
+        commit.publishedMs(),
+        link ->
+            getAnalysisVersion(startMs) < MIN_VERSION_WITH_CONFIRMED_ALARMS
+                || line.findings().confirmedAlarms().contains(link));
     advisories.applyChanges(commit.line(), commit.advisoryChanges(), commit.publishedMs());
     return true;
   }

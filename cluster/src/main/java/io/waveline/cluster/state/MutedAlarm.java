@@ -9,11 +9,12 @@ import java.util.Objects;
  * no second alarm for such a link, so the feed does, at the end of the mute.
  *
  * @param alarm the {@code raised} event
- * @param untilMs the first complete window that ends at or after this time raises the alarm again
+ * @param untilMs the first complete window that ends at or after this time, and shows the fault,
+ *     raises the alarm again
  */
 public record MutedAlarm(AlarmEvent alarm, String comment, long untilMs) {
   private static final String CAVEAT =
-      "An operator closed an earlier alarm, and the link has not recovered since; the evidence is that alarm's.";
+      "An operator closed an earlier alarm, and the link has not recovered since. The fault shows in this window; the counts are that alarm's.";
 
   /** The end of a mute, in which the detector must get complete windows to see a recovery. */
   private static final long OBSERVED_PERIOD_MS = 120_000;

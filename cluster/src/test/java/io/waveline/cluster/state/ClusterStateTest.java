@@ -16,7 +16,6 @@ import io.waveline.analysis.verdict.Findings;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
-import io.waveline.common.testing.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -143,9 +142,25 @@ class ClusterStateTest {
     assertThat(state.getOpenAlarms()).extracting(AlarmEvent::link).containsExactly("a");
   }
 
+  @Test
+  void raisesAMutedAlarmAgainInTheFirstWindowThatShowsTheFault() {
+    apply(createCommit(1, 0, raise("a")));
+    apply(new Command.ActivateAnalysis(AnalysisSettings.ANALYSIS_VERSION));
+    apply(new Command.StartAttempt(2, new byte[0]));
+    apply(new Command.SupersedeAlarm("a", 1, "replaced", 1, 10_000, 1));
+    Findings confirmed = new Findings(List.of(), List.of(), List.of(), List.of(), List.of("a"));
+    apply(createCommit(2, 1, WindowLine.Status.COMPLETE, confirmed));
+    apply(createCommit(2, 2));
+    apply(createCommit(2, 3));
+    assertThat(state.getOpenAlarms()).isEmpty();
+
+    apply(createCommit(2, 4, WindowLine.Status.COMPLETE, confirmed));
+
+    assertThat(state.getOpenAlarms()).extracting(AlarmEvent::sequence).containsExactly(3L);
+  }
+
   /** The detector reports the repair only after the congestion that hides it. */
   @Test
-  @ExpectedFailure(bug = "W63", message = "events of a repaired link")
   void raisesNoAlarmAtTheEndOfAMuteWhileCongestionHidesTheRepair() {
     apply(createCommit(1, 0, raise("a")));
     apply(new Command.ActivateAnalysis(AnalysisSettings.ANALYSIS_VERSION));

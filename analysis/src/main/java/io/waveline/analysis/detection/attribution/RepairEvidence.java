@@ -10,9 +10,11 @@ import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.Scope;
 import io.waveline.analysis.detection.attribution.model.ServiceFactors;
+import io.waveline.analysis.detection.attribution.sample.Interruption;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import io.waveline.analysis.detection.scoring.FastLog;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Tests whether a link's fault has ended although another cause keeps its flows slow. */
@@ -30,10 +32,73 @@ public final class RepairEvidence {
 
   private static final int TESTED_SIZE_COUNT = 6;
 
+  /** The outages of one sample that are set aside. More frequent ones count as a fault. */
+  private static final int MAX_OUTAGE_COUNT = 4;
+
   private RepairEvidence() {}
 
+  /** What the flows of a link with an open alarm show about its fault. */
+  public enum Review {
+    /** No other cause accounts for the slow flows. */
+    PRESENT,
+    /** Another cause accounts for the slow flows, and could hide the fault. */
+    HIDDEN,
+    REPAIRED
+  }
+
+  public static Review reviewFlows(Suspect suspect, FlowSelection flows, Harm harm) {
+    if (isRepaired(suspect, flows, harm)) {
+      return Review.REPAIRED;
+    }
+    return (isHiddenByOutages(suspect, flows, harm) || isHiddenByCongestion(suspect, flows, harm))
+        ? Review.HIDDEN
+        : Review.PRESENT;
+  }
+
+  /** A host that pauses and a link that has begun to flap leave the flows between them healthy. */
+  private static boolean isHiddenByOutages(Suspect suspect, FlowSelection flows, Harm harm) {
+    if (!suspect.isHostLink() || harm.isIntermittent() || harm.getValue(Parameter.BLOCKING) > 0) {
+      return false;
+    }
+    FlowSelection others = flows;
+    for (int remaining = MAX_OUTAGE_COUNT; remaining > 0; remaining--) {
+      Optional<Interruption> outage = Interruption.findLongest(others.listFlows());
+      if (outage.isEmpty() || outage.get().isOngoing()) {
+        break;
+      }
+      others = others.filterFlows(flow -> !outage.get().explainsFlow(flow));
+    }
+    return others.indexes().length < flows.indexes().length
+        && computeHarmEvidence(others, harm) <= MAX_HARM_EVIDENCE
+        && !showsFault(others);
+  }
+
+  /**
+   * The flows are too fast for {@code harm}, and what still slows them is confined to a direction
+   * with a surge of flows, or fits congestion better than a milder fault.
+   */
+  private static boolean isHiddenByCongestion(Suspect suspect, FlowSelection flows, Harm harm) {
+    boolean isUpLoaded = suspect.load().directions().get(0).hasArrivalSurge();
+    boolean isDownLoaded = suspect.load().directions().get(1).hasArrivalSurge();
+    if (computeHarmEvidence(flows, harm) > MAX_HARM_EVIDENCE) {
+      return false;
+    }
+    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    if (attribution.isLinkFault() || attribution.fault().blocksFlows()) {
+      return false;
+    }
+    return attribution
+            .findFirst(
+                other ->
+                    other.comparison().category() == Category.CONGESTION
+                        && other.computeLogOdds() < 0)
+            .isPresent()
+        || (isUpLoaded != isDownLoaded
+            && !showsFault(flows.filterFlows((isUpLoaded ? Scope.DOWN : Scope.UP)::reachesData)));
+  }
+
   /** Returns whether flows that would have shown {@code harm} show no fault at all. */
-  public static boolean isRepaired(Suspect suspect, FlowSelection flows, Harm harm) {
+  private static boolean isRepaired(Suspect suspect, FlowSelection flows, Harm harm) {
     return (suspect.isHostLink() && isRepairedBesideSlowHost(flows, harm))
         || isRepairedBesideService(suspect, flows, harm)
         || isRepairedBesideCongestion(suspect, flows, harm);

@@ -183,7 +183,8 @@ final class Assessor {
     } else {
       alarm.addReview(
           sampled.evidence.candidate.episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE
-              && RepairEvidence.isRepaired(sampled.suspect, flows, harm));
+              ? RepairEvidence.reviewFlows(sampled.suspect, flows, harm)
+              : RepairEvidence.Review.PRESENT);
     }
   }
 

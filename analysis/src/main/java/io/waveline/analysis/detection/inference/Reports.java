@@ -134,7 +134,15 @@ public final class Reports {
                         + "%"));
           }
         });
-    return new Findings(suspects, congestion, switches, services);
+    return new Findings(suspects, congestion, switches, services, listConfirmedAlarms());
+  }
+
+  private List<String> listConfirmedAlarms() {
+    return watchlist.candidates.values().stream()
+        .filter(candidate -> candidate.alarm != null && candidate.alarm.isConfirmed())
+        .map(candidate -> topology.getLinkId(candidate.link))
+        .sorted()
+        .toList();
   }
 
   public Details createDetails(Diagnostics diagnostics) {

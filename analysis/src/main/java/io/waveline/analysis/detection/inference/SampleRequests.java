@@ -65,7 +65,7 @@ final class SampleRequests {
         .filter(
             candidate ->
                 candidate.alarm != null
-                    ? !candidate.alarm.isRecovering()
+                    ? candidate.alarm.needsSample()
                     : candidate.isAudited && !links.contains(candidate.link))
         .sorted(Comparator.comparing(candidate -> candidate.alarm == null))
         .limit(Math.max(0, FULL_SAMPLE_COUNT - links.size()))

@@ -35,7 +35,7 @@ public final class Lifecycle {
   private static final int COPY_WINDOWS = 3;
 
   /** The advisory of a slow host outlasts this many windows of congestion. */
-  private static final int MAX_CONGESTED_WINDOWS = 120;
+  private static final int MAX_CONGESTED_WINDOWS = 360;
 
   private final Watchlist watchlist;
   private final Observation observation;
@@ -205,11 +205,7 @@ public final class Lifecycle {
       AdvisoryReason reason =
           (isAlarmed(advisory.subject) && (advisory.isOpen || !advisory.wasProposedWithin(0)))
               ? AdvisoryReason.ALARMED
-              : advisory.advanceWindow(
-                  evidence,
-                  evidence != null && hasOtherCause(advisory, evidence.candidate),
-                  evidence != null && hidesImpairment(evidence.candidate),
-                  observation);
+              : advanceAdvisory(advisory, evidence);
       if (reason != null) {
         watchlist.advisories.entries.remove(advisory);
         if (advisory.isOpen) {
@@ -228,14 +224,26 @@ public final class Lifecycle {
     return changes;
   }
 
-  /** A queue slows the flows of a slow and of a fast host alike, so it refutes no slowdown. */
-  private boolean hasOtherCause(Advisory advisory, Candidate candidate) {
+  private @Nullable AdvisoryReason advanceAdvisory(
+      Advisory advisory, @Nullable WindowEvidence evidence) {
+    if (evidence == null) {
+      return advisory.advanceWindow(
+          null, /* hasOtherCause= */ false, /* isHidden= */ false, observation);
+    }
+    Candidate candidate = evidence.candidate;
+    // A queue slows the flows of a slow and of a fast host alike, so it refutes no slowdown.
     boolean mayHideSlowHost =
         candidate.isCongested()
             && advisory.subject.cause() == AdvisoryCause.HOST_OR_LINK
-            && watchlist.slowHosts.hasSlowdown(candidate.link)
-            && advisory.wasProposedWithin(MAX_CONGESTED_WINDOWS);
-    return otherCauseLinks.get(candidate.link) && !mayHideSlowHost;
+            && watchlist.slowHosts.hasSlowdown(candidate.link);
+    if (mayHideSlowHost && !advisory.wasProposedWithin(MAX_CONGESTED_WINDOWS)) {
+      return AdvisoryReason.INCONCLUSIVE;
+    }
+    return advisory.advanceWindow(
+        evidence,
+        otherCauseLinks.get(candidate.link) && !mayHideSlowHost,
+        hidesImpairment(candidate),
+        observation);
   }
 
   /** Returns whether flows that fit the candidate's baseline are no sign of recovery. */

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.lifecycle;
 
 import io.waveline.analysis.detection.attribution.Attribution;
+import io.waveline.analysis.detection.attribution.RepairEvidence.Review;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.inference.Hypotheses;
 import io.waveline.analysis.detection.localization.WindowEvidence;
@@ -30,6 +31,12 @@ public final class OpenAlarm {
   private final Recovery recovery;
   private int lostReviewCount;
 
+  /** The consecutive reviews that found the fault repaired or hidden. */
+  private int unsupportedReviewCount;
+
+  /** Whether the present window shows the fault. It is not part of the checkpoint. */
+  private boolean isConfirmed;
+
   /** What the fault did to flows when it first won an attribution. */
   private @Nullable Harm harm;
 
@@ -56,6 +63,11 @@ public final class OpenAlarm {
     return recovery.isRecovering();
   }
 
+  /** Slow flows that return after a healthy period need a review too. */
+  public boolean needsSample() {
+    return !recovery.isRecovering() || recovery.hasRecurred();
+  }
+
   /** Keeps only the first harm, since a later fit can include the flows of another cause. */
   public void setHarmIfAbsent(Attribution attribution) {
     if (harm == null && attribution.isLinkFault()) {
@@ -72,9 +84,14 @@ public final class OpenAlarm {
     return harm;
   }
 
-  /** Takes in whether the link's latest flows refute the fault's harm. */
-  public void addReview(boolean isRefuted) {
-    lostReviewCount = isRefuted ? lostReviewCount + 1 : 0;
+  public void addReview(Review review) {
+    lostReviewCount = review == Review.REPAIRED ? lostReviewCount + 1 : 0;
+    unsupportedReviewCount = review == Review.PRESENT ? 0 : unsupportedReviewCount + 1;
+  }
+
+  /** Returns whether the present window has evidence of the fault that no other cause explains. */
+  public boolean isConfirmed() {
+    return isConfirmed;
   }
 
   /** Takes in one complete window and returns the reason to supersede the alarm, if any. */
@@ -87,13 +104,22 @@ public final class OpenAlarm {
         return null;
       }
       boolean isUnobserved = isAwaitingCounts(evidence.candidate.link, observation);
-      boolean isExplained =
-          lostReviewCount >= MIN_LOST_REVIEW_COUNT
-              && !evidence.candidate.hasSwitchEvidence
-              && !isUnobserved;
-      return isExplained
-          ? AlarmReason.RELOCALIZED
-          : recovery.advanceWindow(evidence, isUnobserved, observation);
+      boolean hasSwitchEvidence = evidence.candidate.hasSwitchEvidence;
+      if (!hasSwitchEvidence && !isUnobserved) {
+        if (lostReviewCount >= MIN_LOST_REVIEW_COUNT) {
+          return AlarmReason.RELOCALIZED;
+        }
+        if (unsupportedReviewCount >= MIN_LOST_REVIEW_COUNT && lostReviewCount == 0) {
+          return AlarmReason.INCONCLUSIVE;
+        }
+      }
+      int faultyWindowCount = recovery.getFaultyWindowCount();
+      AlarmReason reason = recovery.advanceWindow(evidence, isUnobserved, observation);
+      isConfirmed =
+          hasSwitchEvidence
+              || (recovery.getFaultyWindowCount() > faultyWindowCount
+                  && unsupportedReviewCount == 0);
+      return reason;
     }
     RoutingView routing = observation.context().routing();
     int link = evidence.candidate.link;
@@ -154,6 +180,7 @@ public final class OpenAlarm {
     if (harm != null) {
       harm.writeTo(writer);
     }
+    writer.writeVarLong(unsupportedReviewCount);
   }
 
   public static OpenAlarm readFrom(BinaryReader reader, int version) {
@@ -164,6 +191,7 @@ public final class OpenAlarm {
       alarm.lostReviewCount = reader.readVarInt();
       alarm.harm = reader.readBoolean() ? Harm.readFrom(reader) : null;
     }
+    alarm.unsupportedReviewCount = version > 4 ? reader.readVarInt() : alarm.lostReviewCount;
     return alarm;
   }
 }

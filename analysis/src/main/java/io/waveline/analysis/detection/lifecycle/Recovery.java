@@ -68,6 +68,15 @@ final class Recovery {
     return recoveryScore >= RECOVERY_SCORE;
   }
 
+  boolean hasRecurred() {
+    return longestGap > 0;
+  }
+
+  /** The count rises in each window that has a sign of the fault. */
+  int getFaultyWindowCount() {
+    return faultyWindowCount;
+  }
+
   /** Returns whether the link has had slow flows for a minute since it was named. */
   boolean hasLasted() {
     return faultyWindowCount >= STEADY_WINDOWS;
