@@ -70,7 +70,8 @@ final class CanonicalOrder {
         isSwapped ? link.aIfindex() : link.bIfindex(),
         link.speedGbps(),
         isSwapped ? link.bInterface() : link.aInterface(),
-        isSwapped ? link.aInterface() : link.bInterface());
+        isSwapped ? link.aInterface() : link.bInterface(),
+        link.isSpeedVerified());
   }
 
   private int[] sortLinks(Link[] orientedLinks, int[] ends) {

@@ -125,6 +125,15 @@ final class CsvTable {
     return getField(header.indexOf(columnName));
   }
 
+  /** Parses a column that the header need not have; an empty field is false. */
+  boolean getOptionalBoolean(String columnName) {
+    return switch (getOptionalText(columnName).toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "1" -> true;
+      case "false", "no", "0", "" -> false;
+      default -> throw createFieldError(columnName, "true, false or an empty field");
+    };
+  }
+
   private String getField(int fieldIndex) {
     return fieldIndex >= 0 && fieldIndex < fields.size() ? fields.get(fieldIndex) : "";
   }
@@ -170,7 +179,7 @@ final class CsvTable {
 
   IllegalArgumentException createFieldError(String columnName, String expected) {
     return new IllegalArgumentException(
-        columnName + " is '" + getText(columnName) + "'; expected " + expected);
+        columnName + " is '" + getOptionalText(columnName) + "'; expected " + expected);
   }
 
   /** Returns the comma, semicolon or tab that splits a line into the most column names. */

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param address null for a switch that does not export
  * @param ecmpSeed unsigned; 0 for hosts and opaque switches
  * @param samplingInterval 0 when the inventory does not state it
+ * @param isEcmpVerified whether the operator has verified the hash and the order of next hops
+ * @param isSamplingVerified whether the operator has verified the sampling interval. A {@code
+ *     samplingInterval} above 0 then overrides that of records and options.
  */
 public record Device(
     String name,
@@ -18,11 +21,35 @@ public record Device(
     EcmpHash ecmpHash,
     int ecmpSeed,
     SamplingMode samplingMode,
-    int samplingInterval) {
+    int samplingInterval,
+    boolean isEcmpVerified,
+    boolean isSamplingVerified) {
   public static final String HOST_ROLE = "host";
 
   public Device {
     ecmpSeed = ecmpHash == EcmpHash.OPAQUE ? 0 : ecmpSeed;
+  }
+
+  public Device(
+      String name,
+      String role,
+      String region,
+      @Nullable IpAddress address,
+      EcmpHash ecmpHash,
+      int ecmpSeed,
+      SamplingMode samplingMode,
+      int samplingInterval) {
+    this(
+        name,
+        role,
+        region,
+        address,
+        ecmpHash,
+        ecmpSeed,
+        samplingMode,
+        samplingInterval,
+        false,
+        false);
   }
 
   public static Device ofHost(String name, String region, IpAddress address) {

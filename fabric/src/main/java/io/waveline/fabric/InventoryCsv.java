@@ -8,13 +8,13 @@ import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -35,6 +35,10 @@ final class InventoryCsv {
   private static final List<String> LINK_COLUMNS =
       List.of("id", "a_device", "a_ifindex", "b_device", "b_ifindex", "speed_gbps");
   private static final List<String> INTERFACE_COLUMNS = List.of("a_interface", "b_interface");
+
+  private static final String ECMP_VERIFIED = "ecmp_verified";
+  private static final String SAMPLING_VERIFIED = "sampling_verified";
+  private static final String SPEED_VERIFIED = "speed_verified";
 
   private InventoryCsv() {}
 
@@ -65,16 +69,25 @@ final class InventoryCsv {
   }
 
   static void writeDevices(Path file, List<Device> devices) throws IOException {
-    writeRows(file, DEVICE_COLUMNS, devices, InventoryCsv::formatDevice);
+    List<String> header = new ArrayList<>(DEVICE_COLUMNS);
+    if (devices.stream()
+        .anyMatch(device -> device.isEcmpVerified() || device.isSamplingVerified())) {
+      header.addAll(List.of(ECMP_VERIFIED, SAMPLING_VERIFIED));
+    }
+    writeRows(file, header, devices, InventoryCsv::formatDevice);
   }
 
   static void writeLinks(Path file, List<Link> links, boolean hasInterfaceNames)
       throws IOException {
-    List<String> header =
-        hasInterfaceNames
-            ? Stream.concat(LINK_COLUMNS.stream(), INTERFACE_COLUMNS.stream()).toList()
-            : LINK_COLUMNS;
-    writeRows(file, header, links, link -> formatLink(link).subList(0, header.size()));
+    List<String> header = new ArrayList<>(LINK_COLUMNS);
+    boolean hasVerifiedSpeeds = links.stream().anyMatch(Link::isSpeedVerified);
+    if (hasInterfaceNames || hasVerifiedSpeeds) {
+      header.addAll(INTERFACE_COLUMNS);
+    }
+    if (hasVerifiedSpeeds) {
+      header.add(SPEED_VERIFIED);
+    }
+    writeRows(file, header, links, InventoryCsv::formatLink);
   }
 
   private static Device parseDevice(CsvTable row, Map<String, String> sharedWords) {
@@ -114,7 +127,9 @@ final class InventoryCsv {
         hash,
         hash == EcmpHash.OPAQUE ? 0 : (int) row.getInteger("ecmp_seed", 0, MAX_UNSIGNED_INT),
         samplingMode,
-        hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0);
+        hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0,
+        row.getOptionalBoolean(ECMP_VERIFIED),
+        row.getOptionalBoolean(SAMPLING_VERIFIED));
   }
 
   private static @Nullable IpAddress parseAddress(CsvTable row) {
@@ -135,7 +150,8 @@ final class InventoryCsv {
         (int) row.getInteger("b_ifindex", 0, MAX_UNSIGNED_INT),
         row.getNumber("speed_gbps", "a number without a unit, such as 100 or 2.5"),
         row.getOptionalText("a_interface"),
-        row.getOptionalText("b_interface"));
+        row.getOptionalText("b_interface"),
+        row.getOptionalBoolean(SPEED_VERIFIED));
   }
 
   private static List<String> formatDevice(Device device) {
@@ -148,7 +164,9 @@ final class InventoryCsv {
         device.isHost() ? "" : device.ecmpHash().name().toLowerCase(Locale.ROOT),
         device.ecmpHash() == EcmpHash.OPAQUE ? "" : Integer.toUnsignedString(device.ecmpSeed()),
         exports ? device.samplingMode().name().toLowerCase(Locale.ROOT) : "",
-        device.samplingInterval() == 0 ? "" : Integer.toString(device.samplingInterval()));
+        device.samplingInterval() == 0 ? "" : Integer.toString(device.samplingInterval()),
+        formatBoolean(device.isEcmpVerified()),
+        formatBoolean(device.isSamplingVerified()));
   }
 
   private static List<String> formatLink(Link link) {
@@ -160,7 +178,12 @@ final class InventoryCsv {
         Integer.toUnsignedString(link.bIfindex()),
         BigDecimal.valueOf(link.speedGbps()).stripTrailingZeros().toPlainString(),
         link.aInterface(),
-        link.bInterface());
+        link.bInterface(),
+        formatBoolean(link.isSpeedVerified()));
+  }
+
+  private static String formatBoolean(boolean value) {
+    return value ? "true" : "";
   }
 
   private static <T> void writeRows(
@@ -169,7 +192,7 @@ final class InventoryCsv {
     try (JsonGenerator generator =
         CsvTable.FACTORY.createGenerator(ObjectWriteContext.empty(), Files.newOutputStream(file))) {
       writeRow(generator, header);
-      rows.forEach(row -> writeRow(generator, formatter.apply(row)));
+      rows.forEach(row -> writeRow(generator, formatter.apply(row).subList(0, header.size())));
     }
   }
 

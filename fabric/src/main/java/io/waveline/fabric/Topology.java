@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class Topology {
   private final int[] tiers;
   private final int[] regionIndexes;
   private final double[] speedsGbps;
+  private final BitSet verifiedSpeeds = new BitSet();
   private final int[] sourceDevices;
   private final int[] sourceIfindexes;
 
@@ -95,6 +97,7 @@ public final class Topology {
     for (int link = 0; link < links.length; link++) {
       ifindexes[2 * link] = links[link].aIfindex();
       ifindexes[2 * link + 1] = links[link].bIfindex();
+      verifiedSpeeds.set(link, links[link].isSpeedVerified());
     }
     sourceIfindexes = ifindexes;
     ports = new IndexGroups(devices.length, sourceDevices);
@@ -209,7 +212,8 @@ public final class Topology {
         getTargetIfindex(2 * link),
         speedsGbps[link],
         getSourceInterface(2 * link),
-        getSourceInterface(2 * link + 1));
+        getSourceInterface(2 * link + 1),
+        isSpeedVerified(link));
   }
 
   public String getDeviceName(int device) {
@@ -222,6 +226,22 @@ public final class Topology {
 
   public double getSpeedGbps(int link) {
     return speedsGbps[link];
+  }
+
+  /** See {@link Link#isSpeedVerified}. */
+  public boolean isSpeedVerified(int link) {
+    return verifiedSpeeds.get(link);
+  }
+
+  /** See {@link Device#isEcmpVerified}; false for a host. */
+  public boolean isEcmpVerified(int device) {
+    return !isHost(device) && switches[device].isEcmpVerified();
+  }
+
+  boolean hasVerifiedValues() {
+    return !verifiedSpeeds.isEmpty()
+        || Arrays.stream(switches)
+            .anyMatch(device -> device.isEcmpVerified() || device.isSamplingVerified());
   }
 
   public boolean isHost(int device) {

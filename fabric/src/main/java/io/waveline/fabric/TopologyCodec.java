@@ -12,10 +12,10 @@ import java.util.function.Function;
 
 /** The binary form of a topology: a version, the devices and the links, in canonical order. */
 final class TopologyCodec {
-  private static final int VERSION = 2;
-
-  /** Also written for a topology without interface names, which so keeps its content hash. */
-  private static final int VERSION_WITHOUT_INTERFACES = 1;
+  // The lowest version that holds a topology is written, so that it keeps its content hash.
+  private static final int FIRST_VERSION = 1;
+  private static final int INTERFACES_VERSION = 2;
+  private static final int VERIFIED_VERSION = 3;
 
   private static final List<EcmpHash> HASH_CODES =
       List.of(EcmpHash.MURMUR3, EcmpHash.CRC32, EcmpHash.OPAQUE);
@@ -25,9 +25,11 @@ final class TopologyCodec {
   private TopologyCodec() {}
 
   static byte[] encodeTopology(Topology topology) {
-    BinaryWriter writer =
-        new BinaryWriter()
-            .writeByte(topology.hasInterfaceNames() ? VERSION : VERSION_WITHOUT_INTERFACES);
+    int version =
+        topology.hasVerifiedValues()
+            ? VERIFIED_VERSION
+            : topology.hasInterfaceNames() ? INTERFACES_VERSION : FIRST_VERSION;
+    BinaryWriter writer = new BinaryWriter().writeByte(version);
     writer.writeVarLong(topology.getDeviceCount());
     for (int index = 0; index < topology.getDeviceCount(); index++) {
       Device device = topology.getDevice(index);
@@ -40,6 +42,9 @@ final class TopologyCodec {
       writer.writeByte(HASH_CODES.indexOf(device.ecmpHash())).writeSignedVarLong(device.ecmpSeed());
       writer.writeByte(SAMPLING_CODES.indexOf(device.samplingMode()));
       writer.writeVarLong(device.samplingInterval());
+      if (version >= VERIFIED_VERSION) {
+        writer.writeBoolean(device.isEcmpVerified()).writeBoolean(device.isSamplingVerified());
+      }
     }
     writer.writeVarLong(topology.getLinkCount());
     for (int link = 0; link < topology.getLinkCount(); link++) {
@@ -49,9 +54,12 @@ final class TopologyCodec {
         writer.writeSignedVarLong(topology.getSourceIfindex(directedLink));
       }
       writer.writeDouble(topology.getSpeedGbps(link));
-      if (topology.hasInterfaceNames()) {
+      if (version >= INTERFACES_VERSION) {
         writer.writeString(topology.getSourceInterface(2 * link));
         writer.writeString(topology.getSourceInterface(2 * link + 1));
+      }
+      if (version >= VERIFIED_VERSION) {
+        writer.writeBoolean(topology.isSpeedVerified(link));
       }
     }
     return writer.toByteArray();
@@ -61,19 +69,15 @@ final class TopologyCodec {
    * Does not repeat the builder's checks and sorts: only {@link #encodeTopology} writes this form.
    */
   static Topology decodeTopology(byte[] encoded) {
-    boolean hasInterfaces = new BinaryReader(encoded).readByte() != VERSION_WITHOUT_INTERFACES;
-    BinaryReader reader =
-        new BinaryReader(encoded)
-            .requireVersion("topology", hasInterfaces ? VERSION : VERSION_WITHOUT_INTERFACES);
+    int version = Math.clamp(new BinaryReader(encoded).readByte(), FIRST_VERSION, VERIFIED_VERSION);
+    BinaryReader reader = new BinaryReader(encoded).requireVersion("topology", version);
     Map<String, String> sharedWords = new HashMap<>();
     try {
       Device[] devices =
-          reader.readList(_ -> readDevice(reader, sharedWords)).toArray(Device[]::new);
+          reader.readList(_ -> readDevice(reader, sharedWords, version)).toArray(Device[]::new);
       IntArrayList linkEnds = new IntArrayList();
       Link[] links =
-          reader
-              .readList(_ -> readLink(reader, devices, linkEnds, hasInterfaces))
-              .toArray(Link[]::new);
+          reader.readList(_ -> readLink(reader, devices, linkEnds, version)).toArray(Link[]::new);
       return new Topology(new CanonicalOrder(devices, links, linkEnds.toIntArray()));
     } catch (IllegalArgumentException | IndexOutOfBoundsException failure) {
       throw new InvalidInputException("invalid encoded topology: " + failure.getMessage());
@@ -81,7 +85,8 @@ final class TopologyCodec {
   }
 
   private static Link readLink(
-      BinaryReader reader, Device[] devices, IntArrayList linkEnds, boolean hasInterfaces) {
+      BinaryReader reader, Device[] devices, IntArrayList linkEnds, int version) {
+    boolean hasInterfaces = version >= INTERFACES_VERSION;
     String id = reader.readString();
     int aDevice = reader.readVarInt();
     int aIfindex = (int) reader.readSignedVarLong();
@@ -97,10 +102,12 @@ final class TopologyCodec {
         bIfindex,
         reader.readDouble(),
         hasInterfaces ? reader.readString() : "",
-        hasInterfaces ? reader.readString() : "");
+        hasInterfaces ? reader.readString() : "",
+        version >= VERIFIED_VERSION && reader.readBoolean());
   }
 
-  private static Device readDevice(BinaryReader reader, Map<String, String> sharedWords) {
+  private static Device readDevice(
+      BinaryReader reader, Map<String, String> sharedWords, int version) {
     return new Device(
         reader.readString(),
         sharedWords.computeIfAbsent(reader.readString(), Function.identity()),
@@ -109,6 +116,8 @@ final class TopologyCodec {
         HASH_CODES.get(reader.readByte()),
         (int) reader.readSignedVarLong(),
         SAMPLING_CODES.get(reader.readByte()),
-        reader.readVarInt());
+        reader.readVarInt(),
+        version >= VERIFIED_VERSION && reader.readBoolean(),
+        version >= VERIFIED_VERSION && reader.readBoolean());
   }
 }

@@ -247,12 +247,47 @@ final class TopologyTest {
         new TopologyBuilder()
             .addDevice(new Device("s", "tor", "", null, EcmpHash.MURMUR3, 0, SamplingMode.NONE, 0))
             .addDevice(Device.ofHost("h", "", IpAddress.parse("10.0.0.1")))
-            .addLink(new Link("edge", "s", 7, "h", 1, 25, "Ethernet1/7", "eth0"))
+            .addLink(new Link("edge", "s", 7, "h", 1, 25, "Ethernet1/7", "eth0", false))
             .build();
     topology.writeCsv(output);
 
     assertThat(List.of(topology, Topology.decode(topology.encode()), Topology.load(output)))
         .map(copy -> copy.getLink(0))
-        .containsOnly(new Link("edge", "h", 1, "s", 7, 25, "eth0", "Ethernet1/7"));
+        .containsOnly(new Link("edge", "h", 1, "s", 7, 25, "eth0", "Ethernet1/7", false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRUE,'',no", "0,yes,false", "'',False,1"})
+  void keepsVerifiedColumns(String ecmp, String sampling, String speed, @TempDir Path output)
+      throws IOException {
+    Topology topology =
+        parse(
+            DEVICES
+                .replace("interval\n", "interval,ecmp_verified,sampling_verified\n")
+                .replace(",64\n", ",64," + ecmp + "," + sampling + "\n"),
+            LINKS
+                .replace("gbps\n", "gbps,speed_verified\n")
+                .replace(",400\n", ",400," + speed + "\n"));
+    topology.writeCsv(output);
+
+    for (Topology copy :
+        List.of(topology, Topology.decode(topology.encode()), Topology.load(output))) {
+      int rack = copy.findDevice("t1");
+      assertThat(copy.isEcmpVerified(rack)).isEqualTo(ecmp.equals("TRUE"));
+      assertThat(copy.getDevice(rack).isSamplingVerified()).isEqualTo(sampling.equals("yes"));
+      assertThat(copy.isSpeedVerified(copy.findLink("L3"))).isEqualTo(speed.equals("1"));
+      assertThat(copy.isSpeedVerified(copy.findLink("L1"))).isFalse();
+      assertThat(copy.isEcmpVerified(copy.findDevice("h1"))).isFalse();
+      assertThat(copy.encode()).isEqualTo(topology.encode());
+    }
+  }
+
+  @Test
+  void refusesAnInvalidBoolean() {
+    String devices =
+        DEVICES.replace("interval\n", "interval,ecmp_verified\n").replace(",64\n", ",64,maybe\n");
+    assertThatThrownBy(() -> parse(devices, LINKS))
+        .isInstanceOf(InvalidInputException.class)
+        .hasMessageContaining("ecmp_verified is 'maybe'; expected true, false or an empty field");
   }
 }
