@@ -48,15 +48,7 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
   }
 
   public List<LinkFlow> listFlows() {
-    List<LinkFlow> flows = model.getFlows();
-    if (indexes.length == flows.size()) {
-      return flows;
-    }
-    LinkFlow[] selected = new LinkFlow[indexes.length];
-    for (int position = 0; position < indexes.length; position++) {
-      selected[position] = flows.get(indexes[position]);
-    }
-    return Arrays.asList(selected);
+    return Arrays.stream(indexes).mapToObj(model.getFlows()::get).toList();
   }
 
   public boolean isPacketSampled() {
@@ -111,7 +103,7 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
 
   /** Returns the evidence for {@code harm} without an onset or an end, which fast flows oppose. */
   public double computeSteadyEvidence(Harm harm) {
-    return model.getLikelihood(this).computeSteadyLogRatio(harm);
+    return model.computeSteadyLogRatio(harm, this);
   }
 
   /** Returns whether the flows have far more outliers than healthy flows have. */
@@ -137,7 +129,7 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
 
   private Fit createFit(Harm harm, double logPrior) {
     double[] logRatios = new double[exposures.length];
-    model.getLikelihood(this).computeLogRatio(harm, logRatios);
+    model.computeLogRatio(harm, this, logRatios);
     return new Fit(harm, logRatios, logPrior);
   }
 

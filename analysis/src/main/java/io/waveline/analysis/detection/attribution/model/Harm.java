@@ -2,57 +2,19 @@ package io.waveline.analysis.detection.attribution.model;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
  * What a cause does to flows: one value of each {@link Parameter}, in a scope.
  *
- * @param lowBits with {@code highBits}, the packed indexes of the parameters' values
+ * @param indexes the index of each parameter's value
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals are never stored.
-public record Harm(Scope scope, long lowBits, long highBits) {
-  public static final Harm NONE = new Harm(Scope.BOTH_DIRECTIONS, 0, 0);
-
-  /** By parameter: the position of its index in the 128 bits. No index spans both words. */
-  private static final int[] BIT_OFFSETS = computeBitOffsets();
-
-  private static final UnaryOperator<Harm> DELAY_DETAILS =
-      createProjection(
-          Parameter.ROUNDS_PER_MEGABYTE,
-          Parameter.HANDSHAKE_ROUNDS,
-          Parameter.REQUEST_ROUNDS,
-          Parameter.FIRST_ROUND_PACKETS,
-          Parameter.REUSED_SHARE,
-          Parameter.VARYING_DELAY,
-          Parameter.EXACT_DELAY);
-  private static final UnaryOperator<Harm> CEILING_DETAILS =
-      createProjection(
-          Parameter.VARYING_CEILING,
-          Parameter.EXACT_CEILING,
-          Parameter.RACK_ROUND_TRIP,
-          Parameter.REMOTE_ROUND_TRIP);
-  private static final UnaryOperator<Harm> TIMEOUT_DETAILS =
-      createProjection(Parameter.TIMEOUT_GROWTH, Parameter.TIMEOUT_MS, Parameter.SINGLE_TIMEOUT);
-
-  private static int[] computeBitOffsets() {
-    int[] offsets = new int[Parameter.values().length];
-    int offset = 0;
-    for (Parameter parameter : Parameter.values()) {
-      int bitCount = Long.bitCount(parameter.getIndexMask());
-      if (offset < Long.SIZE && offset + bitCount > Long.SIZE) {
-        offset = Long.SIZE;
-      }
-      offsets[parameter.ordinal()] = offset;
-      offset += bitCount;
-    }
-    if (offset > 2 * Long.SIZE) {
-      throw new IllegalStateException("the parameters need " + offset + " bits; the limit is 128");
-    }
-    return offsets;
-  }
+public record Harm(Scope scope, IntList indexes) {
+  public static final Harm NONE =
+      new Harm(Scope.BOTH_DIRECTIONS, IntList.of(new int[Parameter.values().length]));
 
   public double getValue(Parameter parameter) {
     return parameter.getValue(getIndex(parameter));
@@ -86,17 +48,13 @@ public record Harm(Scope scope, long lowBits, long highBits) {
   }
 
   int getIndex(Parameter parameter) {
-    int offset = BIT_OFFSETS[parameter.ordinal()];
-    return (int)
-        (((offset < Long.SIZE ? lowBits : highBits) >>> offset) & parameter.getIndexMask());
+    return indexes.getInt(parameter.ordinal());
   }
 
   Harm withIndex(Parameter parameter, int index) {
-    int offset = BIT_OFFSETS[parameter.ordinal()];
-    long changedBits = (long) (index ^ getIndex(parameter)) << offset;
-    return offset < Long.SIZE
-        ? new Harm(scope, lowBits ^ changedBits, highBits)
-        : new Harm(scope, lowBits, highBits ^ changedBits);
+    int[] changed = indexes.toIntArray();
+    changed[parameter.ordinal()] = index;
+    return new Harm(scope, IntList.of(changed));
   }
 
   /** Returns this harm with the value of {@code parameter} that is nearest to {@code value}. */
@@ -106,51 +64,16 @@ public record Harm(Scope scope, long lowBits, long highBits) {
   }
 
   Harm withScope(Scope newScope) {
-    return new Harm(newScope, lowBits, highBits);
+    return new Harm(newScope, indexes);
   }
 
-  /** Returns an equivalent harm without the values that qualify an effect which it lacks. */
-  Harm clearUnusedParameters() {
-    Harm harm = this;
-    if (getIndex(Parameter.DELAY_MS) == 0) {
-      harm = harm.clearValues(DELAY_DETAILS);
-    }
-    if (getCeilingMsPerMegabyte() == 0) {
-      harm = harm.clearValues(CEILING_DETAILS);
-    }
-    if (getIndex(Parameter.TIMEOUT_RATE) == 0 && !hasTimeoutCeiling()) {
-      harm = harm.clearValues(TIMEOUT_DETAILS);
-    }
-    return harm;
-  }
-
-  private Harm clearValues(UnaryOperator<Harm> projection) {
-    Harm cleared = projection.apply(this);
-    return new Harm(scope, lowBits ^ cleared.lowBits, highBits ^ cleared.highBits);
-  }
-
-  /** Returns a function that keeps only a harm's values of {@code parameters}, in every scope. */
-  static UnaryOperator<Harm> createProjection(Parameter... parameters) {
-    Harm mask = NONE;
+  /** Returns the harm that has only this one's values of {@code parameters}, in every scope. */
+  Harm selectParameters(Parameter... parameters) {
+    int[] selected = new int[indexes.size()];
     for (Parameter parameter : parameters) {
-      mask = mask.withIndex(parameter, parameter.getIndexMask());
+      selected[parameter.ordinal()] = indexes.getInt(parameter.ordinal());
     }
-    long lowMask = mask.lowBits;
-    long highMask = mask.highBits;
-    return harm -> new Harm(NONE.scope, harm.lowBits & lowMask, harm.highBits & highMask);
-  }
-
-  @Override
-  public int hashCode() {
-    return (int) HashCommon.mix(HashCommon.mix(lowBits) + 8 * highBits + scope.ordinal());
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return other instanceof Harm harm
-        && lowBits == harm.lowBits
-        && highBits == harm.highBits
-        && scope == harm.scope;
+    return new Harm(NONE.scope, IntList.of(selected));
   }
 
   /** Writes names and values, so that parameters and their grids can change. */

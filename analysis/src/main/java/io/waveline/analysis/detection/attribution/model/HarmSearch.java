@@ -3,7 +3,9 @@ package io.waveline.analysis.detection.attribution.model;
 import io.waveline.analysis.detection.attribution.model.Mechanism.Range;
 import io.waveline.analysis.detection.attribution.sample.LinkFlow;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -24,14 +26,13 @@ final class HarmSearch {
 
   private final Mechanism mechanism;
   private final FlowSelection selection;
-  private final HarmLikelihood likelihood;
+  private final Set<Harm> visited = new HashSet<>();
   private Harm best = Harm.NONE;
   private double bestLogPosterior = Double.NEGATIVE_INFINITY;
 
   HarmSearch(Mechanism mechanism, FlowSelection selection) {
     this.mechanism = mechanism;
     this.selection = selection;
-    likelihood = selection.model().getLikelihood(selection);
   }
 
   Harm findHarm() {
@@ -92,7 +93,10 @@ final class HarmSearch {
   /** Returns {@code harm} unchanged if the mechanism lacks the value {@code step} indexes away. */
   private Harm moveParameter(Harm harm, Parameter parameter, int step) {
     int index = harm.getIndex(parameter) + step;
-    return mechanism.containsIndex(parameter, index) ? harm.withIndex(parameter, index) : harm;
+    return mechanism.ranges.stream()
+            .anyMatch(range -> range.parameter() == parameter && range.containsIndex(index))
+        ? harm.withIndex(parameter, index)
+        : harm;
   }
 
   /**
@@ -142,22 +146,18 @@ final class HarmSearch {
     }
   }
 
-  /** Returns whether {@code harm} is the most probable so far. Near a tie, exact values decide. */
+  /** Returns whether {@code harm} is the most probable so far. */
   private boolean tryHarm(Harm harm) {
-    double logPrior = mechanism.computeLogPrior(harm);
-    if (logPrior == Double.NEGATIVE_INFINITY) {
+    if (!visited.add(harm)) {
       return false;
     }
-    double logPosterior = logPrior + likelihood.estimateLogRatio(harm);
-    boolean isBetter =
-        Math.abs(logPosterior - bestLogPosterior) > 2 * likelihood.getEstimateError()
-            ? logPosterior > bestLogPosterior
-            : logPrior + likelihood.getLogRatio(harm)
-                > mechanism.computeLogPrior(best) + likelihood.getLogRatio(best);
-    if (isBetter) {
-      best = harm;
-      bestLogPosterior = logPosterior;
+    double logPosterior =
+        mechanism.computeLogPrior(harm) + selection.model().computeLogRatio(harm, selection, null);
+    if (logPosterior <= bestLogPosterior) {
+      return false;
     }
-    return isBetter;
+    best = harm;
+    bestLogPosterior = logPosterior;
+    return true;
   }
 }
