@@ -28,7 +28,7 @@ final class AlarmAnnotator {
     routing = observation.context().routing();
     this.isImpaired =
         isImpaired
-            .or(observation::isExcluded)
+            .or(observation::isUnobserved)
             .or(link -> newlyAdvisedLinks.contains(routing.getTopology().getLinkId(link)));
     loads =
         new DrainSafety.Loads(

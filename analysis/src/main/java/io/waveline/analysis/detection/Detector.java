@@ -21,6 +21,7 @@ import io.waveline.analysis.detection.localization.Positions;
 import io.waveline.analysis.detection.observation.Capacities;
 import io.waveline.analysis.detection.observation.LocalCoverage;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.observation.UnknownRoutes;
 import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.detection.rounds.CountQuery;
 import io.waveline.analysis.detection.rounds.CountSummary;
@@ -250,6 +251,7 @@ public final class Detector {
                   countQuery.maskedLinks(),
                   countQuery.watchedLinks(),
                   localCoverage,
+                  new UnknownRoutes(context, statistics),
                   exporters.capacities,
                   exporters.sliceLatencies,
                   isWarmingUp(),
@@ -301,7 +303,8 @@ public final class Detector {
         scoredCount
             + (double)
                 (window.statistics.get(Statistic.UNSCORABLE.getKey())
-                    - window.statistics.get(Statistic.EXCLUDED.getKey()));
+                    - window.statistics.get(Statistic.EXCLUDED.getKey())
+                    - window.statistics.get(Statistic.AMBIGUOUS_UNSCORABLE.getKey()));
     BitSet suspectedLinks = (BitSet) countQuery.maskedLinks().clone();
     suspectedLinks.or(window.query.excludedLinks());
     double healthyShare = Watchlist.estimateHealthyShare(suspectedLinks, observation, recordCount);
@@ -411,7 +414,7 @@ public final class Detector {
    */
   private void learnLinks(Observation observation, LearnedWindow learned) {
     BitSet frozenLinks = learned.frozenLinks();
-    observation.listExcludedLinks().forEach(frozenLinks::set);
+    observation.listUnobservedLinks().forEach(frozenLinks::set);
 
     for (int link = context.topology().getHostCount();
         link < context.topology().getLinkCount();

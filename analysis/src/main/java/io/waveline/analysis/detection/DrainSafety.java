@@ -70,7 +70,7 @@ public final class DrainSafety {
         .map(topology::getSourceDevice)
         .flatMap(this::listNeighbors)
         .anyMatch(routing::hasUnknownRoute)) {
-      return Optional.of(new Advice(false, "Routes near it have changed at an unknown time."));
+      return Optional.of(new Advice(false, "Routes of a switch near it are unknown."));
     }
     if (!routing.isRoutedEitherWay(link)) {
       return Optional.of(

@@ -92,10 +92,9 @@ final class LinkClassifier {
     minExpectedCount =
         computeMinExpectedCount(topology.getDirectedLinkCount())
             * observation.counts().getTraceStride();
-    dominantCause = findUnusableCause(records, 0.5);
+    dominantCause = findUnusableCause(0.5);
     stoppedCause =
-        Objects.requireNonNullElse(
-            findUnusableCause(records, MIN_EXPLAINING_SHARE), Cause.STOPPED_RECORDS);
+        Objects.requireNonNullElse(findUnusableCause(MIN_EXPLAINING_SHARE), Cause.STOPPED_RECORDS);
   }
 
   /**
@@ -135,7 +134,7 @@ final class LinkClassifier {
       // The flows of a drained link move to the others of its group.
       int group = getGroup(directedLink);
       expectedByGroup[group] +=
-          observation.isExcluded(directedLink >> 1) ? 0 : getMeanCount(directedLink);
+          observation.isUnobserved(directedLink >> 1) ? 0 : getMeanCount(directedLink);
       observedByGroup[group] += getObservedCount(directedLink);
     }
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
@@ -162,7 +161,7 @@ final class LinkClassifier {
   }
 
   private @Nullable Cause findCause(int link) {
-    if (observation.isExcluded(link)) {
+    if (observation.isUnobserved(link)) {
       return context.getMaintainedLinks().containsLink(link)
           ? Cause.MAINTENANCE
           : Cause.UNKNOWN_ROUTES;
@@ -280,7 +279,7 @@ final class LinkClassifier {
         && observedCount < Math.min(STOPPED_SHARE * expectedCount, minExpectedCount);
   }
 
-  private static @Nullable Cause findUnusableCause(RecordCounts records, double minShare) {
+  private @Nullable Cause findUnusableCause(double minShare) {
     long largestCount =
         Math.max(records.unknownHost(), Math.max(records.untraceable(), records.ambiguous()));
     long totalCount = records.scored() + records.unscorable() + records.unknownHost();
@@ -290,7 +289,10 @@ final class LinkClassifier {
     if (largestCount == records.untraceable()) {
       return Cause.UNTRACEABLE;
     }
-    return largestCount == records.unknownHost() ? Cause.UNKNOWN_HOSTS : Cause.AMBIGUOUS;
+    if (largestCount == records.unknownHost()) {
+      return Cause.UNKNOWN_HOSTS;
+    }
+    return observation.unknownRoutes().hasRecentSpan() ? Cause.UNKNOWN_ROUTES : Cause.AMBIGUOUS;
   }
 
   private int getGroup(int directedLink) {

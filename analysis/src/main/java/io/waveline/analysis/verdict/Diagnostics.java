@@ -50,7 +50,7 @@ public record Diagnostics(
   /**
    * The window's records by use. The first four counts are disjoint; the last three are subsets of
    * the scored and unscorable records, and estimates in a window that is large enough to be traced
-   * by sample. Records that maintenance or unknown routes exclude are in none of them.
+   * by sample. Records that maintenance excludes are in none of them.
    *
    * @param unscorable records without a throughput, or whose peer group has not been learned yet
    * @param redundant records of flows that an earlier switch on the path exports too

@@ -81,7 +81,7 @@ class DrainSafetyTest {
             .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> true));
 
     assertThat(advice.isSafe()).isFalse();
-    assertThat(advice.reason()).contains("unknown time");
+    assertThat(advice.reason()).contains("near it are unknown");
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RegionSet;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -152,6 +153,14 @@ final class TestFabric {
       return listLinks(source, destination, key).contains(link);
     }
 
+    /** Returns whether the data or the ACKs cross {@code uplink} toward its rack. */
+    boolean crossesDownward(String uplink) {
+      return listLinks(source, destination, key).getLast().equals(uplink)
+          || listLinks(/* source= */ destination, /* destination= */ source, key.reverse())
+              .getLast()
+              .equals(uplink);
+    }
+
     boolean crosses(String link) {
       return sendsDataOver(link)
           || listLinks(/* source= */ destination, /* destination= */ source, key.reverse())
@@ -277,6 +286,16 @@ final class TestFabric {
             "spine" + spine,
             prefix,
             isStated ? new int[] {rack + 1} : new int[0]));
+  }
+
+  /** Makes the routes of a region unknown, or known again, from the middle of the next window. */
+  void setFeedExpired(String region, boolean isExpired) {
+    history.setFeedExpired(RegionSet.ofFeed(List.of(region)), getWindowStartMs() + 2500, isExpired);
+  }
+
+  void markRoutesUnknown(String device) {
+    pendingRoutes.add(
+        RouteUpdate.createMark(RouteUpdate.Kind.UNKNOWN, getWindowStartMs() + 2500, device));
   }
 
   /** Routes all racks around a spine, which keeps its own routes. */

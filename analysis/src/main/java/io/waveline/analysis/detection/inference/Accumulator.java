@@ -233,6 +233,7 @@ final class Accumulator {
     episode.addCoverage(subtreeCoverage);
     if (Math.min(subtreeCoverage, observation.coverage().getPodCoverage(candidate.link))
             < LocalCoverage.MIN_LINK_COVERAGE
+        || observation.unknownRoutes().mayHideCongestion(candidate.link, observation)
         || (!observation.coverage().isComplete()
             && episode.windowCount <= MAX_INCOMPLETE_WAIT_WINDOWS)) {
       episode.lastUncoveredMs = startMs;

@@ -139,7 +139,7 @@ public final class Inference {
         acceptedLinks,
         offsetFalls,
         healthyOffsets,
-        link -> lifecycle.keepsBaseline(link) || observation.isExcluded(link),
+        link -> lifecycle.keepsBaseline(link) || observation.isUnobserved(link),
         watchlist.slowHosts::hasLearnedAdvisory,
         this::isBusy,
         link ->

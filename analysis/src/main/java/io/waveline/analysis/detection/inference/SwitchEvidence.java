@@ -153,6 +153,7 @@ public final class SwitchEvidence {
     Capacities capacities = observation.capacities();
     return !capacities.isLoadTrusted(directedLink >> 1)
         || !observation.coverage().isCovered(directedLink >> 1)
+        || observation.unknownRoutes().mayHideCongestion(directedLink >> 1, observation)
         || Incasts.hasSurge(directedLink, observation)
         || observation.getUtilization(directedLink)
             >= Math.min(BUSY_UTILIZATION, capacities.getUsualUtilization(directedLink) + BUSY_RISE);

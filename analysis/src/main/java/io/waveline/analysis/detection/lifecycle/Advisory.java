@@ -170,7 +170,10 @@ final class Advisory {
     return (subject.cause() == AdvisoryCause.SWITCH && evidence != null
             ? IntStream.of(evidence.candidate.link)
             : subject.listLinks(observation.getTopology()))
-        .anyMatch(link -> observation.isExcluded(link) && observation.isRouted(link));
+        .anyMatch(
+            link ->
+                observation.unknownRoutes().containsLink(link)
+                    || (observation.hidesRecovery(link) && observation.isRouted(link)));
   }
 
   AdvisoryChange createSupersession(AdvisoryReason reason, Evidence evidence) {

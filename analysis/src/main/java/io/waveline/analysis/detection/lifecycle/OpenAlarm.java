@@ -98,9 +98,10 @@ public final class OpenAlarm {
   @Nullable AlarmReason advanceWindow(
       WindowEvidence evidence, LinkPorts ports, Observation observation) {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
-    if (!isWithdrawn(evidence, observation)) {
+    if (observation.unknownRoutes().containsLink(evidence.candidate.link)
+        || !isWithdrawn(evidence, observation)) {
       drainedWindowCount = 0;
-      if (observation.isExcluded(evidence.candidate.link)) {
+      if (observation.hidesRecovery(evidence.candidate.link)) {
         return null;
       }
       boolean isUnobserved = isAwaitingCounts(evidence.candidate.link, observation);

@@ -30,10 +30,13 @@ public record Observation(
     BitSet maskedLinks,
     BitSet watchedLinks,
     LocalCoverage coverage,
+    UnknownRoutes unknownRoutes,
     Capacities capacities,
     SliceLatencies sliceLatencies,
     boolean isWarmingUp,
     Parallelism parallelism) {
+  private static final double MIN_EVIDENCE_SHARE = 0.25;
+
   public Topology getTopology() {
     return context.topology();
   }
@@ -84,8 +87,40 @@ public record Observation(
     return context.getMaintainedLinks().getEndMs(link);
   }
 
-  public IntStream listExcludedLinks() {
-    return context.getMaintainedLinks().listLinks();
+  /**
+   * Returns whether maintenance or unknown routes keep flows from counting on {@code link}. It then
+   * learns nothing, and is not known to be healthy.
+   */
+  public boolean isUnobserved(int link) {
+    return isExcluded(link) || unknownRoutes.containsLink(link);
+  }
+
+  public IntStream listUnobservedLinks() {
+    return IntStream.concat(context.getMaintainedLinks().listLinks(), unknownRoutes.listLinks());
+  }
+
+  /**
+   * Returns whether the alarm or advisory of {@code link} must stay as it is: because it is
+   * unobserved, or because nearly all of its records cross such a link, which would pass for flows
+   * that did not stall.
+   */
+  public boolean hidesRecovery(int link) {
+    if (isUnobserved(link)
+        || (!unknownRoutes.hasRecentSpan() && context.getMaintainedLinks().isEmpty())) {
+      return isUnobserved(link);
+    }
+    double evidenceCount = 0;
+    double expectedCount = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      evidenceCount +=
+          counts.getExposure(link, direction, Severity.MILD)
+              + counts.getOutlierCount(link, direction, Severity.STALLED);
+      expectedCount +=
+          counts.getExposure(link, direction, Severity.STALLED)
+              * baselines.getMeanExposure(2 * link + direction, Severity.MILD)
+              / Math.max(1, baselines.getMeanExposure(2 * link + direction, Severity.STALLED));
+    }
+    return evidenceCount < MIN_EVIDENCE_SHARE * expectedCount;
   }
 
   public boolean isRouted(int link) {

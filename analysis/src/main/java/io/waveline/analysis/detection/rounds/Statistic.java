@@ -35,10 +35,17 @@ public enum Statistic {
 
   /** The sFlow samples whose traffic the same window's flow records have, by sending device. */
   METERED_SAMPLES,
-  /**
-   * The {@link #UNSCORABLE} records that maintenance or unknown routes exclude from the evidence.
-   */
+  /** The {@link #UNSCORABLE} records that maintenance excludes from the evidence. */
   EXCLUDED,
+  /** The other {@link #UNSCORABLE} records that are no evidence, because a path is ambiguous. */
+  AMBIGUOUS_UNSCORABLE,
+  /**
+   * The octets of flows with an ambiguous path, by twice the rack switch, plus 1 if it receives
+   * them.
+   */
+  AMBIGUOUS_LOAD_BYTES,
+  /** The sum of the squares of those flows' loads in MiB, with the same index. */
+  AMBIGUOUS_SQUARED_LOAD,
   /** An estimate of the {@link #SCORED} records that would be excluded if they had been traced. */
   EXCLUDED_UNTRACED,
 

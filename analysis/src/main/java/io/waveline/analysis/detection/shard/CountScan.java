@@ -287,12 +287,15 @@ public final class CountScan {
   private void checkPaths(int flowCount) {
     for (int flow = 0; flow < flowCount; flow++) {
       int row = traced.rows[flow];
+      TraceStatus status = batch.getDataPaths().getStatus(flow);
+      if (status == TraceStatus.AMBIGUOUS && loadCounts[row] == 1) {
+        excluded.addAmbiguousLoad(flow);
+      }
       if (excluded.containsRow(row)) {
         continue;
       }
       tally.addInterfaceCheck(
           chunks.exporters[row], ~traced.pinnedLinks[flow] >>> 31, batch.isContradicted(flow));
-      TraceStatus status = batch.getDataPaths().getStatus(flow);
       if (evidenceCounts[row] == 0) {
         scorer.discardScore(row);
         continue;
@@ -306,10 +309,7 @@ public final class CountScan {
           || ackStatus == TraceStatus.AMBIGUOUS
           || (ackStatus == TraceStatus.UNTRACEABLE && status != TraceStatus.UNTRACEABLE)) {
         // No link could clear the host links of this flow, so it counts only as load.
-        int untracedCount = (traced.weights[flow] - 1) * scorer.scoredCounts[row];
-        counters.addUntracedAmbiguous(traits.senderLinks[row], untracedCount);
-        counters.addUntracedAmbiguous(traits.receiverLinks[row], untracedCount);
-        scorer.discardScore(row);
+        excluded.excludeAmbiguousFlow(flow, counters);
       }
     }
   }

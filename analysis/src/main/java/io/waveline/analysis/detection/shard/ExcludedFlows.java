@@ -4,15 +4,18 @@ import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.Statistic;
 import io.waveline.analysis.maintenance.MaintainedLinks;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.PathColumns;
 import java.util.BitSet;
 import java.util.List;
 
 /**
  * Finds the records of a chunk that are no evidence for or against any link, because they crossed a
- * link during its maintenance. They count as load, and on their host links as arrivals.
+ * link during its maintenance, or because their routes changed or are unknown. They count as load,
+ * and on their host links as arrivals.
  */
 final class ExcludedFlows {
+  private final Topology topology;
   private final MaintainedLinks maintained;
   private final RecordTraits traits;
   private final RecordScorer scorer;
@@ -21,9 +24,12 @@ final class ExcludedFlows {
   private final BitSet rows = new BitSet();
   private long excludedCount;
   private long untracedCount;
+  private long ambiguousCount;
+  private final CounterMap ambiguousLoads = new CounterMap();
 
   ExcludedFlows(
       WindowContext context, RecordTraits traits, RecordScorer scorer, TracedRecords traced) {
+    topology = context.topology();
     maintained = context.getMaintainedLinks();
     this.traits = traits;
     this.scorer = scorer;
@@ -45,8 +51,12 @@ final class ExcludedFlows {
     for (PathColumns paths : List.of(traced.batch.getDataPaths(), traced.batch.getAckPaths())) {
       for (int step = 0; step < paths.getStepCount(); step++) {
         int flow = paths.getStepFlows()[step];
-        if (isMaintained(paths.getStepHops()[step], traced.rows[flow])) {
-          excludeTracedFlow(flow, evidenceCounts, counters);
+        int row = traced.rows[flow];
+        if (evidenceCounts[row] == 1
+            && !rows.get(row)
+            && isMaintained(paths.getStepHops()[step], row)) {
+          rows.set(row);
+          countUntracedRecords(flow, counters);
         }
       }
     }
@@ -56,6 +66,32 @@ final class ExcludedFlows {
     }
   }
 
+  void excludeAmbiguousFlow(int flow, HopCounters counters) {
+    ambiguousCount++;
+    countUntracedRecords(flow, counters);
+    scorer.discardScore(traced.rows[flow]);
+  }
+
+  /** Counts by rack the load of a flow that no link between switches has. */
+  void addAmbiguousLoad(int flow) {
+    int row = traced.rows[flow];
+    double mebibytes = traits.loadBytes[row] * 0x1p-20;
+    // A flow-sampled record stands for several flows, which are hashed independently.
+    int flowCount =
+        traits.hasTrait(row, RecordTraits.PACKET_SAMPLED) ? 1 : traits.samplingIntervals[row];
+    for (int direction = 0; direction < 2; direction++) {
+      int host = direction == 0 ? traits.sourceHosts[row] : traits.destinationHosts[row];
+      int index = 2 * topology.getAttachedSwitch(host) + direction;
+      ambiguousLoads.add(
+          Statistic.AMBIGUOUS_LOAD_BYTES.getKey(index),
+          traced.weights[flow] * (long) traits.loadBytes[row]);
+      ambiguousLoads.add(
+          Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(index),
+          traced.weights[flow] * (long) (mebibytes * mebibytes / flowCount));
+    }
+  }
+
+  /** Returns whether maintenance excludes the record. */
   boolean containsRow(int row) {
     return rows.get(row);
   }
@@ -70,6 +106,8 @@ final class ExcludedFlows {
   }
 
   void addStatistics(CounterMap statistics) {
+    ambiguousLoads.forEachCounter(statistics::add);
+    statistics.add(Statistic.AMBIGUOUS_UNSCORABLE.getKey(), ambiguousCount);
     statistics.add(Statistic.EXCLUDED.getKey(), excludedCount);
     statistics.add(Statistic.EXCLUDED_UNTRACED.getKey(), untracedCount);
   }
@@ -83,14 +121,11 @@ final class ExcludedFlows {
   }
 
   /** A traced flow stands for others on such paths, which stay scored. */
-  private void excludeTracedFlow(int flow, int[] evidenceCounts, HopCounters counters) {
+  private void countUntracedRecords(int flow, HopCounters counters) {
     int row = traced.rows[flow];
-    if (!rows.get(row)) {
-      rows.set(row);
-      int count = (traced.weights[flow] - 1) * scorer.scoredCounts[row] * evidenceCounts[row];
-      counters.addUntracedAmbiguous(traits.senderLinks[row], count);
-      counters.addUntracedAmbiguous(traits.receiverLinks[row], count);
-      untracedCount += count;
-    }
+    int count = (traced.weights[flow] - 1) * scorer.scoredCounts[row];
+    counters.addUntracedAmbiguous(traits.senderLinks[row], count);
+    counters.addUntracedAmbiguous(traits.receiverLinks[row], count);
+    untracedCount += count;
   }
 }
