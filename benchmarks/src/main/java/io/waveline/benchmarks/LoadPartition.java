@@ -10,6 +10,7 @@ import io.waveline.client.sender.MessageBatch;
 import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.client.sender.SenderListener;
 import io.waveline.common.Windows;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -85,13 +86,47 @@ final class LoadPartition implements AutoCloseable, AdmissionSink, SenderListene
     sender.connect();
   }
 
+  /** A run in real time is live, like a relay; {@link #sendLiveRoutes} then sends the routes. */
   void send(Pace pace) throws IOException {
+    if (isLive(pace)) {
+      runtime
+          .getLoop()
+          .execute(
+              () ->
+                  sender
+                      .getSender()
+                      .setLiveWatermarkSource(
+                          () ->
+                              Math.min(
+                                  getEndMs(),
+                                  pace.getCaptureTimeUs() / 1000
+                                      - AdmissionSettings.DEFAULTS.allowedLatenessMs())));
+    }
     try (CaptureFeed feed = new CaptureFeed(source, AdmissionSettings.DEFAULTS, this)) {
-      new FeedDriver(feed, sender, routes, tableTimeMs, pace)
+      new FeedDriver(feed, sender, isLive(pace) ? null : routes, tableTimeMs, pace)
           .withKnownEnd(pace.speed() > 0 ? getEndMs() : Frame.NO_TIME)
           .run();
       sender.finish(feed.getWatermarkMs());
     }
+  }
+
+  /** Sends each second's routes when they are due, whether or not the flows are behind. */
+  void sendLiveRoutes(Pace pace) throws IOException, InterruptedException {
+    if (routes == null || !isLive(pace)) {
+      return;
+    }
+    long marginMs = sender.getRouteMarginMs();
+    for (long timeMs = tableTimeMs + marginMs;
+        timeMs <= getEndMs() + marginMs;
+        timeMs += ROUTE_INTERVAL_MS) {
+      Thread.sleep(Math.max(0, timeMs - pace.getCaptureTimeUs() / 1000));
+      RouteBatch batch = routes.readThrough(timeMs);
+      runtime.getLoop().execute(() -> sender.getSender().addRoutes(batch));
+    }
+  }
+
+  private static boolean isLive(Pace pace) {
+    return pace.speed() == 1;
   }
 
   /** Sends the datagrams to a relay on loopback, and only the routes to the cluster. */

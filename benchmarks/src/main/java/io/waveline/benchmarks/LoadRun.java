@@ -112,6 +112,9 @@ public final class LoadRun {
             relayPort == null
                 ? () -> loadPartition.send(pace)
                 : () -> loadPartition.sendToRelay(pace, relayPort));
+        if (relayPort == null) {
+          senders.start(() -> loadPartition.sendLiveRoutes(pace));
+        }
       }
       List<Sample> samples = new ArrayList<>(List.of(takeSample(monitor)));
       for (Phase phase : phases) {

@@ -9,8 +9,6 @@ import io.waveline.server.http.MaintenanceEndpoints;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -117,10 +115,10 @@ final class MaintenanceCommand {
               .put("region", target.region)
               .put("reason", reason);
       if (startTime != null) {
-        request.put("start_ms", parseTimeMs("--from", startTime));
+        request.put("start_ms", TimeOptions.parseTimeMs("--from", startTime));
       }
       if (end.endTime != null) {
-        request.put("end_ms", parseTimeMs("--until", end.endTime));
+        request.put("end_ms", TimeOptions.parseTimeMs("--until", end.endTime));
       }
       if (end.duration != null) {
         request.put("duration_ms", parseDuration(end.duration).toMillis());
@@ -201,17 +199,5 @@ final class MaintenanceCommand {
           "--duration must be an integer followed by s, m, h or d, got '" + text + "'");
     }
     return Duration.parse((matcher.group(2).equals("d") ? "P" : "PT") + text);
-  }
-
-  private static long parseTimeMs(String optionName, String text) {
-    try {
-      return text.matches("\\d{1,18}")
-          ? Long.parseLong(text)
-          : OffsetDateTime.parse(text).toInstant().toEpochMilli();
-    } catch (DateTimeParseException | ArithmeticException failure) {
-      throw new InvalidInputException(
-          "%s must be a time such as 2027-01-09T18:00:00Z, or Unix milliseconds, got '%s'"
-              .formatted(optionName, text));
-    }
   }
 }

@@ -90,6 +90,16 @@ final class StatusCommand implements Callable<Integer> {
         status.routingWatermarkMs() == null
             ? "none received"
             : "complete up to " + Instant.ofEpochMilli(status.routingWatermarkMs()));
+    ClusterStatus.Skip skip = status.lastSkip();
+    if (skip != null) {
+      fields.printField(
+          "Last skipped",
+          "%s to %s (%s)"
+              .formatted(
+                  Instant.ofEpochMilli(skip.startMs()),
+                  Instant.ofEpochMilli(skip.endMs()),
+                  skip.reason().getLabel()));
+    }
     WindowLine window = status.lastWindow();
     if (window == null) {
       fields.printField("Last window", "none published");

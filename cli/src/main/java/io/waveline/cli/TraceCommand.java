@@ -8,7 +8,6 @@ import io.waveline.server.http.TraceEndpoints;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -58,7 +57,7 @@ final class TraceCommand implements Callable<Integer> {
                 encodeEndpoint("source", source),
                 encodeEndpoint("destination", destination),
                 protocol,
-                time == null ? "" : "&time_ms=" + parseTimeMs(time));
+                time == null ? "" : "&time_ms=" + TimeOptions.parseTimeMs("--time", time));
     try (ClusterClient client = cluster.openClient(Permission.READ)) {
       TraceEndpoints.Trace trace = client.getJson(path, TraceEndpoints.Trace.class);
       if (output.isJson()) {
@@ -108,16 +107,5 @@ final class TraceCommand implements Callable<Integer> {
             parameter,
             ApiPaths.encodeText(host),
             ApiPaths.encodeText(endpoint.substring(colon + 1)));
-  }
-
-  private static long parseTimeMs(String text) {
-    try {
-      return text.matches("\\d{1,18}") ? Long.parseLong(text) : Instant.parse(text).toEpochMilli();
-    } catch (DateTimeParseException _) {
-      throw new InvalidInputException(
-          "--time must be Unix milliseconds or a time with its offset, such as 2027-01-07T15:00:00Z, got '"
-              + text
-              + "'");
-    }
   }
 }

@@ -203,14 +203,15 @@ class OnCallCommandsTest {
     Files.write(
         file,
         Json.MAPPER.writeValueAsBytes(
-            new RelayStatus(0, 0L, new TreeMap<>(), 0, 4096, 0, null, 0, null, null, List.of())));
+            new RelayStatus(
+                0, 0L, new TreeMap<>(), 0, 4096, 0, 0, null, 0, null, null, List.of())));
     assertThat(runCommand(1, "doctor", "--relay", directory))
         .contains("received no datagram", "spool: the relay has dropped");
 
     Files.write(
         file,
         Json.MAPPER.writeValueAsBytes(
-            new RelayStatus(9, 0L, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of())));
+            new RelayStatus(9, 0L, new TreeMap<>(), 0, 0, 0, 0, null, 0, null, null, List.of())));
     assertThat(runCommand(0, "doctor", "--relay", directory)).contains("No problems found.");
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis() - 60_000));
@@ -229,7 +230,7 @@ class OnCallCommandsTest {
       String field, long valueMs, String expectedText, @TempDir Path directory) throws IOException {
     ObjectNode status =
         Json.MAPPER.valueToTree(
-            new RelayStatus(9, 0L, new TreeMap<>(), 0, 0, 0, null, 0, null, null, List.of()));
+            new RelayStatus(9, 0L, new TreeMap<>(), 0, 0, 0, 0, null, 0, null, null, List.of()));
     Files.writeString(directory.resolve("status.json"), status.put(field, valueMs).toString());
 
     assertThat(runCommand(1, "doctor", "--relay", directory)).contains(expectedText);
@@ -244,7 +245,7 @@ class OnCallCommandsTest {
     counts.add("late", lateCount, lateCount);
     Json.MAPPER.writeValue(
         directory.resolve("status.json"),
-        new RelayStatus(9, 0L, counts.getSnapshot(), 0, 0, 0, null, 0, null, null, List.of()));
+        new RelayStatus(9, 0L, counts.getSnapshot(), 0, 0, 0, 0, null, 0, null, null, List.of()));
 
     assertThat(runCommand(expectedStatus, "doctor", "--relay", directory))
         .contains(expectedStatus == 0 ? "No problems" : "were late");

@@ -20,7 +20,7 @@ class RelayHttpServerTest {
     OutcomeCounts counts = new OutcomeCounts();
     counts.add(OutcomeCounts.ACKED, 5, 100);
     RelayStatus status =
-        new RelayStatus(7, 0L, counts.getSnapshot(), 0, 0, 0, null, 0, null, null, List.of());
+        new RelayStatus(7, 0L, counts.getSnapshot(), 0, 0, 0, 0, null, 0, null, null, List.of());
     try (var _ = new RelayHttpServer(address, () -> status, directory);
         ClusterClient client = ClusterClient.open("http://" + address, null)) {
       assertThat(new String(client.get("/metrics"), StandardCharsets.UTF_8))

@@ -8,6 +8,7 @@ import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.SflowAgents;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.MessageFileFeed;
 import io.waveline.flow.capture.CaptureMerger;
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,13 +42,24 @@ public final class DatasetAnalysis implements Closeable {
     List<Maintenance> maintenance = MaintenanceFile.readPeriods(directory, topology, warnings);
     routes = RouteFeedReader.open(directory.resolve("routes.jsonl"), topology);
     try {
-      DatagramSource captures =
-          SflowAgents.resolveExporters(
-              CaptureMerger.openDirectory(directory.resolve("flows"), warnings),
-              (high, low) -> topology.findSwitch(high, low) != Topology.NONE);
-      feed =
-          new FeedAnalysis(
-              topology, routes::readThrough, captures, settings, admissionSettings, threadCount);
+      List<Path> messageFiles = MessageFileFeed.listFiles(directory.resolve("flows"));
+      if (messageFiles.isEmpty()) {
+        DatagramSource captures =
+            SflowAgents.resolveExporters(
+                CaptureMerger.openDirectory(directory.resolve("flows"), warnings),
+                (high, low) -> topology.findSwitch(high, low) != Topology.NONE);
+        feed =
+            new FeedAnalysis(
+                topology, routes::readThrough, captures, settings, admissionSettings, threadCount);
+      } else {
+        feed =
+            new FeedAnalysis(
+                topology,
+                routes::readThrough,
+                sink -> new MessageFileFeed(messageFiles, sink),
+                settings,
+                threadCount);
+      }
       feed.setMaintenance(maintenance);
     } catch (IOException | RuntimeException failure) {
       routes.close();

@@ -19,6 +19,9 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.AdmissionSink;
+import io.waveline.flow.admission.CaptureFeed;
+import io.waveline.flow.admission.MessageFeed;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,10 +70,25 @@ public final class FeedAnalysis implements Closeable {
       AnalysisSettings settings,
       AdmissionSettings admissionSettings,
       int threadCount) {
+    // Decoding is about a quarter of the work, and each further thread costs two copies.
+    this(
+        topology,
+        routes,
+        sink -> new CaptureFeed(source, admissionSettings, sink, Math.ceilDiv(threadCount, 4)),
+        settings,
+        threadCount);
+  }
+
+  FeedAnalysis(
+      Topology topology,
+      RouteSource routes,
+      Function<AdmissionSink, MessageFeed> feedFactory,
+      AnalysisSettings settings,
+      int threadCount) {
     this.topology = topology;
     this.routes = routes;
     this.settings = settings;
-    reader = new WindowReader(topology, source, admissionSettings, threadCount);
+    reader = new WindowReader(topology, feedFactory, threadCount);
     threadPool = threadCount == 1 ? null : Executors.newFixedThreadPool(threadCount - 1);
     analyzer =
         new WindowAnalyzer(

@@ -3,10 +3,10 @@ package io.waveline.analysis.offline;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
-import io.waveline.flow.DatagramSource;
 import io.waveline.flow.FlowMessage;
-import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.AdmissionSink;
 import io.waveline.flow.admission.CaptureFeed;
+import io.waveline.flow.admission.MessageFeed;
 import io.waveline.flow.admission.ProblemSummary;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.Closeable;
@@ -14,9 +14,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads datagrams until the watermark closes a window. Only open windows are in memory. */
+/** Reads messages until the watermark closes a window. Only open windows are in memory. */
 final class WindowReader implements Closeable {
   /** The frozen messages of one window, divided among workers. */
   record ClosedWindow(long startMs, List<List<BinaryWriter>> batchesByWorker) {}
@@ -28,7 +29,7 @@ final class WindowReader implements Closeable {
   private final Long2ObjectOpenHashMap<WindowMessages> openWindows = new Long2ObjectOpenHashMap<>();
   private final ProblemSummary problems = new ProblemSummary(this::addMessage);
   private final Queue<BinaryWriter> freeBatches = new ConcurrentLinkedDeque<>();
-  private final CaptureFeed feed;
+  private final MessageFeed feed;
   private boolean hasInput = true;
 
   /**
@@ -40,11 +41,10 @@ final class WindowReader implements Closeable {
   private long nextStartMs = NOT_STARTED;
 
   WindowReader(
-      Topology topology, DatagramSource source, AdmissionSettings settings, int threadCount) {
+      Topology topology, Function<AdmissionSink, MessageFeed> feedFactory, int threadCount) {
     this.topology = topology;
     this.threadCount = threadCount;
-    // Decoding is about a quarter of the work, and each further thread costs two copies.
-    feed = new CaptureFeed(source, settings, problems, Math.ceilDiv(threadCount, 4));
+    feed = feedFactory.apply(problems);
   }
 
   /** Returns the next window, or null after the last. */

@@ -8,6 +8,7 @@ import io.waveline.analysis.StarFabric;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.CaptureFeed;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -29,8 +30,7 @@ class OfflineFailureTest {
     try (WindowReader reader =
         new WindowReader(
             new StarFabric(1).createContext(0).topology(),
-            datagrams::poll,
-            AdmissionSettings.DEFAULTS,
+            sink -> new CaptureFeed(datagrams::poll, AdmissionSettings.DEFAULTS, sink),
             1)) {
       assertThat(reader.readWindow()).isNotNull();
       assertThatThrownBy(reader::readWindow)

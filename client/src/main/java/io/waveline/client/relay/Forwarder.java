@@ -59,6 +59,7 @@ final class Forwarder {
       isInputIdle = false;
       clusterTimeMs = 0;
     }
+    spool.skipFiles(counts);
     SpoolChunk chunk = spool.poll();
     if (chunk == null) {
       setInputIdle(intake.isIdleAt(forwardedWatermarkMs));

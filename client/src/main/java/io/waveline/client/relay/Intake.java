@@ -40,7 +40,7 @@ final class Intake implements AdmissionSink {
   private Admission admission;
   private @Nullable Inventory latestInventory;
   private long lastExportTimeMs = Frame.NO_TIME;
-  private long spooledWatermarkMs = Frame.NO_TIME;
+  private volatile long spooledWatermarkMs = Frame.NO_TIME;
   private long savedTemplateRevision;
   private long lastTemplateSaveUs = Long.MIN_VALUE / 2;
 
@@ -181,6 +181,11 @@ final class Intake implements AdmissionSink {
    */
   boolean isIdleAt(long watermarkMs) {
     return !clock.isConfirmed() && watermarkMs >= knownWindowEndMs;
+  }
+
+  /** Any thread may call it. */
+  long getSpooledWatermarkMs() {
+    return spooledWatermarkMs;
   }
 
   long getDatagramCount() {

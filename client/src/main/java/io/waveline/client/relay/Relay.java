@@ -8,6 +8,7 @@ import io.waveline.client.DatagramBlock;
 import io.waveline.client.protocol.Frame;
 import io.waveline.client.protocol.FrameCodec;
 import io.waveline.client.protocol.Placement;
+import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.client.sender.BlockingSender;
 import io.waveline.client.sender.MessageBatch;
 import io.waveline.client.sender.OutcomeCounts;
@@ -49,7 +50,7 @@ public final class Relay implements Closeable {
   private static final String SPOOL_VERSION_FILE = "spool-version";
 
   private static final byte[] SPOOL_VERSION = {SpoolChunk.VERSION};
-  private static final String STATUS_FILE = "status.json";
+  static final String STATUS_FILE = "status.json";
   private static final long MAINTENANCE_INTERVAL_MS = 1_000;
   private static final long LATE_WARNING_INTERVAL_US = 600_000_000;
   private static final long FLUSH_TIMEOUT_MS = 1_000;
@@ -190,6 +191,7 @@ public final class Relay implements Closeable {
             counts.getSnapshot(),
             spool.getSizeBytes(),
             0,
+            spool.getArchivedBytes(),
             0,
             null,
             0,
@@ -316,6 +318,9 @@ public final class Relay implements Closeable {
             BlockingSender.getDefaultBufferBytes(),
             new OutcomeRecorder());
     runtime.getLoop().execute(sender.getSender()::subscribeToExporters);
+    runtime
+        .getLoop()
+        .execute(() -> sender.getSender().setLiveWatermarkSource(intake::getSpooledWatermarkMs));
     locator.directSender(runtime.getLoop(), sender.getSender(), placement);
     return sender;
   }
@@ -372,6 +377,7 @@ public final class Relay implements Closeable {
             counts.getSnapshot(),
             spool.getSizeBytes(),
             droppedBytes,
+            spool.getArchivedBytes(),
             state.bufferedBytes(),
             state.committedMs() == Frame.NO_TIME ? null : state.committedMs(),
             intake.getClockErrorMs(),
@@ -482,6 +488,11 @@ public final class Relay implements Closeable {
     }
 
     @Override
+    public void onSkippedSpan(SkippedSpan span) {
+      spool.getArchive().addSpan(span);
+    }
+
+    @Override
     public void onBatchRefused(MessageBatch batch, String reason) {
       LOGGER.error("the cluster refused {} messages: {}", batch.messageCount(), reason);
       counts.add(OutcomeCounts.REFUSED, batch.messageCount(), batch.recordCount());
@@ -496,6 +507,7 @@ public final class Relay implements Closeable {
 
     @Override
     public void onHistory(long historyId) {
+      spool.getArchive().clearSpans();
       if (historyId != formerExporters.historyId()) {
         Inventory inventory = getInventory();
         formerExporters =

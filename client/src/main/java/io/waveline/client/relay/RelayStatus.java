@@ -1,5 +1,7 @@
 package io.waveline.client.relay;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.client.sender.OutcomeCounts.Count;
 import java.util.List;
 import java.util.SortedMap;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     not tell
  * @param statuses messages and records by final status, as given by the cluster or by admission
  * @param droppedSpoolBytes messages that were never sent because the spool was full or damaged
+ * @param skippedBytes the size of the files that are kept for their messages of skipped windows
  * @param committedMs the end of the last window known to be published
  * @param clockErrorMs how far the system clock is ahead of the clock that stamps datagrams
  * @param silentMs the time since the latest datagram; absent until it is measured
@@ -24,6 +27,7 @@ public record RelayStatus(
     SortedMap<String, Count> statuses,
     long spoolBytes,
     long droppedSpoolBytes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long skippedBytes,
     long bufferedBytes,
     @Nullable Long committedMs,
     long clockErrorMs,
@@ -32,5 +36,6 @@ public record RelayStatus(
     List<String> problems) {
   /** The keys that {@code statuses} can have besides {@code acked}. */
   public static final List<String> REFUSAL_STATUSES =
-      List.of("late", "expired", "clock_offset", "malformed", "unknown_exporter", "refused");
+      List.of(
+          "late", "expired", "skipped", "clock_offset", "malformed", "unknown_exporter", "refused");
 }

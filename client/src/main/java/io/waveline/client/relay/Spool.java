@@ -1,6 +1,8 @@
 package io.waveline.client.relay;
 
 import io.waveline.client.protocol.Frame;
+import io.waveline.client.protocol.SkippedSpan;
+import io.waveline.client.sender.OutcomeCounts;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.runtime.Disk;
@@ -43,6 +45,7 @@ final class Spool {
 
   private static final class SpoolFile {
     final String path;
+    final SpoolFileSummary summary = new SpoolFileSummary();
     long size;
     long readPosition;
     long lastExportTimeMs = Frame.NO_TIME;
@@ -64,6 +67,7 @@ final class Spool {
   private final Disk disk;
   private final DiskWorker worker = new DiskWorker(WRITE_TIMEOUT_MS);
   private final long maxBytes;
+  private final SkippedArchive archive;
   private final Deque<SpoolFile> readFiles = new ArrayDeque<>();
   private final Deque<SpoolFile> unreadFiles = new ArrayDeque<>();
   private final Deque<SpoolChunk> memoryChunks = new ArrayDeque<>();
@@ -95,6 +99,7 @@ final class Spool {
   Spool(Disk disk, long maxBytes, boolean mayBeNewer) throws IOException {
     this.disk = disk;
     this.maxBytes = maxBytes;
+    archive = new SkippedArchive(disk, worker);
     for (String name : disk.list(DIRECTORY)) {
       if (FILE_NAME.matcher(name).matches()) {
         String path = DIRECTORY + "/" + name;
@@ -191,6 +196,30 @@ final class Spool {
     return chunk;
   }
 
+  /**
+   * Passes over the next files if all their messages are skipped, and adds these to {@code counts}.
+   */
+  synchronized void skipFiles(OutcomeCounts counts) {
+    while (!unreadFiles.isEmpty()) {
+      SpoolFile file = unreadFiles.getFirst();
+      SpoolFileSummary summary = file.summary;
+      if (file.readPosition > 0
+          || isOutput(file)
+          || summary.byteCount < file.size
+          || !archive.isSkipped(summary.firstExportTimeMs, summary.lastExportTimeMs)) {
+        return;
+      }
+      counts.add(
+          OutcomeCounts.getStatus(Frame.Outcome.SKIPPED),
+          summary.messageCount,
+          summary.recordCount);
+      file.readPosition = file.size;
+      file.nextChunk = null;
+      file.lastExportTimeMs = summary.lastExportTimeMs;
+      readFiles.add(unreadFiles.removeFirst());
+    }
+  }
+
   /** Lets the file of the chunk that was read last be deleted without that chunk's outcome. */
   synchronized void discardLastChunk() {
     SpoolFile file = unreadFiles.peekFirst();
@@ -228,7 +257,10 @@ final class Spool {
     }
   }
 
-  /** Deletes the files that were read and hold only messages from before {@code resolvedMs}. */
+  /**
+   * Deletes the files that were read and hold only messages from before {@code resolvedMs}. Those
+   * with skipped messages move to the archive.
+   */
   synchronized void deleteResolvedFiles(long resolvedMs) throws IOException {
     evictedBytesByWindow.headMap(resolvedMs).clear();
     while (!readMemoryChunks.isEmpty()
@@ -236,7 +268,17 @@ final class Spool {
       releaseChunk(readMemoryChunks.removeFirst());
     }
     while (!readFiles.isEmpty() && readFiles.getFirst().lastExportTimeMs < resolvedMs) {
-      deleteOldestFile(readFiles);
+      SpoolFile file = readFiles.getFirst();
+      SkippedSpan span =
+          file.summary.messageCount == 0
+              ? null
+              : archive.findOverlap(file.summary.firstExportTimeMs, file.summary.lastExportTimeMs);
+      if (span == null) {
+        deleteOldestFile(readFiles);
+      } else {
+        archive.moveFile(file.path, file.size, span);
+        diskBytes -= readFiles.removeFirst().size;
+      }
     }
   }
 
@@ -296,6 +338,14 @@ final class Spool {
 
   synchronized long getSizeBytes() {
     return diskBytes + memoryBytes;
+  }
+
+  synchronized long getArchivedBytes() {
+    return archive.getSizeBytes();
+  }
+
+  SkippedArchive getArchive() {
+    return archive;
   }
 
   synchronized long getDroppedBytes() {
@@ -373,6 +423,13 @@ final class Spool {
           && output.file().size >= Math.min(MAX_FILE_BYTES, maxBytes / MIN_FILE_COUNT)) {
         sealOutput();
       }
+      archive.shrinkTo(
+          // A full disk may be why the last write failed.
+          isWriteFailing
+                  && archive.getSizeBytes() > 0
+                  && worker.runWork(disk::getFreeBytes) < length
+              ? archive.getSizeBytes() - length
+              : maxBytes - diskBytes - length);
       while (diskBytes + length > maxBytes && diskBytes > 0) {
         Deque<SpoolFile> files = readFiles.isEmpty() ? unreadFiles : readFiles;
         SpoolFile oldest = files.getFirst();
@@ -385,7 +442,10 @@ final class Spool {
       if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
         target.file().nextChunk = chunks.getFirst();
       }
-      target.file().size += length;
+      for (SpoolChunk chunk : chunks) {
+        target.file().summary.addChunk(target.file().size, chunk);
+        target.file().size += chunk.data().length;
+      }
       target.file().chunkCount += chunks.size();
       diskBytes += length;
       isWriteFailing = false;
@@ -452,6 +512,7 @@ final class Spool {
         chunk = SpoolChunk.read(handle, file.readPosition);
       }
     }
+    file.summary.addChunk(file.readPosition, chunk);
     file.readPosition += chunk.data().length;
     file.previousExportTimeMs = file.lastExportTimeMs;
     file.lastExportTimeMs = Math.max(file.lastExportTimeMs, chunk.getLastExportTimeMs());

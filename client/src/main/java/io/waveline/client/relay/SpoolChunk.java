@@ -5,9 +5,11 @@ import io.waveline.common.LittleEndian;
 import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.Disk;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unit of the spool: messages, and the watermark that follows them.
@@ -44,10 +46,33 @@ record SpoolChunk(byte[] data) {
       throw new IOException("invalid chunk length " + length + " at position " + position);
     }
     byte[] data = file.read(position, length);
-    if (data[0] != VERSION || LittleEndian.getInt(data, CHECKSUM_OFFSET) != computeChecksum(data)) {
+    if (!isIntact(data)) {
       throw new IOException("checksum mismatch at position " + position);
     }
     return new SpoolChunk(data);
+  }
+
+  /**
+   * Like {@link #read}, for a file that must not be opened for writing. Returns null at its end.
+   */
+  static @Nullable SpoolChunk readNext(InputStream input) throws IOException {
+    input.mark(CHECKSUM_OFFSET);
+    byte[] header = input.readNBytes(CHECKSUM_OFFSET);
+    if (header.length == 0) {
+      return null;
+    }
+    input.reset();
+    int length = header.length < CHECKSUM_OFFSET ? 0 : LittleEndian.getInt(header, LENGTH_OFFSET);
+    byte[] data = input.readNBytes(Math.max(0, length));
+    if (data.length < MESSAGES_OFFSET || !isIntact(data)) {
+      throw new IOException("a chunk is torn or corrupt");
+    }
+    return new SpoolChunk(data);
+  }
+
+  private static boolean isIntact(byte[] data) {
+    return data[0] == VERSION
+        && LittleEndian.getInt(data, CHECKSUM_OFFSET) == computeChecksum(data);
   }
 
   long getWatermarkMs() {

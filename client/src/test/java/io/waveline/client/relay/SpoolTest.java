@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.LittleEndian;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.SimulatedDisk;
 import java.io.IOException;
@@ -155,7 +156,7 @@ class SpoolTest {
   void waitsForAStalledDiskWhenUnreadChunksFillTheMemory() throws Exception {
     CountDownLatch recovery = new CountDownLatch(1);
     Spool spool = new Spool(createStalledDisk(recovery), 64 << 20);
-    BinaryWriter messages = new BinaryWriter().writeRaw(new byte[1 << 20], 0, 1 << 20);
+    BinaryWriter messages = createMessages(1 << 20);
     Thread writer =
         Thread.ofPlatform()
             .start(
@@ -254,9 +255,16 @@ class SpoolTest {
   }
 
   private static void appendChunks(Spool spool, long from, long to) {
-    BinaryWriter messages = new BinaryWriter().writeRaw(new byte[CHUNK_BYTES], 0, CHUNK_BYTES - 25);
+    BinaryWriter messages = createMessages(CHUNK_BYTES - 25);
     listRange(from, to)
         .forEach(timeMs -> spool.append(SpoolChunk.encode(timeMs, timeMs, messages)));
+  }
+
+  /** Returns one message of {@code length} bytes, of which only the length field is set. */
+  private static BinaryWriter createMessages(int length) {
+    byte[] message = new byte[length];
+    LittleEndian.putInt(message, 0, length << 8);
+    return new BinaryWriter().writeRaw(message);
   }
 
   private static List<Long> readWatermarks(Spool spool) {

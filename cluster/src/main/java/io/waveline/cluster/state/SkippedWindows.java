@@ -48,6 +48,15 @@ public final class SkippedWindows implements SnapshotPart {
         : latest.span().endMs() + RUN_WINDOW_COUNT * Windows.LENGTH_MS;
   }
 
+  /** Returns whether the window is in the run after a span that was skipped for overload. */
+  public boolean isInOverloadRun(long windowStartMs) {
+    Decision latest = getLatestDecision();
+    return latest != null
+        && latest.reason() == SkipReason.OVERLOAD
+        && windowStartMs >= latest.span().endMs()
+        && windowStartMs < getRunEndMs();
+  }
+
   public @Nullable Decision getLatestDecision() {
     return decisionsByStartMs.isEmpty() ? null : decisionsByStartMs.lastEntry().getValue();
   }

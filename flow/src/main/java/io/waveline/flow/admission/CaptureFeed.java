@@ -3,19 +3,14 @@ package io.waveline.flow.admission;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
-import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Passes a finite source through admission. Every message that reaches the sink lies in the range
- * from the first record's window to the last record's, and the watermark ends at that range's end.
- * The sink runs on the caller's thread. Closing the feed closes the source.
- */
-public final class CaptureFeed implements Closeable {
+/** Passes a finite source through admission. Closing the feed closes the source. */
+public final class CaptureFeed implements MessageFeed {
   /** Every window of a gap is analyzed and written, which takes about 4 MB for each day. */
   private static final Duration MAX_GAP = Duration.ofDays(31);
 
@@ -45,11 +40,8 @@ public final class CaptureFeed implements Closeable {
             : new Admission(settings, range);
   }
 
-  /**
-   * Consumes one datagram.
-   *
-   * @return false if none was left; every result has then reached the sink
-   */
+  /** Consumes one datagram. */
+  @Override
   public boolean advance() throws IOException {
     Datagram datagram = peekDatagram();
     if (datagram != null) {
@@ -80,11 +72,7 @@ public final class CaptureFeed implements Closeable {
     }
   }
 
-  /**
-   * Returns a time such that no message with an earlier export time will follow. It is {@link
-   * Long#MIN_VALUE} until the first window is known, and never passes the end of the last window
-   * that has a record.
-   */
+  @Override
   public long getWatermarkMs() {
     if (!isStartFinal) {
       return Long.MIN_VALUE;
@@ -92,7 +80,7 @@ public final class CaptureFeed implements Closeable {
     return isFinished ? range.getEndMs() : Math.min(admitter.getWatermarkMs(), range.getEndMs());
   }
 
-  /** Returns the start of the first record's window, once no earlier record can follow. */
+  @Override
   public OptionalLong getFirstWindowStartMs() {
     return isStartFinal ? OptionalLong.of(range.getStartMs()) : OptionalLong.empty();
   }

@@ -62,7 +62,7 @@ public final class CaptureMerger implements DatagramSource {
     try (Stream<Path> entries = Files.list(directory)) {
       for (Path entry : entries.sorted().toList()) {
         String name = entry.getFileName().toString();
-        if (CAPTURE_NAME.matcher(name).matches()) {
+        if (isCaptureFile(entry)) {
           files.add(entry);
         } else if (!name.startsWith(".")) {
           warnings.accept(entry + ": skipped, because it is not named *.pcap or *.pcapng");
@@ -73,6 +73,10 @@ public final class CaptureMerger implements DatagramSource {
       warnings.accept(directory + ": no capture files");
     }
     return open(files, warnings);
+  }
+
+  public static boolean isCaptureFile(Path file) {
+    return CAPTURE_NAME.matcher(String.valueOf(file.getFileName())).matches();
   }
 
   /** Opens {@code files}, whose order does not matter, and checks the header of each. */

@@ -3,12 +3,14 @@ package io.waveline.server.http;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.waveline.analysis.maintenance.Maintenance;
+import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.control.Membership;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RouteLog;
+import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.runtime.Endpoint;
 import io.waveline.server.monitoring.Monitoring;
 import java.util.List;
@@ -35,6 +37,7 @@ public record ClusterStatus(
     Monitoring monitoring,
     @Nullable Long firstWindowStartMs,
     @Nullable WindowLine lastWindow,
+    @Nullable Skip lastSkip,
     int openAlarmCount,
     long lastAlarmOffset,
     long alarmEventCount,
@@ -45,6 +48,9 @@ public record ClusterStatus(
     long advisoryEventCount,
     List<String> senders,
     List<Node> nodes) {
+
+  /** Windows that the cluster has skipped. */
+  public record Skip(long startMs, long endMs, SkipReason reason) {}
 
   /** A link whose alarm {@code sequence} an operator has closed, and that has not recovered. */
   public record MutedLink(String link, long sequence, String comment, long untilMs) {}
@@ -68,6 +74,7 @@ public record ClusterStatus(
     Membership membership = analyzer.getControlLog();
     ClusterState state = analyzer.getState();
     CommittedWindow lastWindow = state.getLastWindow();
+    SkippedWindows.Decision lastSkip = state.getSkippedWindows().getLatestDecision();
     Map<String, Long> regionWatermarksMs = state.getRegionWatermarksMs();
     regionWatermarksMs.values().removeIf(timeMs -> timeMs == RouteLog.NO_WATERMARK);
     return new ClusterStatus(
@@ -84,6 +91,9 @@ public record ClusterStatus(
         monitoring,
         Responses.toNullableTimeMs(state.getFirstWindowStartMs()),
         lastWindow == null ? null : lastWindow.line(),
+        lastSkip == null
+            ? null
+            : new Skip(lastSkip.span().startMs(), lastSkip.span().endMs(), lastSkip.reason()),
         state.getOpenAlarms().size(),
         state.getLastAlarmOffset(),
         state.getAlarmOffsets().getEventCount(),

@@ -1,6 +1,7 @@
 package io.waveline.server.metrics;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.client.relay.Relay;
 import io.waveline.cluster.Analyzer;
@@ -143,6 +144,14 @@ public final class NodeMetrics {
         "waveline_maintenance_periods",
         "Periods of maintenance that are in effect.",
         state.listActiveMaintenance().size());
+    for (SkipReason reason : SkipReason.values()) {
+      metrics.addCounter(
+          "waveline_skipped_windows",
+          "Windows that were skipped in order to analyze newer ones in time.",
+          state.getSkippedWindows().getWindowCount(reason),
+          "reason",
+          reason.getLabel());
+    }
     metrics.addGauge(
         "waveline_open_advisories",
         "Advisories that are not superseded.",

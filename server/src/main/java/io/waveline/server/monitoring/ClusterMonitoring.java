@@ -56,6 +56,8 @@ public final class ClusterMonitoring {
     }
     Map<Integer, String> mutedLinks =
         topology == null ? Map.of() : findMutedLinks(analyzer.getState(), topology);
+    boolean isOverloaded =
+        analyzer.getState().getSkippedWindows().isInOverloadRun(window.line().startMs());
     CompletableFuture<Optional<Verdict>> verdict = new CompletableFuture<>();
     analyzer.getHistory().loadVerdict(window, verdict::complete);
     return verdict
@@ -65,7 +67,8 @@ public final class ClusterMonitoring {
                 loaded.isPresent()
                     ? Monitoring.ofVerdict(loaded.get(), linkCount, mutedLinks)
                     : Monitoring.ofOutage(
-                        linkCount, startMs, Map.of(GapCause.VERDICT_UNAVAILABLE, List.of())));
+                        linkCount, startMs, Map.of(GapCause.VERDICT_UNAVAILABLE, List.of())))
+        .thenApply(monitoring -> isOverloaded ? monitoring.withOverload() : monitoring);
   }
 
   /** Returns why the latest window says nothing about the present, with each cause's subjects. */

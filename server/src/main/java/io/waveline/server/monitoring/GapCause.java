@@ -21,6 +21,9 @@ public enum GapCause {
   VERDICT_UNAVAILABLE(
       "this node has no diagnostics of the latest window",
       "Ask another node, or wait for the next window."),
+  SKIPPED_WINDOWS(
+      "the cluster skips windows that it cannot analyze in time",
+      "If this goes on, add analyzers or raise the switches' sampling intervals. 'waveline export-skipped' recovers the records."),
   NO_HOSTS(
       "the inventory has no hosts, so no flow can be traced",
       "List the hosts in devices.csv with role 'host', and their cables in links.csv."),

@@ -70,6 +70,9 @@ public record Monitoring(
   /** {@code mutedLinks} has link ids by index. */
   static Monitoring ofVerdict(Verdict verdict, int linkCount, Map<Integer, String> mutedLinks) {
     long startMs = verdict.window().startMs();
+    if (verdict.window().skipped() != null) {
+      return ofOutage(linkCount, startMs, Map.of(GapCause.SKIPPED_WINDOWS, List.of()));
+    }
     UnmonitoredLinks links = verdict.details().diagnostics().unmonitored();
     if (links == null) {
       boolean isComplete = verdict.window().status() == WindowLine.Status.COMPLETE;
@@ -114,6 +117,19 @@ public record Monitoring(
     subjectsByCause.forEach(
         (cause, subjects) -> gaps.add(Gap.of(cause, linkCount, linkCount, subjects)));
     return new Monitoring(Status.NONE, 0, linkCount, 0, windowStartMs, gaps);
+  }
+
+  /** Returns this assessment for a window between those that an overloaded cluster skips. */
+  Monitoring withOverload() {
+    List<Gap> allGaps = new ArrayList<>(gaps);
+    allGaps.addFirst(Gap.of(GapCause.SKIPPED_WINDOWS, linkCount, linkCount, List.of()));
+    return new Monitoring(
+        status == Status.OK ? Status.DEGRADED : status,
+        monitoredShare,
+        linkCount,
+        monitoredLinkCount,
+        windowStartMs,
+        allGaps);
   }
 
   /** Returns whether publication has stopped or lags, so that no window describes the present. */

@@ -512,6 +512,13 @@ components:
               routing_watermark_ms: {type: integer}
               first_window_start_ms: {type: integer}
               last_window: {$ref: "#/components/schemas/Window"}
+              last_skip:
+                type: object
+                description: The latest span of skipped windows. A span of under a minute is listed for about an hour.
+                properties:
+                  start_ms: {type: integer}
+                  end_ms: {type: integer}
+                  reason: {type: string, enum: [backlog, overload]}
               open_alarm_count: {type: integer}
               last_alarm_offset: {type: integer}
               alarm_event_count: {type: integer}
@@ -591,6 +598,10 @@ components:
           description: Results weaker than an alarm, as lists named suspects, congestion, switches and services.
         published_ms: {type: integer}
         failure: {type: string, description: Why none of the window's records was counted.}
+        skipped:
+          type: string
+          enum: [backlog, overload]
+          description: Why the cluster skipped the window's records in order to analyze newer ones in time.
     Evidence:
       type: object
       required: [flows, outlier_flows, expected_outlier_flows]

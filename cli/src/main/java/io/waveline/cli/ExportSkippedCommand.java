@@ -1,0 +1,105 @@
+package io.waveline.cli;
+
+import io.waveline.client.protocol.SkippedSpan;
+import io.waveline.client.relay.SkippedExport;
+import io.waveline.common.InvalidInputException;
+import io.waveline.common.Windows;
+import io.waveline.flow.MessageFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "export-skipped",
+    description = "Copies the records of skipped windows from a relay into a file for analyze.")
+final class ExportSkippedCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "DIR",
+      description = "The relay's data directory. The relay may be running.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "A new file such as DATASET/flows/relay1" + MessageFile.SUFFIX + ".")
+  private Path outputFile;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description =
+          "Start at the window of this time: Unix milliseconds, or a time such as 2027-01-07T15:00:00Z.")
+  private @Nullable String fromTime;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      description = "Leave out the windows that start at or after this time.")
+  private @Nullable String toTime;
+
+  @Override
+  public Integer call() throws IOException {
+    SkippedSpan range =
+        new SkippedSpan(
+            fromTime == null ? 0 : Windows.getStartMs(TimeOptions.parseTimeMs("--from", fromTime)),
+            toTime == null
+                ? Long.MAX_VALUE
+                : Windows.getEndMs(TimeOptions.parseTimeMs("--to", toTime) - 1));
+    if (range.startMs() >= range.endMs()) {
+      throw new InvalidInputException("--to must be later than --from, got " + toTime);
+    }
+    if (!outputFile.toString().endsWith(MessageFile.SUFFIX)) {
+      throw new InvalidInputException(
+          "--output must end in " + MessageFile.SUFFIX + ", got " + outputFile);
+    }
+    if (Files.exists(outputFile)) {
+      // The relay may have deleted the records that the file has.
+      throw new InvalidInputException(outputFile + ": exists; choose another name, or delete it");
+    }
+    Path directory = Files.createDirectories(outputFile.toAbsolutePath().resolveSibling(""));
+    Path temporaryFile = Files.createTempFile(directory, ".export", ".tmp");
+    try (MessageFile.Writer writer = new MessageFile.Writer(temporaryFile)) {
+      SkippedExport.copyMessages(dataDirectory, range, writer, this::printWarning);
+      if (writer.getRecordCount() == 0) {
+        throw new IOException(
+            dataDirectory
+                + ": the relay has no skipped records"
+                + (fromTime == null && toTime == null ? "" : " in this period"));
+      }
+      if (writer.getLateMessageCount() > 0) {
+        printWarning(
+            writer.getLateMessageCount()
+                + " messages were left out because the relay's clock stepped back; export their period with --from and --to");
+      }
+      writer.finishFile();
+      Files.move(temporaryFile, outputFile);
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "%,d records, exported from %s to %s, are in %s%n",
+              writer.getRecordCount(),
+              Instant.ofEpochMilli(writer.getFirstExportTimeMs()),
+              Instant.ofEpochMilli(writer.getLastExportTimeMs()),
+              outputFile);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    return ExitCode.OK;
+  }
+
+  private void printWarning(String warning) {
+    spec.commandLine().getErr().println("warning: " + warning);
+  }
+}
