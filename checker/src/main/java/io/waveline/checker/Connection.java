@@ -21,13 +21,14 @@ final class Connection {
   static final int PLACEMENT_REQUEST = 2;
   static final int BATCH = 3;
   static final int HEARTBEAT = 4;
-  static final int ROUTES = 5;
+  static final int NUMBERED_ROUTES = 16;
   static final int STATUS = 65;
   static final int PLACEMENT = 66;
   static final int RECEIPT = 67;
   static final int RETRY = 68;
   static final int REFUSAL = 69;
   static final int ACKNOWLEDGEMENT = 70;
+  static final int STANDBY = 80;
   static final long NO_TIME = Long.MIN_VALUE;
 
   record Frame(Connection connection, int type, ByteBuffer body) {}

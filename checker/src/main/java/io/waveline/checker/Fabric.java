@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ record Fabric(int rackCount, int regionCount) {
   private static final int RACKS_PER_POD = 64;
   private static final int CORES_PER_SPINE = 3;
   private static final long ROUTE_CHANGE_INTERVAL_MS = 7000;
+  private static final long TABLE_AGE_MS = 600_000;
 
   Fabric {
     if (rackCount < 32 || rackCount > 60_000 || regionCount < 1 || regionCount > rackCount) {
@@ -120,7 +122,7 @@ record Fabric(int rackCount, int regionCount) {
    */
   String formatRoutes(long startMs, long afterMs, long untilMs, IntPredicate filter) {
     StringBuilder lines = new StringBuilder();
-    long tableMs = startMs - 600_000;
+    long tableMs = startMs - TABLE_AGE_MS;
     if (afterMs < tableMs) {
       appendTables(lines, tableMs, filter);
     }
@@ -134,6 +136,30 @@ record Fabric(int rackCount, int regionCount) {
       }
     }
     return lines + "{\"time_ms\":" + untilMs + ",\"watermark\":true}\n";
+  }
+
+  /** Like {@link #formatRoutes} from the beginning, with each table as a marked snapshot. */
+  String formatSnapshots(long startMs, long untilMs, IntPredicate filter) {
+    long tableMs = startMs - TABLE_AGE_MS;
+    StringBuilder tables = new StringBuilder();
+    appendTables(tables, tableMs, filter);
+    List<String> heads =
+        tables
+            .toString()
+            .lines()
+            .map(line -> line.substring(0, line.indexOf("\"prefix\"")))
+            .distinct()
+            .toList();
+    return formatSnapshotBounds(heads, "begin")
+        + tables
+        + formatSnapshotBounds(heads, "end")
+        + formatRoutes(startMs, tableMs, untilMs, filter);
+  }
+
+  private static String formatSnapshotBounds(List<String> heads, String bound) {
+    return heads.stream()
+        .map(head -> head + "\"snapshot\":\"" + bound + "\"}\n")
+        .collect(Collectors.joining());
   }
 
   private void appendTables(StringBuilder lines, long timeMs, IntPredicate filter) {

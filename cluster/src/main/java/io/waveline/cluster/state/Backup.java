@@ -70,6 +70,7 @@ public final class Backup {
           index++ < routes.getVersion1EntryCount());
     }
     history.advanceWatermark(routes.getWatermarkMs());
+    history.discardBefore(routes.getRetainedFromMs());
     return history;
   }
 

@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  * makes an installed snapshot or an unavailable blob no special case.
  */
 public final class RoutingReplica {
-  /** A larger history keeps only the changes that the present settings need. */
-  private static final long MAX_UNTRIMMED_BYTES =
-      Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
+  /** With more changes, the history keeps only those that the present settings need. */
+  private static final long MAX_UNTRIMMED_CHANGE_COUNT = 250_000;
 
   private static final long RETRY_DELAY_MS = 500;
   private static final int CACHED_TOPOLOGY_COUNT = 3;
@@ -349,9 +348,7 @@ public final class RoutingReplica {
     runJob(
         () -> {
           history.advanceWatermark(watermarkMs);
-          boolean isTrimmed =
-              history.getMaxHeapBytes() > MAX_UNTRIMMED_BYTES
-                  && history.estimateHeapBytes() > MAX_UNTRIMMED_BYTES;
+          boolean isTrimmed = history.countReplacedRoutes() > MAX_UNTRIMMED_CHANGE_COUNT;
           byte[] bytes = Compression.compress(history.encode());
           return new EncodedSnapshot(
               bytes,

@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.WindowContext;
@@ -51,6 +52,38 @@ class RouteRequestsTest {
     publishWindows(sender, 8, 10);
 
     cluster.assertOfflineDigests(0, 10);
+  }
+
+  @Test
+  void refusesANextHopThatIsNoLinkInAnyRetainedOrScheduledTopology() {
+    RouteBatch batch =
+        RouteBatch.of(
+            List.of(
+                new RouteUpdate(
+                    getWindowStartMs(0), "spine", Prefix.parse("10.0.64.0/24"), new int[] {65})),
+            getWindowStartMs(0));
+    assertThat(submitRoutes(0, batch)).isEqualTo(CommandResult.REFUSED);
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(getWindowStartMs(-1));
+
+    writes.setTopology(TestFabric.buildTopology(TestFabric.RACK_COUNT + 1), getWindowStartMs(9));
+
+    assertThat(submitRoutes(0, batch)).isEqualTo(CommandResult.ACCEPTED);
+  }
+
+  @Test
+  void streamSurvivesACableThatTheInventoryLacksButNotARouteWithoutALink() {
+    TestSender feed = cluster.startSender();
+    long timeMs = getWindowStartMs(0);
+    Prefix prefix = Prefix.parse("0.0.0.0/0");
+
+    feed.sender.addRoutes(
+        RouteBatch.of(List.of(new RouteUpdate(timeMs, "t0", prefix, new int[] {2, 9})), timeMs));
+    cluster.waitUntil(() -> node.getState().getRoutingWatermarkMs() == timeMs);
+    feed.sender.addRoutes(
+        RouteBatch.of(List.of(new RouteUpdate(timeMs, "t0", prefix, new int[] {9})), timeMs));
+
+    assertThatThrownBy(() -> cluster.simulation.runFor(10_000))
+        .hasStackTraceContaining("next hop 9 is not the ifindex of any link of 't0'");
   }
 
   @Test

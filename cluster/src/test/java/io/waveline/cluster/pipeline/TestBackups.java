@@ -2,6 +2,8 @@ package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.Backup;
+import io.waveline.common.ContentHash;
+import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.ByteArrayInputStream;
@@ -16,21 +18,13 @@ final class TestBackups {
   static void writeArchive(PipelineCluster cluster, OutputStream archive) throws IOException {
     Analyzer leader = cluster.getAnalyzer(cluster.getLeaderId());
     Backup.writeArchive(
-        leader.getState().encodeSnapshot(),
-        hash -> {
-          List<byte[]> blobs = new ArrayList<>();
-          leader
-              .getBlobs()
-              .fetch(
-                  hash,
-                  blobs::add,
-                  failure -> {
-                    throw new AssertionError(failure);
-                  });
-          cluster.waitUntil(() -> !blobs.isEmpty());
-          return blobs.getFirst();
-        },
-        archive);
+        leader.getState().encodeSnapshot(), hash -> fetchBlob(cluster, leader, hash), archive);
+  }
+
+  static RoutingHistory loadRoutes(PipelineCluster cluster) throws IOException {
+    Analyzer leader = cluster.getAnalyzer(cluster.getLeaderId());
+    return Backup.loadRoutes(
+        leader.getState().encodeSnapshot(), hash -> fetchBlob(cluster, leader, hash));
   }
 
   static void restoreDisk(PipelineCluster cluster, int id, byte[] content) throws IOException {
@@ -41,5 +35,19 @@ final class TestBackups {
         new ByteArrayInputStream(content),
         disk,
         Simulation.START_WALL_CLOCK_MS + cluster.simulation.getNowMs());
+  }
+
+  private static byte[] fetchBlob(PipelineCluster cluster, Analyzer analyzer, ContentHash hash) {
+    List<byte[]> blobs = new ArrayList<>();
+    analyzer
+        .getBlobs()
+        .fetch(
+            hash,
+            blobs::add,
+            failure -> {
+              throw new AssertionError(failure);
+            });
+    cluster.waitUntil(() -> !blobs.isEmpty());
+    return blobs.getFirst();
   }
 }

@@ -104,6 +104,8 @@ final class FaultInjector {
       case REGION_OUTAGE -> loseRegion(name, Availability.MAX_DELAY_MS + 10_000);
       case FUTURE_ROUTE_WATERMARK ->
           RouteFeedHost.sendFutureWatermarks(cluster, active, name, durationMs);
+      case STALE_ROUTE_WRITER ->
+          !hosts.isEmpty() && new StaleRouteWriter(cluster, hosts.getFirst()).takeOver(durationMs);
       case SLOW_SENDER -> slowRelay(name, durationMs);
       case FAILING_STEP -> failSteps(name);
       case ADD_MEMBER -> membership.addMember();

@@ -36,6 +36,8 @@ enum FaultKind {
    */
   REGION_OUTAGE,
   FUTURE_ROUTE_WATERMARK,
+  /** A route writer sends a wrong table after it has been fenced. */
+  STALE_ROUTE_WRITER,
   /** A relay advances at a fraction of real time. */
   SLOW_SENDER,
   /** The steps of a few windows throw, or end the process, on every node. */

@@ -21,6 +21,10 @@ final class RouteFeedHost extends SenderHost {
   private static final long FUTURE_LEAD_MS = 86_400_000;
 
   private final List<String> regions;
+
+  /** Whether the tables are marked snapshots, which a takeover makes the only routes. */
+  private final boolean hasSnapshots;
+
   private long watermarkMs;
   private long watermarkLeadMs;
 
@@ -31,6 +35,7 @@ final class RouteFeedHost extends SenderHost {
         cluster.simulation.getMachine("routes" + index),
         cluster.simulation.getRandom().nextInt(3) == 0 ? 200 : 1_000);
     this.regions = regions;
+    hasSnapshots = cluster.simulation.getRandom().nextBoolean();
   }
 
   /** Returns one feed or one for each region, and sometimes a redundant one of the whole fabric. */
@@ -99,13 +104,24 @@ final class RouteFeedHost extends SenderHost {
   @Override
   boolean supplyInput(Sender sender, long timeMs) {
     sender.setRouteOptions(new RouteFeedOptions(regions, RouteFeedOptions.Timing.LIVE));
-    sender.addRoutes(
-        RouteBatch.of(
-            cluster.workload.routeUpdates.stream()
-                .filter(update -> update.timeMs() > watermarkMs && update.timeMs() <= timeMs)
-                .filter(update -> coversRegion(getRegion(update)))
-                .toList(),
-            timeMs + watermarkLeadMs));
+    List<RouteUpdate> updates =
+        cluster.workload.routeUpdates.stream()
+            .filter(update -> update.timeMs() > watermarkMs && update.timeMs() <= timeMs)
+            .filter(update -> coversRegion(getRegion(update)))
+            .toList();
+    List<RouteUpdate> lines = new ArrayList<>();
+    if (hasSnapshots && watermarkMs == Long.MIN_VALUE) {
+      updates.stream()
+          .map(RouteUpdate::deviceName)
+          .distinct()
+          .map(
+              name ->
+                  RouteUpdate.createMark(
+                      RouteUpdate.Kind.SNAPSHOT, updates.getFirst().timeMs(), name))
+          .forEach(lines::add);
+    }
+    lines.addAll(updates);
+    sender.addRoutes(RouteBatch.of(lines, timeMs + watermarkLeadMs));
     watermarkMs = timeMs;
     return timeMs < cluster.workload.endMs + FINAL_MARGIN_MS;
   }

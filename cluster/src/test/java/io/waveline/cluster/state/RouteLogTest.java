@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.fabric.routes.WriterStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,73 @@ class RouteLogTest {
     assertThat(routes.getEntries()).containsExactly(entry);
     assertThat(routes.getVersion1EntryCount()).isEqualTo(1);
     assertThat(routes.getWatermarkMs()).isEqualTo(routes.getVersion1WatermarkMs()).isEqualTo(500);
+  }
+
+  @Test
+  void commitsEachNumberedBatchOnceAndWithoutAGap() {
+    assertThat(writeBatch("a", 1, 1, 2_000)).isTrue();
+    assertThat(writeBatch("a", 1, 2, 2_000)).isTrue();
+    state.restoreSnapshot(state.encodeSnapshot());
+
+    assertThat(writeBatch("a", 1, 1, 2_000)).as("a repeat with an equal watermark").isTrue();
+    assertThat(writeBatch("a", 1, 4, 3_000)).as("a gap").isFalse();
+
+    assertThat(state.getRoutes().getEntries()).hasSize(2);
+    assertThat(state.getRoutes().getWriterStatus(List.of()))
+        .isEqualTo(new WriterStatus(1, 2, 2_000));
+  }
+
+  @Test
+  void takeoverFencesEveryWriterOfItsRegions() {
+    writeBatch("all", 1, 1, 1_000);
+
+    assertThat(writeBatch("east", 2, 1, 9_000, "east")).isTrue();
+
+    assertThat(writeBatch("all", 1, 2, 2_000)).isFalse();
+    assertThat(writeBatch("all", 1, 1, 1_000)).as("a delayed takeover").isFalse();
+    assertThat(writeBatch("rival", 2, 1, 9_000, "east")).as("the same epoch").isFalse();
+    assertThat(writeBatch("west", 2, 1, 3_000, "west")).isTrue();
+    assertThat(writeBatch("east", 2, 2, 9_000, "east")).isTrue();
+    assertThat(writeBatch("all", 3, 1, 4_000)).isTrue();
+    assertThat(writeBatch("west", 2, 2, 5_000, "west")).isFalse();
+  }
+
+  @Test
+  void takeoverVoidsTheWatermarkOfAFasterPredecessor() {
+    writeBatch("a", 1, 1, 9_000, "east");
+
+    writeBatch("b", 2, 1, 4_000, "east");
+
+    assertThat(appendWatermark(8_000, "west")).isEqualTo(4_000);
+  }
+
+  @Test
+  void expiredFeedIsAwaitedAgainOnceItIsNearTheWatermark() {
+    appendWatermark(2_000, "west");
+    appendWatermark(90_000, "east");
+    state.apply(new Command.ExpireRouteFeeds(50_000));
+    state.restoreSnapshot(state.encodeSnapshot());
+
+    appendWatermark(10_000, "west");
+    assertThat(appendWatermark(91_000, "east")).isEqualTo(91_000);
+    assertThat(state.getExpiredRouteFeeds()).isEqualTo(Map.of("west", 10_000L));
+
+    appendWatermark(89_000, "west");
+    assertThat(appendWatermark(92_000, "east")).isEqualTo(91_000);
+    assertThat(state.getExpiredRouteFeeds()).isEmpty();
+  }
+
+  private boolean writeBatch(
+      String writerId, long epoch, long sequence, long watermarkMs, String... regions) {
+    Command command =
+        new Command.WriteRoutes(
+            new WriterStamp(writerId, epoch, sequence),
+            new Command.AppendRoutes(
+                watermarkMs,
+                new RoutePayload.Stored(Fixtures.BLOB_HASH),
+                List.of(regions),
+                regions.length == 0 ? List.of() : List.of("east", "west")));
+    return state.apply(CommandCodec.decode(command.encode()));
   }
 
   private long appendWatermark(long timeMs, String... regions) {

@@ -31,8 +31,8 @@ public final class CompactedFeed {
   /** The devices of which a takeover replaces all that the cluster has. */
   private final Set<String> replacedDevices = new LinkedHashSet<>();
 
-  /** The unknown marks that precede every route of the input. */
-  private final Set<RouteUpdate> initialMarks = new LinkedHashSet<>();
+  /** The first mark of each region, if it precedes the lines of all devices. */
+  private final Map<String, RouteUpdate> initialMarks = new LinkedHashMap<>();
 
   /** The latest mark of each region in the batches that are no longer recent. */
   private final Map<String, RegionMark> regionMarks = new LinkedHashMap<>();
@@ -105,9 +105,12 @@ public final class CompactedFeed {
         update -> columns.add(update.withTimeMs(Math.max(fromMs, update.timeMs())));
     if (committedMs != Long.MIN_VALUE) {
       addResets(replacedDevices, fromMs, output);
-      initialMarks.stream()
+      initialMarks.values().stream()
           .filter(mark -> mark.timeMs() > fromMs)
-          .map(mark -> RouteUpdate.createMark(mark.kind(), fromMs, mark.deviceName()))
+          .map(
+              mark ->
+                  RouteUpdate.createMark(
+                      mark.kind(), Math.min(fromMs, mark.statedTimeMs()), mark.deviceName()))
           .forEach(output);
     }
     addRegionMarks(/* followsSnapshots= */ false, output);
@@ -126,14 +129,18 @@ public final class CompactedFeed {
   private Map<String, Long> recordDevices(RouteBatch batch) {
     Map<String, Long> newTimesMs = new LinkedHashMap<>();
     for (RouteUpdate update : batch.getUpdates()) {
-      if (update.kind() == Kind.SNAPSHOT) {
-        replacedDevices.add(update.deviceName());
-      } else if (update.kind() != Kind.ROUTE) {
-        if (tableTimesMs.isEmpty() && newTimesMs.isEmpty()) {
-          initialMarks.add(update);
+      String name = update.deviceName();
+      if (update.kind() == Kind.ROUTE) {
+        if (!tableTimesMs.containsKey(name)) {
+          newTimesMs.merge(name, update.timeMs(), Math::max);
         }
-      } else if (!tableTimesMs.containsKey(update.deviceName())) {
-        newTimesMs.merge(update.deviceName(), update.timeMs(), Math::max);
+      } else if (update.kind() == Kind.UNKNOWN_REGION) {
+        if (tableTimesMs.isEmpty() && newTimesMs.isEmpty() && replacedDevices.isEmpty()) {
+          initialMarks.putIfAbsent(name, update);
+        }
+      } else if (update.kind() == Kind.SNAPSHOT
+          || !(tableTimesMs.containsKey(name) || newTimesMs.containsKey(name))) {
+        replacedDevices.add(name);
       }
     }
     return newTimesMs;

@@ -10,7 +10,7 @@ import java.util.List;
 final class DeviceChanges {
   record Route(Prefix prefix, long timeMs, NextHops nextHops) {}
 
-  private record Bound(long timeMs, boolean isUnknown) {}
+  private record Bound(long timeMs, boolean isUnknown, boolean isOrderVerified) {}
 
   private final List<Route> routes = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
@@ -19,8 +19,8 @@ final class DeviceChanges {
     routes.add(new Route(prefix, timeMs, nextHops));
   }
 
-  void setUnknown(long timeMs, boolean isUnknown) {
-    bounds.add(new Bound(timeMs, isUnknown));
+  void setFlags(long timeMs, boolean isUnknown, boolean isOrderVerified) {
+    bounds.add(new Bound(timeMs, isUnknown, isOrderVerified));
   }
 
   /** Returns the changes of routes by prefix and time. */
@@ -29,11 +29,10 @@ final class DeviceChanges {
     return routes;
   }
 
-  TimeSpans applyTo(TimeSpans unknownSpans) {
-    TimeSpans spans = unknownSpans;
+  void applyFlagsTo(RoutingHistory.RouteSlot slot) {
     for (Bound bound : bounds) {
-      spans = spans.setFrom(bound.timeMs(), bound.isUnknown());
+      slot.unknownSpans = slot.unknownSpans.setFrom(bound.timeMs(), bound.isUnknown());
+      slot.verifiedSpans = slot.verifiedSpans.setFrom(bound.timeMs(), bound.isOrderVerified());
     }
-    return spans;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 
 /**
  * One device's routes over time, immutable: rows sorted by prefix and then by time. Each row
@@ -79,6 +80,10 @@ final class DeviceRoutes {
   NextHops findLatestNextHops(Prefix prefix) {
     int row = Arrays.binarySearch(prefixes, prefix);
     return row < 0 ? NextHops.WITHDRAWN : nextHops[findEndRow(row) - 1];
+  }
+
+  long countReplacedRows() {
+    return IntStream.range(0, size()).filter(row -> hasPrefix(row + 1, prefixes[row])).count();
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +38,15 @@ public final class RoutingHistory {
     final String deviceName;
     DeviceHistory routes = DeviceHistory.EMPTY;
     TimeSpans unknownSpans = TimeSpans.EMPTY;
+    TimeSpans verifiedSpans = TimeSpans.EMPTY;
 
     RouteSlot(String deviceName) {
       this.deviceName = deviceName;
+    }
+
+    void replaceSpans(UnaryOperator<TimeSpans> replacement) {
+      unknownSpans = replacement.apply(unknownSpans);
+      verifiedSpans = replacement.apply(verifiedSpans);
     }
   }
 
@@ -57,7 +64,7 @@ public final class RoutingHistory {
       history.stated.restoreFrom(reader);
       history.outages.restoreFrom(reader);
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-        history.getSlot(reader.readString()).unknownSpans = TimeSpans.readFrom(reader);
+        history.getSlot(reader.readString()).replaceSpans(_ -> TimeSpans.readFrom(reader));
       }
     }
     routes.forEach((name, rows) -> history.getSlot(name).routes = new DeviceHistory(rows));
@@ -89,8 +96,13 @@ public final class RoutingHistory {
     stated.writeTo(writer);
     outages.writeTo(writer);
     writer.writeList(
-        slots.stream().filter(slot -> !slot.unknownSpans.isEmpty()).toList(),
-        (slot, _) -> slot.unknownSpans.writeTo(writer.writeString(slot.deviceName)));
+        slots.stream()
+            .filter(slot -> !slot.unknownSpans.isEmpty() || !slot.verifiedSpans.isEmpty())
+            .toList(),
+        (slot, _) -> {
+          slot.unknownSpans.writeTo(writer.writeString(slot.deviceName));
+          slot.verifiedSpans.writeTo(writer);
+        });
     return writer.toByteArray();
   }
 
@@ -154,12 +166,13 @@ public final class RoutingHistory {
   public void copyRoutesFrom(RoutingHistory source) {
     for (RouteSlot slot : slots) {
       slot.routes = DeviceHistory.EMPTY;
-      slot.unknownSpans = TimeSpans.EMPTY;
+      slot.replaceSpans(_ -> TimeSpans.EMPTY);
     }
     for (RouteSlot sourceSlot : source.slots) {
       RouteSlot slot = getSlot(sourceSlot.deviceName);
       slot.routes = sourceSlot.routes;
       slot.unknownSpans = sourceSlot.unknownSpans;
+      slot.verifiedSpans = sourceSlot.verifiedSpans;
     }
     outages.copyFrom(source.outages);
     stated.rewindWatermark(source.getWatermarkMs());
@@ -174,7 +187,7 @@ public final class RoutingHistory {
     stated.rewindWatermark(timeMs);
     for (RouteSlot slot : slots) {
       slot.routes = new DeviceHistory(slot.routes.joinAllSegments().limitTimes(timeMs + 1));
-      slot.unknownSpans = slot.unknownSpans.limitTimes(timeMs + 1);
+      slot.replaceSpans(spans -> spans.limitTimes(timeMs + 1));
     }
     outages.limitTimes(timeMs + 1);
     compiler = null;
@@ -197,7 +210,7 @@ public final class RoutingHistory {
       retainedFromMs = boundMs;
       for (RouteSlot slot : slots) {
         slot.routes = slot.routes.discardRoutesBefore(boundMs);
-        slot.unknownSpans = slot.unknownSpans.slice(boundMs, Long.MAX_VALUE);
+        slot.replaceSpans(spans -> spans.slice(boundMs, Long.MAX_VALUE));
       }
       outages.discardBefore(boundMs);
     }
@@ -252,6 +265,13 @@ public final class RoutingHistory {
     return estimate.getByteCount();
   }
 
+  /** Counts the retained routes that a later change has replaced. */
+  public long countReplacedRoutes() {
+    return slots.stream()
+        .mapToLong(slot -> slot.routes.joinAllSegments().countReplacedRows())
+        .sum();
+  }
+
   /** Returns the earliest {@code fromMs} of a view. */
   public long getRetainedFromMs() {
     return retainedFromMs;
@@ -281,7 +301,7 @@ public final class RoutingHistory {
     if (!routes.isEmpty()) {
       slot.routes = slot.routes.mergeChanges(routes, getWatermarkMs());
     }
-    slot.unknownSpans = changes.applyTo(slot.unknownSpans);
+    changes.applyFlagsTo(slot);
   }
 
   private RouteSlot getSlot(String deviceName) {

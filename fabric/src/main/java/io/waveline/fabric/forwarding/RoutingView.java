@@ -16,9 +16,16 @@ public final class RoutingView {
   private final long toMs;
   private final ContentHash digest;
   private final Forwarding forwarding;
+  private final BitSet verifiedSwitches;
 
   RoutingView(
-      Topology topology, long fromMs, long toMs, ContentHash digest, Forwarding forwarding) {
+      Topology topology,
+      long fromMs,
+      long toMs,
+      ContentHash digest,
+      Forwarding forwarding,
+      BitSet verifiedSwitches) {
+    this.verifiedSwitches = verifiedSwitches;
     this.topology = topology;
     this.fromMs = fromMs;
     this.toMs = toMs;
@@ -113,6 +120,14 @@ public final class RoutingView {
    */
   public long getUnknownUntilMs(int device) {
     return topology.isHost(device) ? Long.MIN_VALUE : forwarding.tables()[device].unknownUntilMs;
+  }
+
+  /**
+   * Returns whether the snapshot in force at toMs states that its order of next hops is the
+   * switch's.
+   */
+  public boolean isOrderVerified(int device) {
+    return verifiedSwitches.get(device);
   }
 
   /** Returns the routed directed links from {@code device} to the devices of {@code targetTier}. */

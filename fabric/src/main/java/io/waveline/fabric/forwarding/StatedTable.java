@@ -62,6 +62,9 @@ final class StatedTable {
   /** Whether no route has been stated since a {@link Kind#RESET}. */
   private boolean isReset;
 
+  /** Whether the latest snapshot has a {@link Kind#ORDER_VERIFIED} mark. */
+  private boolean isOrderVerified;
+
   /** Every discarded withdrawal was stated before this time. */
   private long discardedBeforeMs = NO_TIME;
 
@@ -69,6 +72,7 @@ final class StatedTable {
   void applyRow(
       RouteColumns columns, int row, long timeMs, long batchWatermarkMs, DeviceChanges changes) {
     boolean wasUnknown = isUnknown();
+    boolean wasOrderVerified = isOrderVerified;
     long statedTimeMs = columns.getStatedTimeMs(row);
     switch (columns.getKind(row)) {
       case ROUTE -> {
@@ -85,12 +89,13 @@ final class StatedTable {
           unknownTimeMs = Math.max(unknownTimeMs, statedTimeMs);
         }
       }
+      case ORDER_VERIFIED -> isOrderVerified |= statedTimeMs == snapshotTimeMs;
       case RESET -> resetEntries(timeMs, changes);
       case SWEEP -> removeEntries(entry -> entry.statedTimeMs() == STALE_TIME_MS, timeMs, changes);
       case UNKNOWN_REGION -> throw new IllegalArgumentException("a region has no table");
     }
-    if (isUnknown() != wasUnknown) {
-      changes.setUnknown(timeMs, isUnknown());
+    if (isUnknown() != wasUnknown || isOrderVerified != wasOrderVerified) {
+      changes.setFlags(timeMs, isUnknown(), isOrderVerified);
     }
   }
 
@@ -103,6 +108,11 @@ final class StatedTable {
     if (hasSnapshot()) {
       output.accept(
           RouteUpdate.createMark(Kind.SNAPSHOT, snapshotTimeMs, deviceName).withTimeMs(timeMs));
+    }
+    if (isOrderVerified) {
+      output.accept(
+          RouteUpdate.createMark(Kind.ORDER_VERIFIED, snapshotTimeMs, deviceName)
+              .withTimeMs(timeMs));
     }
     forEachEntry(
         (prefix, entry) ->
@@ -180,7 +190,7 @@ final class StatedTable {
   /** Writes everything but the entries. */
   void writeMarks(BinaryWriter writer) {
     writer.writeLong(snapshotTimeMs).writeLong(unknownTimeMs).writeLong(discardedBeforeMs);
-    writer.writeBoolean(isReset);
+    writer.writeBoolean(isReset).writeBoolean(isOrderVerified);
   }
 
   void readMarks(BinaryReader reader) {
@@ -188,6 +198,7 @@ final class StatedTable {
     unknownTimeMs = reader.readLong();
     discardedBeforeMs = reader.readLong();
     isReset = reader.readBoolean();
+    isOrderVerified = reader.readBoolean();
   }
 
   private boolean isUnknown() {
@@ -222,6 +233,7 @@ final class StatedTable {
   private void applySnapshot(long statedTimeMs, long timeMs, DeviceChanges changes) {
     if (statedTimeMs >= snapshotTimeMs) {
       snapshotTimeMs = statedTimeMs;
+      isOrderVerified = false;
       isReset = false;
       unknownTimeMs = unknownTimeMs <= statedTimeMs ? NO_TIME : unknownTimeMs;
       removeEntries(entry -> entry.statedTimeMs() <= statedTimeMs, timeMs, changes);
@@ -233,7 +245,8 @@ final class StatedTable {
     unknownTimeMs = NO_TIME;
     discardedBeforeMs = NO_TIME;
     entries.values().removeIf(Entry::isWithdrawal);
-    isReset = !entries.isEmpty();
+    isReset = true;
+    isOrderVerified = false;
     Map<NextHops, Entry> staleEntries = new HashMap<>();
     for (Prefix prefix : List.copyOf(entries.keySet())) {
       Entry stale =

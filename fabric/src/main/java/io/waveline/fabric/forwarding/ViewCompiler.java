@@ -8,6 +8,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.DestinationClasses.Range;
 import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -86,18 +87,21 @@ final class ViewCompiler {
     }
     DeviceTable[] tables = new DeviceTable[switches.length];
     long latestFirstRouteMs = Long.MIN_VALUE;
+    BitSet verifiedSwitches = new BitSet();
     BinaryWriter digests = new BinaryWriter(Long.BYTES * switches.length);
     for (int device = 0; device < switches.length; device++) {
       tables[device] = switches[device].table;
       latestFirstRouteMs = Math.max(latestFirstRouteMs, tables[device].firstRouteMs);
-      digests.writeLong(switches[device].digest);
+      verifiedSwitches.set(device, switches[device].slot.verifiedSpans.contains(toMs));
+      digests.writeLong(switches[device].digest + (verifiedSwitches.get(device) ? 1 : 0));
     }
     return new RoutingView(
         topology,
         fromMs,
         toMs,
         ContentHash.of(digests.getBuffer(), 0, digests.size()),
-        new Forwarding(classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs));
+        new Forwarding(classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs),
+        verifiedSwitches);
   }
 
   /** Returns false if a prefix divides a destination class. */

@@ -12,9 +12,12 @@ final class OpenSnapshots {
   private long routeCount;
 
   /** Discards an unfinished snapshot of the device. */
-  void beginSnapshot(String deviceName) {
+  void beginSnapshot(String deviceName, boolean isOrderVerified) {
     abortSnapshot(deviceName);
     routesByDevice.put(deviceName, new ArrayList<>());
+    if (isOrderVerified) {
+      addRoute(RouteUpdate.createMark(RouteUpdate.Kind.ORDER_VERIFIED, 0, deviceName));
+    }
   }
 
   void abortSnapshot(String deviceName) {

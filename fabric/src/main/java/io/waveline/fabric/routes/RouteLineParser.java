@@ -42,6 +42,7 @@ final class RouteLineParser {
   private @Nullable String region;
   private @Nullable String snapshotBound;
   private boolean isUnknown;
+  private boolean isOrderVerified;
   private boolean hasNextHops;
   private boolean isOtherVrf;
   private boolean isMappedPrefix;
@@ -80,6 +81,7 @@ final class RouteLineParser {
     region = null;
     snapshotBound = null;
     isUnknown = false;
+    isOrderVerified = false;
     hasNextHops = false;
     isOtherVrf = false;
     isMappedPrefix = false;
@@ -152,6 +154,7 @@ final class RouteLineParser {
       // A route or watermark line may have fields of these names, with any value.
       case "region" -> region = parser.getString().strip();
       case "unknown" -> isUnknown = parser.hasToken(JsonToken.VALUE_TRUE);
+      case "order_verified" -> isOrderVerified = parser.hasToken(JsonToken.VALUE_TRUE);
       case "snapshot" -> snapshotBound = parser.getString();
       case "next_hops" -> readNextHops(parser);
       case "stated_time_ms" ->
@@ -226,7 +229,7 @@ final class RouteLineParser {
     if (!bound.equals("begin")) {
       throw new IllegalArgumentException("snapshot is \"" + bound + "\"; expected begin or end");
     }
-    snapshots.beginSnapshot(deviceName);
+    snapshots.beginSnapshot(deviceName, isOrderVerified);
     return List.of();
   }
 

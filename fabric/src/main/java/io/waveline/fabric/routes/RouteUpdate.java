@@ -35,7 +35,9 @@ public record RouteUpdate(
      */
     RESET,
     /** Withdraws the entries that have not been stated again since a {@link #RESET}. */
-    SWEEP
+    SWEEP,
+    /** Follows a {@link #SNAPSHOT} whose source has the next hops in the order of the switch. */
+    ORDER_VERIFIED
   }
 
   public RouteUpdate {

@@ -1,0 +1,75 @@
+package io.waveline.cluster.pipeline;
+
+import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.AnalysisSettings;
+import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.cluster.state.Command;
+import io.waveline.cluster.state.CommandResult;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A flapping uplink changes routes of every rack twice a second. */
+final class RouteChurnTest {
+  private static final int EVENTS_PER_WINDOW = 10;
+
+  /** The route limit of a 5 GiB heap, for each switch of the largest fabric. */
+  private static final long MAX_BYTES_PER_ROUTE = (5L << 30) / 3 * 2 / 25_932;
+
+  /** Each stands for one switch of a larger fabric. */
+  private static final int ROUTE_COUNT = 4 * TestFabric.RACK_COUNT;
+
+  private final PipelineCluster cluster =
+      new PipelineCluster(1, 1, 64 << 20, PipelineCluster.RETENTION);
+  private final ClusterWrites writes = new ClusterWrites(cluster);
+  private final TestSender sender = cluster.startSender("sender", 0, 1);
+
+  @Test
+  void hourOfChangesFitsInTheRouteLimitAndTheLookbackCanStillBeRaised() throws IOException {
+    cluster.getMachine(0).jumpWallClock(86_400_000);
+    cluster.commitRoutes(getWindowStartMs(2));
+
+    publishWindows(0, 720);
+
+    assertThat(TestBackups.loadRoutes(cluster).estimateHeapBytes() / ROUTE_COUNT)
+        .isLessThan(MAX_BYTES_PER_ROUTE);
+
+    writes.commit(
+        new Command.SetSettings(
+            AnalysisSettings.withDefaults(null, null, 3_600_000L, null, null),
+            Command.NEXT_WINDOW));
+    publishWindows(720, 722);
+    cluster.getMachine(0).kill();
+    cluster.startNode(0);
+    publishWindows(722, 723);
+    assertThat(List.of(cluster.verifyWindow(0, 719), cluster.verifyWindow(0, 721)))
+        .extracting(Verification::status)
+        .containsOnly(Verification.Status.MATCH);
+  }
+
+  private void publishWindows(int firstWindow, int endWindow) {
+    for (int window = firstWindow; window < endWindow; window++) {
+      for (int event = 1; event <= EVENTS_PER_WINDOW; event++) {
+        long timeMs = getWindowStartMs(window + 2) + 500L * event;
+        List<RouteUpdate> updates = new ArrayList<>();
+        for (int route = 0; route < ROUTE_COUNT; route++) {
+          Prefix prefix = Prefix.containing(TestFabric.getExporter(route % 4), 32);
+          int[] nextHops = event % 2 == 0 ? new int[0] : new int[] {2};
+          updates.add(new RouteUpdate(timeMs, "t" + route / 4, prefix, nextHops));
+        }
+        assertThat(
+                writes.submitRoutes(
+                    0, RouteBatch.of(updates, timeMs), /* isFutureDataset= */ false))
+            .isEqualTo(CommandResult.ACCEPTED);
+      }
+      sender.sendWindows(window, window + 1);
+    }
+    cluster.waitUntil(sender::isResolved);
+  }
+}

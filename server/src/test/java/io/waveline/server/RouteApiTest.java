@@ -1,0 +1,68 @@
+package io.waveline.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Validation and numbering of {@code POST /api/v1/routes}. */
+class RouteApiTest {
+  private static final String WATERMARK = "{\"time_ms\":1700000020000,\"watermark\":true}";
+
+  @TempDir static Path directory;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startNode() throws Exception {
+    cluster = new TestCluster(directory, 1, "").start(0);
+  }
+
+  @AfterAll
+  static void stopNode() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void refusesLinesThatDoNotMatchTheTopology() throws Exception {
+    String route =
+        "{\"time_ms\":5,\"device\":\"s0\",\"prefix\":\"0.0.0.0/0\",\"next_hops\":[1,77]}";
+
+    assertResponse("", route, 400, "time_ms 5 for 0.0.0.0/0: next hop 77 is not the ifindex");
+    assertResponse("", "{\"time_ms\":5,\"region\":\"x\",\"unknown\":true}", 400, "has region 'x'");
+    assertResponse("", "{\"time_ms\":5,\"device\":\"s0\",\"snapshot\":\"begin\"}", 400, "inside");
+  }
+
+  @Test
+  void refusesAnIncompleteStamp() throws Exception {
+    assertResponse("?writer=a", "", 400, "integers in epoch and sequence");
+    assertResponse("?epoch=1&sequence=1", "", 400, "writer has 0 characters");
+    assertResponse("?writer=a&epoch=-1&sequence=1", "", 400, "epoch is -1");
+  }
+
+  @Test
+  void fencesAReplacedWriter() throws Exception {
+    assertResponse("?writer=a&epoch=0&sequence=0", "", 409, "\"epoch\":0,\"sequence\":0");
+    assertResponse("?writer=a&epoch=1&sequence=1", "", 200, "1700000020000");
+    assertResponse("?writer=a&epoch=1&sequence=1", "", 200, "1700000020000");
+
+    assertResponse("?writer=b&epoch=2&sequence=1", "", 200, "1700000020000");
+
+    assertResponse(
+        "?writer=a&epoch=1&sequence=2",
+        "",
+        409,
+        "\"epoch\":2,\"sequence\":1,\"watermark_ms\":1700000020000");
+  }
+
+  private static void assertResponse(String query, String line, int status, String expectedText)
+      throws Exception {
+    HttpResponse<String> response =
+        cluster.send("POST", "/api/v1/routes" + query, line + WATERMARK);
+    assertThat(response.body()).contains(expectedText);
+    assertThat(response.statusCode()).isEqualTo(status);
+  }
+}
