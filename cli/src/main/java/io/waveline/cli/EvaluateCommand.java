@@ -1,10 +1,12 @@
 package io.waveline.cli;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import io.waveline.evaluation.ErrorKind;
 import io.waveline.evaluation.Evaluation;
+import io.waveline.evaluation.PolicyReplay;
 import io.waveline.evaluation.RunResult;
 import io.waveline.evaluation.RunSpec;
 import io.waveline.evaluation.report.Changes;
@@ -35,7 +37,7 @@ final class EvaluateCommand implements Callable<Integer> {
       paramLabel = "CASES",
       defaultValue = "faults",
       description =
-          "Suites (faults, life-cycle, exporters, events, operations, coverage, large, full-size, full-size-events), their cases, or scenario files; CASE:SEED is one run. Default: faults.")
+          "Suites (faults, life-cycle, exporters, events, operations, stratified, coverage, large, full-size, full-size-events), their cases, or scenario files; CASE:SEED is one run. Default: faults.")
   private List<String> selectors;
 
   @Option(names = "--output", paramLabel = "DIR", description = "Default: ${DEFAULT-VALUE}.")
@@ -103,6 +105,18 @@ final class EvaluateCommand implements Callable<Integer> {
   private boolean isMerge;
 
   @Option(
+      names = "--record",
+      description =
+          "Holds alarms back and stores the evidence for them, for --replay. Reports the alarms of a first replay.")
+  private boolean recordsEvidence;
+
+  @Option(
+      names = "--replay",
+      description =
+          "Like --merge, for evaluations with --record: applies this build's alarm policy to their evidence.")
+  private boolean isReplay;
+
+  @Option(
       names = "--against",
       paramLabel = "DIR",
       description =
@@ -119,24 +133,26 @@ final class EvaluateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (isCheck && isMerge) {
-      throw new InvalidInputException("--check cannot be combined with --merge");
+    boolean usesStoredRuns = isMerge || isReplay;
+    if (isCheck && (usesStoredRuns || recordsEvidence)) {
+      throw new InvalidInputException(
+          "--check cannot be combined with --merge, --record or --replay");
+    }
+    if (recordsEvidence && usesStoredRuns) {
+      throw new InvalidInputException("--record cannot be combined with --merge or --replay");
     }
     if (!errorKinds.isEmpty() && earlierDirectory == null) {
       throw new InvalidInputException("--failed needs --against");
     }
     List<RunResult> earlierRuns =
         earlierDirectory == null ? List.of() : Evaluation.readResults(earlierDirectory);
-    List<RunSpec> specs = isMerge ? List.of() : selectRuns(earlierRuns);
+    List<RunSpec> specs = usesStoredRuns ? List.of() : selectRuns(earlierRuns);
     for (String id : expectedFailures.keySet()) {
       if (!isCheck || specs.stream().noneMatch(run -> run.getId().equals(id))) {
         throw new InvalidInputException("--expected-failure " + id + " needs --check and that run");
       }
     }
-    List<RunResult> runs =
-        isMerge
-            ? Evaluation.mergeResults(selectors.stream().map(Path::of).toList())
-            : runCases(specs, earlierRuns);
+    List<RunResult> runs = usesStoredRuns ? readStoredRuns() : runCases(specs, earlierRuns);
     Report report = new Report(runs);
     report.writeFiles(outputDirectory);
     spec.commandLine()
@@ -145,6 +161,13 @@ final class EvaluateCommand implements Callable<Integer> {
         .append(earlierDirectory == null ? "" : "\n" + new Changes(earlierRuns, runs).formatText())
         .flush();
     return isCheck ? checkRuns(specs, runs) : 0;
+  }
+
+  private List<RunResult> readStoredRuns() throws IOException {
+    List<Path> directories = selectors.stream().map(Path::of).toList();
+    return isReplay
+        ? new PolicyReplay(AlarmPolicy.DEFAULT).replayDirectories(directories)
+        : Evaluation.mergeResults(directories);
   }
 
   private int checkRuns(List<RunSpec> specs, List<RunResult> runs) {
@@ -178,6 +201,7 @@ final class EvaluateCommand implements Callable<Integer> {
             threadsPerRun,
             !skipsOracle,
             hasBaselines,
+            recordsEvidence,
             overrides,
             settingsFile == null
                 ? AnalysisSettings.DEFAULT

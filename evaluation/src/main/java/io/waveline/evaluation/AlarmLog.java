@@ -111,7 +111,8 @@ final class AlarmLog {
         truth.getRunSeconds(timeMs),
         attribution.findCauses(List.of(link), timeMs).stream()
             .map(attribution::describeEvent)
-            .toList());
+            .toList(),
+        null);
   }
 
   RunResult.Behavior judgeBehavior() {

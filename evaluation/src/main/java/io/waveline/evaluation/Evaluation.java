@@ -1,6 +1,7 @@
 package io.waveline.evaluation;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +39,7 @@ public final class Evaluation {
    * What to run.
    *
    * @param threadsPerRun above 1, a run has no oracle and no baselines
+   * @param recordsEvidence whether to hold alarms back, store the evidence and replay it
    * @param overrides scenario keys, as for {@link ScenarioLoader#load}
    */
   public record Options(
@@ -44,6 +47,7 @@ public final class Evaluation {
       int threadsPerRun,
       boolean hasOracle,
       boolean hasBaselines,
+      boolean recordsEvidence,
       Map<String, String> overrides,
       AnalysisSettings settings) {
     public Options {
@@ -55,6 +59,8 @@ public final class Evaluation {
       }
     }
   }
+
+  record StoredRun(Path directory, RunResult result) {}
 
   public Evaluation(Options options, Path directory) {
     this.options = options;
@@ -73,7 +79,12 @@ public final class Evaluation {
       throws IOException, InterruptedException {
     List<Case> cases = specs.stream().map(RunSpec::source).distinct().toList();
     for (Case entry : cases) {
-      ScenarioLoader.parse(entry.name(), entry.content(), 0, options.overrides());
+      Scenario scenario =
+          ScenarioLoader.parse(entry.name(), entry.content(), 0, options.overrides());
+      if (options.recordsEvidence() && scenario.routing().drainOnAlarmS() > 0) {
+        throw new InvalidInputException(
+            entry.name() + ": --record holds alarms back, so routing.drain_on_alarm_s must be 0");
+      }
     }
     Files.createDirectories(directory.resolve("scenarios"));
     Files.write(directory.resolve(RUNS_FILE), new byte[0]);
@@ -130,7 +141,11 @@ public final class Evaluation {
 
   /** Reads several evaluations, and refuses a run that would count twice. */
   public static List<RunResult> mergeResults(List<Path> directories) throws IOException {
-    List<RunResult> results = new ArrayList<>();
+    return readDistinctRuns(directories).stream().map(StoredRun::result).toList();
+  }
+
+  static List<StoredRun> readDistinctRuns(List<Path> directories) throws IOException {
+    List<StoredRun> results = new ArrayList<>();
     Map<List<Object>, Path> directoriesByRun = new HashMap<>();
     for (Path directory : directories) {
       for (RunResult run : readResults(directory)) {
@@ -140,7 +155,7 @@ public final class Evaluation {
               "run %s is in both %s and %s; give each evaluation its own --first-seed"
                   .formatted(run.getId(), other, directory));
         }
-        results.add(run);
+        results.add(new StoredRun(directory, run));
       }
     }
     return results;
@@ -185,6 +200,13 @@ public final class Evaluation {
       Files.write(file, Yaml.MAPPER.writeValueAsBytes(scenario));
     }
     RunResult result = run.createResult(entry, formatCommand(file, seed));
+    Optional<List<EvidenceLine>> lines = run.createEvidenceLines(result);
+    if (lines.isPresent()) {
+      new EvidenceFiles(directory).writeLines(result, lines.get());
+      result = new PolicyReplay(AlarmPolicy.DEFAULT).replayRun(result, lines.get());
+    } else {
+      new EvidenceFiles(directory).deleteLines(result);
+    }
     appendResult(result);
     return result;
   }

@@ -1,10 +1,14 @@
 package io.waveline.evaluation;
 
+import io.waveline.common.Json;
 import io.waveline.simulator.PlacedEvent;
 import io.waveline.simulator.Simulation;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import tools.jackson.core.type.TypeReference;
 
 /** The rules by which an alarm of any method is right or false. */
 final class GroundTruth {
@@ -22,8 +26,18 @@ final class GroundTruth {
 
   /** An alarm is false unless a fault on its link overlaps the 120 s before its window's end. */
   boolean isFalseAlarm(int link, long windowEndMs) {
+    return findRecentFault(link, windowEndMs).isEmpty();
+  }
+
+  /** Returns the fault that makes an alarm true; of several, the one that began last. */
+  Optional<PlacedEvent> findRecentFault(int link, long windowEndMs) {
     return faultsByLink.getOrDefault(link, List.of()).stream()
-        .noneMatch(fault -> isRecent(fault, windowEndMs));
+        .filter(fault -> isRecent(fault, windowEndMs))
+        .max(Comparator.comparingLong(PlacedEvent::getStartMs));
+  }
+
+  static Map<String, Object> getParameters(PlacedEvent event) {
+    return Json.MAPPER.convertValue(event.event().effect(), new TypeReference<>() {});
   }
 
   static boolean isRecent(PlacedEvent event, long windowEndMs) {

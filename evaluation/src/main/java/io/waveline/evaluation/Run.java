@@ -1,12 +1,12 @@
 package io.waveline.evaluation;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.offline.FeedAnalysis;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.Details;
 import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.evaluation.RunResult.FaultClass;
 import io.waveline.evaluation.reference.OracleKind;
@@ -30,11 +30,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.DoubleConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.type.TypeReference;
 
 /** Streams one simulation through the analysis and the reference methods, and judges them. */
 final class Run {
@@ -55,6 +55,7 @@ final class Run {
   private final GroundTruth truth;
   private final AlarmLog alarmLog;
   private final AdvisoryLog advisoryLog;
+  private final @Nullable EvidenceRecorder evidenceRecorder;
   private final int threadCount;
   private final @Nullable RunResult earlier;
   private final AnalysisSettings settings;
@@ -79,6 +80,8 @@ final class Run {
     EventAttribution attribution = new EventAttribution(simulation);
     alarmLog = new AlarmLog(simulation, truth, attribution);
     advisoryLog = new AdvisoryLog(simulation, truth, attribution);
+    evidenceRecorder =
+        options.recordsEvidence() ? new EvidenceRecorder(simulation, truth, attribution) : null;
     // A drain must be known before the records after it are generated, which rules out read-ahead.
     threadCount = scenario.routing().drainOnAlarmS() > 0 ? 1 : options.threadsPerRun();
     boolean hasEvents = !scenario.events().isEmpty();
@@ -101,6 +104,7 @@ final class Run {
             openSource(),
             settings,
             AdmissionSettings.DEFAULTS,
+            evidenceRecorder == null ? AlarmPolicy.DEFAULT : evidenceRecorder,
             threadCount)) {
       for (AnalyzedWindow analyzed = analysis.analyzeNextWindow();
           analyzed != null;
@@ -181,6 +185,11 @@ final class Run {
         judgeCoverage(),
         List.copyOf(peakScores.values()),
         baselines);
+  }
+
+  /** Returns the evidence if it was recorded. {@code result} is that of this run. */
+  Optional<List<EvidenceLine>> createEvidenceLines(RunResult result) {
+    return Optional.ofNullable(evidenceRecorder).map(recorder -> recorder.createLines(result));
   }
 
   private long getRecordCount() {
@@ -290,6 +299,7 @@ final class Run {
         hurtFlows,
         Math.round(60e6 * load * simulation.getTraffic().getRecordsPerByte()),
         alarmLog.getAlarmSeconds(fault),
+        null,
         advisoryLog.getSuspectedFaultSeconds(fault),
         oracleS,
         classifyFault(fault, hurtFlows, informedS),
@@ -297,7 +307,7 @@ final class Run {
         alarmLog.isSuspected(fault),
         advisoryLog.findAdvisory(fault),
         advisoryLog.listCauses(fault),
-        Json.MAPPER.convertValue(fault.event().effect(), new TypeReference<>() {}));
+        GroundTruth.getParameters(fault));
   }
 
   private FaultClass classifyFault(PlacedEvent fault, int hurtFlows, @Nullable Double oracleS) {

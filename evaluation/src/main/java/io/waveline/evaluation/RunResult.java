@@ -59,6 +59,28 @@ public record RunResult(
         "^waveline simulate (.+?) --seed (.+) dataset$", "waveline evaluate $1:$2 retry");
   }
 
+  RunResult withAlarms(List<Fault> newFaults, List<FalseAlarm> newFalseAlarms) {
+    return new RunResult(
+        version,
+        suite,
+        name,
+        seed,
+        command,
+        setup,
+        recordCount,
+        elapsedS,
+        newFaults,
+        newFalseAlarms,
+        eventAdvisories,
+        oracleFalseAlarms,
+        informedOracleFalseAlarms,
+        eventCounts,
+        behavior,
+        coverage,
+        peakScores,
+        baselines);
+  }
+
   /** The drawn parameters by which results are grouped. */
   public record Setup(
       int hostCount,
@@ -91,7 +113,9 @@ public record RunResult(
    *
    * @param flowCount the records whose data or ACKs crossed the link in a minute, as expected
    * @param alarmS from the onset to the end of the first alarm's window
-   * @param suspectedFaultS the same for a {@code suspected_fault} advisory within the deadline
+   * @param signature of that alarm, if it is from a {@link PolicyReplay}
+   * @param suspectedFaultS as {@code alarmS}, for a {@code suspected_fault} advisory within the
+   *     deadline
    * @param isSuspected whether a verdict listed the link as a suspect within the deadline
    * @param advisory of any other cause
    * @param advisoryCauses of all advisories that contained the link within the deadline
@@ -105,6 +129,7 @@ public record RunResult(
       int hurtFlows,
       long flowCount,
       @JsonProperty("named_s") @Nullable Double alarmS,
+      @Nullable String signature,
       @Nullable Double suspectedFaultS,
       @Nullable Double oracleS,
       FaultClass informedClass,
@@ -124,8 +149,30 @@ public record RunResult(
           hurtFlows,
           flowCount,
           alarmS,
+          signature,
           suspectedFaultS,
           informedOracleS,
+          informedClass,
+          informedOracleS,
+          isSuspected,
+          advisory,
+          advisoryCauses,
+          parameters);
+    }
+
+    Fault withAlarm(@Nullable Double newAlarmS, @Nullable String newSignature) {
+      return new Fault(
+          link,
+          kind,
+          tier,
+          startS,
+          faultClass,
+          hurtFlows,
+          flowCount,
+          newAlarmS,
+          newSignature,
+          suspectedFaultS,
+          oracleS,
           informedClass,
           informedOracleS,
           isSuspected,
@@ -220,8 +267,14 @@ public record RunResult(
    *
    * @param nearbyEvents the events of the preceding two minutes on or next to the link, the
    *     likeliest cause first
+   * @param signature if the alarm is from a {@link PolicyReplay}
    */
-  public record FalseAlarm(String link, String tier, double timeS, List<String> nearbyEvents) {}
+  public record FalseAlarm(
+      String link,
+      String tier,
+      double timeS,
+      List<String> nearbyEvents,
+      @Nullable String signature) {}
 
   /**
    * What happened to alarms after they were raised, and to failing switches.

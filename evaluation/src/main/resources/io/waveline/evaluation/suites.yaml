@@ -283,6 +283,24 @@ suites:
           - {name: database-pool, port: 3306, persistent: true, share: {uniform: [20, 80]}, request_interval_s: {log_uniform: [1, 20]}, median_bytes: {log_uniform: [1.0e+3, 2.0e+5]}}
           - {name: cache-pool, port: 6379, persistent: true, share: {uniform: [20, 80]}, request_interval_s: {log_uniform: [1, 5]}, median_bytes: {log_uniform: [300, 2.0e+4]}}
       events: faults_among_operations
+
+  # Most events are of the kinds for which a link fault ever wins the attribution. Reports weight each
+  # kind by its weekly count, so these runs can be merged with those of "week". The other kinds let the
+  # detector learn the queues. Events start at 0.6 times the rate of the whole 200,000 hosts, so that
+  # the suspects compete for the budget of attribution about as much as they would there.
+  stratified:
+    week-stratified:
+      extends: cloud
+      duration_s: 1500
+      fabric: {regions: 2, pods_per_region: 4, racks_per_pod: {integer: [9, 10]}, hosts_per_rack: {integer: [8, 10]}}
+      export: {records_per_host_second: {log_uniform: [3, 20]}}
+      events:
+        - {type: operations, repeat: 100, every_s: 12}
+        - type: operations
+          kinds: [bulk_copy, core_bulk_copy, tenant_rate_limit, host_shaper, repeated_pauses, socket_memory_pressure, receive_queue_overload]
+          repeat: 300
+          every_s: 4
+
   coverage:
     datagram-loss:
       events:

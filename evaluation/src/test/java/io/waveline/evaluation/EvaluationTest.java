@@ -208,7 +208,16 @@ class EvaluationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"faults", "life-cycle", "exporters", "events", "operations", "coverage"})
+  @ValueSource(
+      strings = {
+        "faults",
+        "life-cycle",
+        "exporters",
+        "events",
+        "operations",
+        "stratified",
+        "coverage"
+      })
   void everyBuiltInCaseIsValid(String suite) throws Exception {
     assertThat(Case.resolve(suite))
         .isNotEmpty()
@@ -231,7 +240,8 @@ class EvaluationTest {
         new Case(
             "test", "test", (yaml.startsWith("fabric:") ? yaml : FABRIC + yaml).getBytes(UTF_8));
     return new Evaluation(
-            new Evaluation.Options(2, 1, true, hasBaselines, Map.of(), AnalysisSettings.DEFAULT),
+            new Evaluation.Options(
+                2, 1, true, hasBaselines, false, Map.of(), AnalysisSettings.DEFAULT),
             directory)
         .runCases(
             IntStream.rangeClosed(1, seedCount)

@@ -1,6 +1,7 @@
 package io.waveline.analysis.offline;
 
 import io.waveline.analysis.AnalysisSettings;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.fabric.Topology;
@@ -50,7 +51,13 @@ public final class DatasetAnalysis implements Closeable {
                 (high, low) -> topology.findSwitch(high, low) != Topology.NONE);
         feed =
             new FeedAnalysis(
-                topology, routes::readThrough, captures, settings, admissionSettings, threadCount);
+                topology,
+                routes::readThrough,
+                captures,
+                settings,
+                admissionSettings,
+                AlarmPolicy.DEFAULT,
+                threadCount);
       } else {
         feed =
             new FeedAnalysis(
@@ -58,6 +65,7 @@ public final class DatasetAnalysis implements Closeable {
                 routes::readThrough,
                 sink -> new MessageFileFeed(messageFiles, sink),
                 settings,
+                AlarmPolicy.DEFAULT,
                 threadCount);
       }
       feed.setMaintenance(maintenance);

@@ -3,6 +3,7 @@ package io.waveline.analysis.offline;
 import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.Parallelism;
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.analysis.offline.WindowReader.ClosedWindow;
@@ -69,6 +70,7 @@ public final class FeedAnalysis implements Closeable {
       DatagramSource source,
       AnalysisSettings settings,
       AdmissionSettings admissionSettings,
+      AlarmPolicy policy,
       int threadCount) {
     // Decoding is about a quarter of the work, and each further thread costs two copies.
     this(
@@ -76,6 +78,7 @@ public final class FeedAnalysis implements Closeable {
         routes,
         sink -> new CaptureFeed(source, admissionSettings, sink, Math.ceilDiv(threadCount, 4)),
         settings,
+        policy,
         threadCount);
   }
 
@@ -84,6 +87,7 @@ public final class FeedAnalysis implements Closeable {
       RouteSource routes,
       Function<AdmissionSink, MessageFeed> feedFactory,
       AnalysisSettings settings,
+      AlarmPolicy policy,
       int threadCount) {
     this.topology = topology;
     this.routes = routes;
@@ -92,7 +96,8 @@ public final class FeedAnalysis implements Closeable {
     threadPool = threadCount == 1 ? null : Executors.newFixedThreadPool(threadCount - 1);
     analyzer =
         new WindowAnalyzer(
-            threadPool == null ? Parallelism.NONE : new Parallelism(threadPool, threadCount));
+            threadPool == null ? Parallelism.NONE : new Parallelism(threadPool, threadCount),
+            policy);
   }
 
   /** Call it before the first window. */

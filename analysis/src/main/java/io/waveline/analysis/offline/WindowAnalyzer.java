@@ -2,6 +2,7 @@ package io.waveline.analysis.offline;
 
 import io.waveline.analysis.Parallelism;
 import io.waveline.analysis.WindowContext;
+import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.detection.shard.CounterPool;
 import io.waveline.analysis.step.Localizer;
 import io.waveline.analysis.step.Summaries;
@@ -15,10 +16,16 @@ public final class WindowAnalyzer {
   private static final int MERGE_FAN_IN = 4;
 
   private final Parallelism parallelism;
+  private final AlarmPolicy policy;
   private final CounterPool pool = new CounterPool();
 
   public WindowAnalyzer(Parallelism parallelism) {
+    this(parallelism, AlarmPolicy.DEFAULT);
+  }
+
+  public WindowAnalyzer(Parallelism parallelism, AlarmPolicy policy) {
     this.parallelism = parallelism;
+    this.policy = policy;
   }
 
   /**
@@ -37,7 +44,7 @@ public final class WindowAnalyzer {
       byte[] previousCheckpoint,
       List<List<B>> batchesByWorker,
       BiConsumer<WindowWorker, B> addBatch) {
-    Localizer localizer = new Localizer(context, previousCheckpoint, parallelism);
+    Localizer localizer = new Localizer(context, previousCheckpoint, parallelism, policy);
     List<WindowWorker> workers =
         parallelism.mapElements(
             batchesByWorker,

@@ -48,7 +48,11 @@ public final class Localizer {
    * @param context may be partial until the first call of {@link #accept}
    * @param previousCheckpoint the checkpoint of the window before, or an empty array for the first
    */
-  public Localizer(WindowContext context, byte[] previousCheckpoint, Parallelism parallelism) {
+  public Localizer(
+      WindowContext context,
+      byte[] previousCheckpoint,
+      Parallelism parallelism,
+      AlarmPolicy policy) {
     this.context = context;
     this.previousCheckpoint = previousCheckpoint;
     Checkpoint previous =
@@ -65,12 +69,16 @@ public final class Localizer {
     }
     coverageEstimator = CoverageEstimator.readFrom(previous);
     sflowHistory = SflowHistory.readCheckpoint(previous, coverageEstimator);
-    detector = new Detector(context, previous, parallelism, AlarmPolicy.DEFAULT);
+    detector = new Detector(context, previous, parallelism, policy);
 
     BinaryWriter writer =
         new BinaryWriter().writeBoolean(true).writeBytes(detector.getFirstQuery());
     sflowHistory.writeTo(writer);
     query = writer.toByteArray();
+  }
+
+  public Localizer(WindowContext context, byte[] previousCheckpoint, Parallelism parallelism) {
+    this(context, previousCheckpoint, parallelism, AlarmPolicy.DEFAULT);
   }
 
   public Localizer(WindowContext context, byte[] previousCheckpoint) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -82,6 +83,12 @@ final class EventSample {
         estimate,
         Math.max(poissonVariance, runVariance),
         getKinds().stream().mapToDouble(this::getWeight).max().orElse(0));
+  }
+
+  Map<String, Long> countByKind(Function<RunResult, Stream<String>> listKinds) {
+    return runs.stream()
+        .flatMap(listKinds)
+        .collect(Collectors.groupingBy(kind -> kind, TreeMap::new, Collectors.counting()));
   }
 
   double getWeight(String kind) {

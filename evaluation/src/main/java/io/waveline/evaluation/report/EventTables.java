@@ -50,10 +50,10 @@ final class EventTables {
             "events with an advisory",
             "with suspected_fault",
             "like a fault");
-    Map<String, Long> alarmCounts = countByKind(EventTables::listFalseAlarmKinds);
-    Map<String, Long> advisedCounts = countByKind(run -> listAdvisedKinds(run, _ -> true));
+    Map<String, Long> alarmCounts = sample.countByKind(EventTables::listFalseAlarmKinds);
+    Map<String, Long> advisedCounts = sample.countByKind(run -> listAdvisedKinds(run, _ -> true));
     Map<String, Long> suspectedCounts =
-        countByKind(
+        sample.countByKind(
             run ->
                 listAdvisedKinds(
                     run, advisory -> advisory.cause() == AdvisoryCause.SUSPECTED_FAULT));
@@ -164,12 +164,6 @@ final class EventTables {
 
   private long countUnweighted(Function<RunResult, Stream<String>> listKinds) {
     return runs.stream().flatMap(listKinds).filter(kind -> sample.getWeight(kind) == 0).count();
-  }
-
-  private Map<String, Long> countByKind(Function<RunResult, Stream<String>> listKinds) {
-    return runs.stream()
-        .flatMap(listKinds)
-        .collect(Collectors.groupingBy(kind -> kind, Collectors.counting()));
   }
 
   private static Stream<String> listFalseAlarmKinds(RunResult run) {

@@ -102,6 +102,7 @@ public final class Report {
             createClassTable("Faults by class", fault -> fault),
             AlarmTables.createKindTable(runs),
             AlarmTables.createClassTable(runs),
+            SignatureTable.createTable(runs),
             eventTables.createPrecisionTable()));
     tables.removeIf(table -> table.rows().isEmpty());
     return tables;

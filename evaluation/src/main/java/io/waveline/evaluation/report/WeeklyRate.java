@@ -17,11 +17,16 @@ record WeeklyRate(double estimate, double lowerBound, double upperBound) {
   }
 
   String formatEstimate() {
-    return formatCount(estimate);
+    return isMeasured() ? formatCount(estimate) : "";
   }
 
   String formatInterval() {
-    return formatCount(lowerBound) + " to " + formatCount(upperBound);
+    return isMeasured() ? formatCount(lowerBound) + " to " + formatCount(upperBound) : "";
+  }
+
+  /** A sample without any event of the catalogue says nothing about a week. */
+  private boolean isMeasured() {
+    return upperBound > 0;
   }
 
   private static String formatCount(double count) {
