@@ -33,6 +33,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="WavelineIncompleteWindows"}', value: 1}
           - {labels: '{alertname="WavelineDeliveryStalled"}', value: 1}
+  # After 5 minutes, a clock steps by 20 s.
+  - interval: 1m
+    input_series:
+      - {series: 'waveline_clock_offset_seconds{job="waveline",instance="a"}', values: 0.01x5 20x10}
+      - {series: 'waveline_clock_offset_seconds{job="waveline",instance="b"}', values: 0.01x5 20x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="WavelineClockOffset"}', value: 1}]
   # An advisory opens after 5 minutes and stays open.
   - interval: 1m
     input_series:

@@ -89,6 +89,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Machine {{ $labels.instance }} has less than 512 MiB of free disk.
+      - alert: WavelineClockOffset
+        expr: max by (job) (waveline_clock_offset_seconds) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The analyzers' clocks differ by {{ $value | humanizeDuration }}.
       - alert: WavelineRelayDown
         expr: up{job=~"waveline.*relay.*"} == 0
         for: 1m

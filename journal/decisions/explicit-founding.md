@@ -19,4 +19,8 @@ have left the bug there, and without the detector. So the first start of such a 
 prevents a second one. The marker shares the fate of the file whose outdated member list is the danger. This is not extended to other hosts, where a replaced
 machine gets its configuration from a template and no marker.
 
+**Found on the way.** A single node never founded on a later request, because its timer ran only with Raft started. And when the simulation's emptied member 0 returned
+with a list of only itself, 21 of 41 seeds did not converge: it joined only if the group had changed since the founding. It now joins on any report of a used disk.
+The planted bug `empty-disk-founds-cluster` fails 6 of 6 seeds.
+
 **Remaining.** An operator who runs `cluster init` on wiped nodes with an outdated list gets what the command says: a new cluster. The two refuse each other by their history ids.

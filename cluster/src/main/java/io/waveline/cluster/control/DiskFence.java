@@ -121,7 +121,7 @@ final class DiskFence {
     }
     if (!bootstrap.isRequested(loop.getMonotonicMs())) {
       return Optional.of(
-          "the data directory is empty and no cluster has answered; if the cluster is new, run 'waveline cluster init'");
+          "the data directory is empty and no cluster has answered; run 'waveline cluster init' if the cluster is new, or restore a backup if all its disks were lost");
     }
     return Optional.of(
         awaitedIds.isEmpty()
@@ -367,10 +367,14 @@ final class DiskFence {
           () ->
               onRefusal.accept(cause + "; start it again, and it recovers from the other members"));
     } else {
-      store.discardLog(peerId);
-      raft.reloadStore();
-      startRaftIfSafe();
+      startRaftInGroupOf(peerId);
     }
+  }
+
+  private void startRaftInGroupOf(int peerId) {
+    store.discardLog(peerId);
+    raft.reloadStore();
+    startRaftIfSafe();
   }
 
   private void acceptReport(int peerId, DiskReport report) {
@@ -382,6 +386,10 @@ final class DiskFence {
       onRefusal.accept(
           "the data directory holds a backup that node %d lacks; stop all analyzers and run 'waveline restore' for each with the same file"
               .formatted(peerId));
+    }
+    if (!raftStarted && store.getDiskState() == DiskState.BLANK && !report.unused()) {
+      // The configuration lists only this node, but its cluster has other members.
+      startRaftInGroupOf(peerId);
     }
     discardLogIfSuperseded(peerId, report.groupIndex());
     if (store.getDiskState() == DiskState.BLANK

@@ -38,8 +38,10 @@ public final class PeerClocks {
   private int pendingRequestCount;
   private long nextWarningMs = Long.MIN_VALUE;
 
-  /** A clock showed {@code timeMs} when this node's monotonic clock showed {@code monotonicMs}. */
-  private record Sample(long monotonicMs, long timeMs) {}
+  /**
+   * A clock showed {@code timeMs} within {@code roundTripMs} after the local {@code monotonicMs}.
+   */
+  private record Sample(long monotonicMs, long roundTripMs, long timeMs) {}
 
   public PeerClocks(EventLoop loop, Membership membership, PeerMessenger messenger) {
     this.loop = loop;
@@ -74,7 +76,10 @@ public final class PeerClocks {
           SAMPLE_PERIOD_MS,
           response -> {
             try {
-              addSample(id, new Sample(nowMs, response.createReader().readLong()));
+              addSample(
+                  id,
+                  new Sample(
+                      nowMs, loop.getMonotonicMs() - nowMs, response.createReader().readLong()));
             } finally {
               finishRequest();
             }
@@ -92,6 +97,16 @@ public final class PeerClocks {
     long lowerMs = timesMs[(timesMs.length - 1) / 2];
     long upperMs = timesMs[timesMs.length / 2];
     return referenceMs > (lowerMs + upperMs) / 2 ? upperMs : lowerMs;
+  }
+
+  /**
+   * Returns the largest certain difference between this node's clock and a recently sampled one.
+   */
+  public long findLargestOffsetMs() {
+    return streamSamples(MAX_MEDIAN_SAMPLE_AGE_MS)
+        .mapToLong(this::computeMinOffsetMs)
+        .max()
+        .orElse(0);
   }
 
   /**
@@ -131,8 +146,7 @@ public final class PeerClocks {
   private void addSample(int peerId, Sample sample) {
     samplesByPeer.put(peerId, sample);
     long offsetMs = extrapolateMs(sample) - loop.getWallClockMs();
-    // The peer read its clock at some time within the round trip.
-    if (Math.abs(offsetMs) > MIN_REPORTED_OFFSET_MS + getAgeMs(sample)
+    if (computeMinOffsetMs(sample) > MIN_REPORTED_OFFSET_MS
         && loop.getMonotonicMs() >= nextWarningMs) {
       nextWarningMs = loop.getMonotonicMs() + WARNING_PERIOD_MS;
       LOG.warn(
@@ -141,6 +155,11 @@ public final class PeerClocks {
           Math.abs(offsetMs),
           offsetMs < 0 ? "behind" : "ahead of");
     }
+  }
+
+  private long computeMinOffsetMs(Sample sample) {
+    return Math.max(
+        0, Math.abs(extrapolateMs(sample) - loop.getWallClockMs()) - sample.roundTripMs());
   }
 
   private void finishRequest() {

@@ -3,6 +3,7 @@ package io.waveline.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,10 +63,11 @@ class FoundingTest {
     assertNoNodeBecomesReady();
   }
 
-  @Test
-  void wipedNodeThatListsOnlyItselfJoinsItsGrownCluster() {
-    ControlCluster grown = ControlCluster.startReady(1, 1);
-    List.of(1, 2).forEach(grown::addVoter);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void wipedNodeThatListsOnlyItselfJoinsItsCluster(int founderCount) {
+    ControlCluster grown = ControlCluster.startReady(1, founderCount);
+    IntStream.range(founderCount, 3).forEach(grown::addVoter);
     grown.commitValues(0, 3);
     grown.getMachine(0).kill();
     grown.getMachine(0).getDisk().wipe();

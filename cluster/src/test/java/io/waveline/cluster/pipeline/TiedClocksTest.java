@@ -57,6 +57,8 @@ class TiedClocksTest {
     assertThat(submitWatermark(nowMs))
         .isCloseTo(nowMs - expectedReductionMs, within(100L))
         .isLessThanOrEqualTo(nowMs);
+    assertThat(cluster.getAnalyzer(0).getStateLog().getClocks().findLargestOffsetMs())
+        .isBetween(7_900L, 8_000L);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import io.waveline.runtime.Environment;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** A machine that runs an analyzer. */
 final class AnalyzerHost extends SimulatedHost {
@@ -25,6 +26,11 @@ final class AnalyzerHost extends SimulatedHost {
 
   /** The version of the installed build. */
   int analysisVersion = AnalysisSettings.ANALYSIS_VERSION;
+
+  /**
+   * Whether the next process has the configuration of a cluster that has grown from this member.
+   */
+  boolean listsOnlyItself;
 
   /** Whether the disk lost acknowledged state that has not been repaired yet. */
   private boolean diskLost;
@@ -67,12 +73,14 @@ final class AnalyzerHost extends SimulatedHost {
 
   @Override
   void startProgram(Environment environment) {
+    List<Member> members = listsOnlyItself ? List.of(member) : cluster.getMembers();
+    listsOnlyItself = false;
     try {
       analyzer =
           Analyzer.start(
               environment,
               new Analyzer.Config(
-                  new ControlConfig("simulation", member, cluster.getMembers(), analysisVersion),
+                  new ControlConfig("simulation", member, members, analysisVersion),
                   member.peerAddress(),
                   new PipelineConfig(
                       member.ingestAddress(),

@@ -57,7 +57,10 @@ final class DiskFaults {
           host.markDiskLost(kind == FaultKind.CORRUPT_FILES);
           SimulatedDisk disk = host.machine.getDisk();
           switch (kind) {
-            case EMPTY_DISK -> disk.wipe();
+            case EMPTY_DISK -> {
+              disk.wipe();
+              host.listsOnlyItself = host.member.id() == 0;
+            }
             case OLD_DISK -> disk.restore(backups.get(host));
             default -> corruptFiles(disk);
           }

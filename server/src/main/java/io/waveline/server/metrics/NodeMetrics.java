@@ -10,6 +10,7 @@ import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
+import io.waveline.cluster.state.PeerClocks;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.delivery.FeedDelivery;
 import io.waveline.server.monitoring.ClusterMonitoring;
@@ -63,6 +64,7 @@ public final class NodeMetrics {
         "waveline_blob_bytes",
         "Size of the blobs on this node.",
         analyzer.getBlobs().getStoredBytes());
+    collectClockOffset(metrics, analyzer.getStateLog().getClocks());
     collectMembership(metrics, analyzer.getControlLog());
     collectPeerTraffic(metrics, analyzer.getMessenger());
     collectProgress(metrics, analyzer.getState());
@@ -88,6 +90,15 @@ public final class NodeMetrics {
         feeds.stream().mapToLong(FeedDelivery::getFailureCount).sum(),
         "receiver",
         receiver);
+  }
+
+  private static void collectClockOffset(MetricSet metrics, PeerClocks clocks) {
+    // For the next scrape: nothing else samples the clocks while no routes arrive.
+    clocks.requestSamples();
+    metrics.addGauge(
+        "waveline_clock_offset_seconds",
+        "Largest difference between this node's clock and those of up to four other analyzers.",
+        clocks.findLargestOffsetMs() / 1e3);
   }
 
   private static void collectMembership(MetricSet metrics, ControlLog<?> log) {
