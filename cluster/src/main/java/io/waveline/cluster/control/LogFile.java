@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
 final class LogFile {
   static final String PATH = "control/log";
 
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /** Has the same frames, with fewer fields and kinds of commands in them. */
   private static final int OLDEST_VERSION = 2;

@@ -60,6 +60,14 @@ class LogFileTest {
   }
 
   @Test
+  void writesAVersionThatTheLastReleaseRefuses() throws IOException {
+    LogFile.replace(disk, new byte[] {1});
+
+    // Release a09a53a7 reads up to version 4, and cannot apply all commands of this build.
+    assertThat(LogFile.read(disk).version()).isGreaterThan(4);
+  }
+
+  @Test
   void refusesUnknownVersion() {
     file[8] = 9;
     CRC32C checksum = new CRC32C();
