@@ -78,6 +78,7 @@ interface ClusterStatus {
   alarm_event_count: number;
   muted_links: { link: string; comment: string; until_ms: number }[];
   maintenance: Maintenance[];
+  expired_route_feeds: { region: string }[];
   advisory_event_count: number;
   senders: string[];
   nodes: { id: number; zone: string; http_url: string; voter: boolean; alive: boolean }[];

@@ -119,3 +119,15 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="WavelineRelaySilent"})
         eval_time: 12m
         exp_samples: [{labels: '{instance="a"}', value: 1}, {labels: '{instance="b"}', value: 1}]
+  # The feed of one region expires after 5 minutes, and the region is put into maintenance after 10.
+  - interval: 15s
+    input_series:
+      - {series: 'waveline_route_feed_expired{job="waveline",instance="a",region="r2"}', values: 0x20 1x20 0x20}
+    alert_rule_test:
+      - {alertname: WavelineRouteFeedExpired, eval_time: 5m, exp_alerts: []}
+      - alertname: WavelineRouteFeedExpired
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: waveline, region: r2, severity: critical}
+            exp_annotations: {summary: "The route feed of r2 has expired, so its routes are unknown."}
+      - {alertname: WavelineRouteFeedExpired, eval_time: 12m, exp_alerts: []}

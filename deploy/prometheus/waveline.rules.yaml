@@ -27,6 +27,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The routing watermark is more than 30 s old, and windows wait for it.
+      - alert: WavelineRouteFeedExpired
+        expr: >-
+          max by (job, region)
+          (waveline_route_feed_expired unless on (job, instance) waveline_ready == 0) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The route feed of {{ or $labels.region "the fabric" }} has expired, so its routes are unknown.
       - alert: WavelineIncompleteWindows
         expr: >-
           max by (job) (rate(waveline_windows_total{status="incomplete"}[2m]))

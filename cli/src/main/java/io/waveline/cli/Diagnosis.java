@@ -9,6 +9,7 @@ import io.waveline.analysis.verdict.Verdict;
 import io.waveline.client.relay.RelayStatus;
 import io.waveline.client.sender.OutcomeCounts.Count;
 import io.waveline.server.http.ClusterStatus;
+import io.waveline.server.monitoring.ExpiredRouteFeed;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
 import java.util.ArrayList;
@@ -65,6 +66,15 @@ final class Diagnosis {
         "Start or replace them; nothing is published without a majority.",
         unreachable,
         node -> node.id() + " at " + node.httpUrl());
+    List<ExpiredRouteFeed> feeds =
+        status.expiredRouteFeeds().stream().filter(feed -> !feed.inMaintenance()).toList();
+    addCounted(
+        GapCause.ROUTE_FEED.getLabel(),
+        feeds.size(),
+        "route feeds have expired, so the routes of their switches are unknown",
+        "Restart 'waveline routes send' or its source. If the region is down, put it into maintenance.",
+        feeds,
+        ExpiredRouteFeed::formatSummary);
     addCounted(
         GapCause.MAINTENANCE.getLabel(),
         status.maintenance().size(),
@@ -219,7 +229,7 @@ final class Diagnosis {
             .mapToDouble(records -> records.ambiguous() / countRecords(records))
             .average()
             .orElseThrow(),
-        "overlap a route change on their path",
+        "overlap a route change or unknown routes on their path",
         GapCause.AMBIGUOUS.getRemedy());
     addShare(
         "opaque_hashes",

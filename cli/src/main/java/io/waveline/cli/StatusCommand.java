@@ -100,6 +100,9 @@ final class StatusCommand implements Callable<Integer> {
                   Instant.ofEpochMilli(skip.endMs()),
                   skip.reason().getLabel()));
     }
+    status
+        .expiredRouteFeeds()
+        .forEach(feed -> fields.printField("Expired feed", feed.formatSummary()));
     WindowLine window = status.lastWindow();
     if (window == null) {
       fields.printField("Last window", "none published");

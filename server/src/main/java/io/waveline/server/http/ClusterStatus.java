@@ -12,6 +12,7 @@ import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.RouteLog;
 import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.runtime.Endpoint;
+import io.waveline.server.monitoring.ExpiredRouteFeed;
 import io.waveline.server.monitoring.Monitoring;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ public record ClusterStatus(
     boolean hasTopology,
     @Nullable Long routingWatermarkMs,
     Map<String, Long> regionWatermarksMs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ExpiredRouteFeed> expiredRouteFeeds,
     Monitoring monitoring,
     @Nullable Long firstWindowStartMs,
     @Nullable WindowLine lastWindow,
@@ -88,6 +90,7 @@ public record ClusterStatus(
         state.hasTopology(),
         Responses.toNullableTimeMs(state.getRoutingWatermarkMs()),
         regionWatermarksMs,
+        ExpiredRouteFeed.listFeeds(state),
         monitoring,
         Responses.toNullableTimeMs(state.getFirstWindowStartMs()),
         lastWindow == null ? null : lastWindow.line(),

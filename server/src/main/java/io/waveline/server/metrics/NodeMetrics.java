@@ -14,12 +14,15 @@ import io.waveline.cluster.state.PeerClocks;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.delivery.FeedDelivery;
 import io.waveline.server.monitoring.ClusterMonitoring;
+import io.waveline.server.monitoring.ExpiredRouteFeed;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +71,7 @@ public final class NodeMetrics {
     collectMembership(metrics, analyzer.getControlLog());
     collectPeerTraffic(metrics, analyzer.getMessenger());
     collectProgress(metrics, analyzer.getState());
+    collectExpiredFeeds(metrics, analyzer.getState());
     PipelineMetrics.collect(metrics, analyzer.getPipeline().getStatistics());
     deliveries.stream()
         .collect(Collectors.groupingBy(FeedDelivery::getReceiverName))
@@ -134,6 +138,20 @@ public final class NodeMetrics {
           "channel",
           name);
     }
+  }
+
+  private static void collectExpiredFeeds(MetricSet metrics, ClusterState state) {
+    Map<String, Integer> valueByRegion = new TreeMap<>(Map.of("", 0));
+    ExpiredRouteFeed.listFeeds(state)
+        .forEach(feed -> valueByRegion.put(feed.region(), feed.inMaintenance() ? 0 : 1));
+    valueByRegion.forEach(
+        (region, value) ->
+            metrics.addGauge(
+                "waveline_route_feed_expired",
+                "1 if windows no longer wait for the route feed of a region that is not in maintenance.",
+                value,
+                "region",
+                region));
   }
 
   private static void collectProgress(MetricSet metrics, ClusterState state) {

@@ -49,7 +49,7 @@ public enum GapCause {
       "Send the full tables of every switch, with the ifindexes of links.csv, dated before the oldest flow."),
   AMBIGUOUS(
       "records overlap route changes on their path",
-      "Reduce route churn, or convergence_bound_ms if switches converge faster."),
+      "Restore any missing route feed. Otherwise reduce route churn, or convergence_bound_ms if switches converge faster."),
   WARM_UP(
       "too few complete windows have been learned to raise an alarm",
       "Wait for a minute of complete windows."),

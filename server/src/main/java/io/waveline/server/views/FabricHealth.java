@@ -61,6 +61,9 @@ public final class FabricHealth {
     if (snapshot.staleCause() != null) {
       return;
     }
+    if (routing != null) {
+      addUnknownRoutes(routing);
+    }
     listFindings(snapshot).forEach(this::addFindings);
     addCongestion(snapshot);
     if (snapshot.verdict() != null) {
@@ -144,7 +147,11 @@ public final class FabricHealth {
       return false;
     }
     int link = routing.getTopology().findLink(linkId);
-    if (link == Topology.NONE || (routing.isRouted(2 * link) && routing.isRouted(2 * link + 1))) {
+    if (link == Topology.NONE
+        || (routing.isRouted(2 * link) && routing.isRouted(2 * link + 1))
+        || IntStream.of(2 * link, 2 * link + 1)
+            .map(routing.getTopology()::getSourceDevice)
+            .anyMatch(routing::hasUnknownRoute)) {
       return false;
     }
     return routing.isRoutedEitherWay(link)
@@ -297,6 +304,17 @@ public final class FabricHealth {
                     + Math.round(100 * peak)
                     + "%."
                     + (mutedLinks.contains(link) ? " " + MUTED_REASON : "")));
+  }
+
+  private void addUnknownRoutes(RoutingView view) {
+    for (int device = 0; device < view.getTopology().getSwitchCount(); device++) {
+      if (view.getUnknownUntilMs(device) == Long.MAX_VALUE) {
+        String name = view.getTopology().getDeviceName(device);
+        Health health = new Health(State.UNKNOWN, "The routes of switch " + name + " are unknown.");
+        healthByDevice.merge(name, health, Health::selectWorse);
+        linkHealthByDevice.merge(name, health, Health::selectWorse);
+      }
+    }
   }
 
   private void addExporters(ExporterReport report) {

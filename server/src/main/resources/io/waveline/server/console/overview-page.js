@@ -163,6 +163,7 @@ const createFeedSection = (title, feed, events, eventCount) =>
 /** @type {(cluster: ClusterStatus, openCount: number, advisoryCount: number) => HTMLElement} */
 function createSummary(cluster, openCount, advisoryCount) {
   const latest = cluster.monitoring.stale ? undefined : cluster.last_window;
+  const expiredRegions = cluster.expired_route_feeds.map((feed) => feed.region || "the fabric");
   const aliveCount = cluster.nodes.filter((node) => node.alive).length;
   /** @type {(timeMs: number | undefined) => [string, Tone]} */
   const describeAge = (timeMs) =>
@@ -177,7 +178,9 @@ function createSummary(cluster, openCount, advisoryCount) {
     ],
     ["Open advisories", String(advisoryCount), advisoryCount > 0 ? "warning" : ""],
     ["Latest window", ...describeAge(cluster.last_window?.end_ms)],
-    ["Route watermark", ...describeAge(cluster.routing_watermark_ms)],
+    expiredRegions.length === 0
+      ? ["Route watermark", ...describeAge(cluster.routing_watermark_ms)]
+      : ["Routes unknown in", expiredRegions.join(", "), "warning"],
     [
       "Coverage",
       latest ? formatPercent(latest.coverage) : "Unknown",
