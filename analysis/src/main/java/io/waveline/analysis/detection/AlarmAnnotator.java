@@ -72,17 +72,28 @@ final class AlarmAnnotator {
             details.slowHostLinks()));
   }
 
+  /** Spare capacity does not lift an objection that the explanation already has. */
   private LinkExplanation annotateLink(LinkExplanation explanation) {
     DrainSafety.Advice advice = adviseDrain(explanation.link());
-    return explanation.withDrainSafety(advice.isSafe(), advice.reason());
+    return (advice.isSafe() && explanation.drainReason() != null)
+        ? explanation
+        : explanation.withDrainSafety(advice.isSafe(), advice.reason());
   }
 
   private AlarmChange annotateAlarm(
       AlarmChange change, Map<String, LinkExplanation> explanationByLink) {
-    DrainSafety.Advice advice = adviseDrain(change.link());
-    AlarmChange advised = change.withDrainSafety(advice.isSafe(), advice.reason());
     LinkExplanation explanation = explanationByLink.get(change.link());
-    return explanation == null ? advised : advised.withExplanation(explanation);
+    if (explanation != null) {
+      return change
+          .withDrainSafety(
+              Boolean.TRUE.equals(explanation.safeToDrain()),
+              Objects.requireNonNull(explanation.drainReason()))
+          .withExplanation(explanation);
+    }
+    DrainSafety.Advice advice = adviseDrain(change.link());
+    return (advice.isSafe() && change.caveat() != null)
+        ? change.withDrainSafety(false, change.caveat())
+        : change.withDrainSafety(advice.isSafe(), advice.reason());
   }
 
   private DrainSafety.Advice adviseDrain(String linkId) {

@@ -55,6 +55,7 @@ final class TestFabric {
    */
   EcmpHash statedHash = EcmpHash.MURMUR3;
 
+  boolean isEcmpVerified;
   int statedSeedOffset;
   String spineRegion = "";
   int[] destinationPorts = SERVICE_PORTS;
@@ -464,7 +465,9 @@ final class TestFabric {
               statedHash,
               rack + statedSeedOffset,
               rack == unexportedRack ? SamplingMode.NONE : samplingMode,
-              rack == unexportedRack ? 0 : samplingInterval));
+              rack == unexportedRack ? 0 : samplingInterval,
+              isEcmpVerified,
+              /* isSamplingVerified= */ false));
       for (int spine = 0; spine < SPINE_COUNT; spine++) {
         if (!getUplinkId(rack, spine).equals(removedLink)) {
           builder.addLink(

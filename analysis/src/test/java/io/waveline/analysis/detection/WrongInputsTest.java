@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.AlarmChange;
 import io.waveline.analysis.verdict.InputProblem;
-import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.analysis.verdict.LinkExplanation;
 import io.waveline.fabric.EcmpHash;
 import java.util.List;
 import java.util.Map;
@@ -65,13 +65,37 @@ class WrongInputsTest {
 
   /** The hardware's order is the reverse, so the flows that are traced to spine1 take spine2. */
   @Test
-  @ExpectedFailure(bug = "cluster 36", message = "alarms behind reversed next hops")
-  void raisesNoAlarmOnTheSiblingOfAFaultyLinkBehindReversedNextHops() {
+  void advisesAgainstDrainingALinkThatReversedNextHopsMayHaveNamed() {
     fabric.reportsInterfaces = false;
     fabric.runWindows(12, HEALTHY).runWindows(4, WrongInputsTest::stallUpwardFlow);
-    assertThat(fabric.listAlarmChanges())
-        .as("alarms behind reversed next hops")
-        .doesNotContain(UPLINK + " raised");
+    assertUnverifiedAlarm(TestFabric.getUplinkId(2, 2));
+  }
+
+  @Test
+  void advisesADrainOnceTheOperatorHasVerifiedTheOrder() {
+    fabric.reportsInterfaces = false;
+    fabric.isEcmpVerified = true;
+    AlarmChange alarm = raiseAlarm();
+    assertThat(alarm.safeToDrain()).as(alarm.drainReason()).isTrue();
+    assertThat(alarm.caveat()).isNull();
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER)).isEmpty();
+  }
+
+  /** The alarm's caveat has the faulty link, and no later window calls the drain safe. */
+  private void assertUnverifiedAlarm(String faultyLink) {
+    List<AlarmChange> alarms =
+        fabric.runWindows(3, HEALTHY).verdicts.stream()
+            .flatMap(verdict -> verdict.alarmChanges().stream())
+            .toList();
+    assertThat(alarms).hasSize(1);
+    AlarmChange alarm = alarms.getFirst();
+    assertThat(alarm.caveat()).contains(faultyLink);
+    assertThat(alarm.safeToDrain()).isFalse();
+    assertThat(alarm.drainReason()).contains("not marked as verified");
+    assertThat(fabric.verdicts.stream().flatMap(verdict -> verdict.details().links().stream()))
+        .filteredOn(link -> link.link().equals(alarm.link()))
+        .extracting(LinkExplanation::safeToDrain)
+        .containsOnly(false);
   }
 
   /** The two fabrics have the same inventory and routes, so no verdict is right for both. */
@@ -194,8 +218,7 @@ class WrongInputsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "permuted-uplinks", message = "alarm on a healthy uplink")
-  void namesNoSiblingOfAnUpwardFaultIfTheStatedRoutesPermuteTheUplinks() {
+  void advisesAgainstDrainingTheSiblingOfAnUpwardFaultIfTheStatedRoutesPermuteTheUplinks() {
     fabric.reportsInterfaces = false;
     fabric.stateReversedUplinks(2);
     fabric
@@ -205,9 +228,15 @@ class WrongInputsTest {
             flow ->
                 flow.isStalled =
                     flow.source / TestFabric.HOSTS_PER_RACK == 2 && flow.sendsDataOver(UPLINK));
-    assertThat(fabric.listAlarmChanges())
-        .withFailMessage("alarm on a healthy uplink")
-        .isSubsetOf(UPLINK + " raised");
+    assertUnverifiedAlarm(UPLINK);
+  }
+
+  @Test
+  void advisesAgainstDrainingASiblingAfterTheFeedMissedAReordering() {
+    fabric.reportsInterfaces = false;
+    fabric.runWindows(12, HEALTHY).reversedRack = 2;
+    fabric.runWindows(4, WrongInputsTest::stallUpwardFlow);
+    assertUnverifiedAlarm(UPLINK);
   }
 
   @Test

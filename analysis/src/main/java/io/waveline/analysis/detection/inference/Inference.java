@@ -159,7 +159,7 @@ public final class Inference {
   }
 
   public Reports createReports() {
-    return new Reports(assessments, watchlist, observation);
+    return new Reports(assessments, watchlist, observation, lifecycle::isPositionUnverified);
   }
 
   /** Changes only the candidate of {@code evidence}, so it runs for several at once. */

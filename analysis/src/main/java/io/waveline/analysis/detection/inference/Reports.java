@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,10 +40,16 @@ public final class Reports {
   private final List<Assessment> assessments;
   private final Watchlist watchlist;
   private final Observation observation;
+  private final IntPredicate isPositionUnverified;
   private final Topology topology;
   private final double threshold;
 
-  Reports(List<Assessment> assessments, Watchlist watchlist, Observation observation) {
+  Reports(
+      List<Assessment> assessments,
+      Watchlist watchlist,
+      Observation observation,
+      IntPredicate isPositionUnverified) {
+    this.isPositionUnverified = isPositionUnverified;
     this.assessments = assessments;
     this.watchlist = watchlist;
     this.observation = observation;
@@ -164,6 +171,7 @@ public final class Reports {
                     .thenComparing(assessment -> assessment.attribution().isEmpty()))
             .limit(Math.max(MAX_EXPLANATION_COUNT, raisedCount))
             .map(this::explainLink)
+            .map(this::markUnverifiedPosition)
             .toList();
     double maxScore =
         assessments.stream()
@@ -180,6 +188,15 @@ public final class Reports {
         Figures.roundFigure(threshold),
         observation.isWarmingUp() ? 0 : Figures.roundFigure(maxScore),
         diagnostics);
+  }
+
+  private LinkExplanation markUnverifiedPosition(LinkExplanation explanation) {
+    int link = topology.findLink(explanation.link());
+    return (observation.isRouted(link) && isPositionUnverified.test(link))
+        ? explanation.withDrainSafety(
+            false,
+            "The fault may be on a parallel link: no switch reports this link's interface, and the order of next hops is not marked as verified.")
+        : explanation;
   }
 
   private Status getStatus(Assessment assessment) {

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.localization.Location;
 import io.waveline.analysis.detection.localization.Positions;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.verdict.AdvisoryCause;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AdvisoryReason;
@@ -184,6 +185,16 @@ public final class Lifecycle {
   /** Returns whether {@code link} has an open alarm or advisory. */
   public boolean isImpaired(int link) {
     return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
+  }
+
+  /** Returns whether the impairment of {@code link} may be that of another ECMP member. */
+  public boolean isPositionUnverified(int link) {
+    WindowEvidence evidence = evidenceByLink.get(link);
+    LinkPorts ports = watchlist.switches.describePorts(link, topology);
+    return evidence != null
+        && ports.lastingErrors().isEmpty()
+        && ports.reducedSpeed().isEmpty()
+        && positions.isUnverified(evidence);
   }
 
   /** Returns the links of the advisories that were open before this window. */

@@ -98,13 +98,7 @@ public final class Positions {
       return Optional.of(
           "The host's flows enter its switch by a port that links.csv gives to another host, so the listed port is wrong.");
     }
-    int[] links =
-        topology.isHostLink(link)
-            ? new int[0]
-            : findAlternatives(
-                    evidence,
-                    member -> PossiblePaths.listKnownHops(member).filter(this::isConfirmed))
-                .toArray();
+    int[] links = findUnverifiedAlternatives(evidence).toArray();
     if (links.length == 0) {
       return Optional.empty();
     }
@@ -118,6 +112,35 @@ public final class Positions {
             + (links.length > MAX_NAMED_LINK_COUNT
                 ? " and " + (links.length - MAX_NAMED_LINK_COUNT) + " more."
                 : "."));
+  }
+
+  /**
+   * Returns whether a wrong hash or order of next hops could have put another link's slow flows on
+   * the candidate's. Without slow flows in this window, no other hop can imply the link.
+   */
+  public boolean isUnverified(WindowEvidence evidence) {
+    int link = evidence.candidate.link;
+    return PossiblePaths.sampleSlowMembers(evidence).isEmpty()
+        ? !topology.isHostLink(link) && !isVerified(2 * link)
+        : findUnverifiedAlternatives(evidence).findAny().isPresent();
+  }
+
+  private IntStream findUnverifiedAlternatives(WindowEvidence evidence) {
+    return topology.isHostLink(evidence.candidate.link)
+        ? IntStream.empty()
+        : findAlternatives(
+            evidence, member -> PossiblePaths.listKnownHops(member).filter(this::isVerified));
+  }
+
+  /**
+   * Returns whether records, the inventory or the route source vouch for the choice of {@code
+   * directedLink}.
+   */
+  private boolean isVerified(int directedLink) {
+    int device = topology.getSourceDevice(directedLink);
+    return isConfirmed(directedLink)
+        || topology.isEcmpVerified(device)
+        || routing.isOrderVerified(device);
   }
 
   /**
@@ -163,7 +186,7 @@ public final class Positions {
     for (int port = 0; port < topology.getPortCount(device); port++) {
       int link = topology.getEgressLink(device, port);
       if (!topology.isHostLink(link >> 1)
-          && !isConfirmed(link)
+          && !isVerified(link)
           && !groups.add(parallel.getSet(link)[0])) {
         return true;
       }
