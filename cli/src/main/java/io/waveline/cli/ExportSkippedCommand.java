@@ -69,7 +69,7 @@ final class ExportSkippedCommand implements Callable<Integer> {
       throw new InvalidInputException(outputFile + ": exists; choose another name, or delete it");
     }
     Path directory = Files.createDirectories(outputFile.toAbsolutePath().resolveSibling(""));
-    Path temporaryFile = Files.createTempFile(directory, ".export", ".tmp");
+    Path temporaryFile = directory.resolve("." + outputFile.getFileName() + ".tmp");
     try (MessageFile.Writer writer = new MessageFile.Writer(temporaryFile)) {
       SkippedExport.copyMessages(dataDirectory, range, writer, this::printWarning);
       if (writer.getRecordCount() == 0) {

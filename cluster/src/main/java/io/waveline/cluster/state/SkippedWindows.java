@@ -57,6 +57,12 @@ public final class SkippedWindows implements SnapshotPart {
         && windowStartMs < getRunEndMs();
   }
 
+  /** Returns whether the window is skipped, or directly follows a run during overload. */
+  public boolean isSkipExpected(long windowStartMs) {
+    return isSkipped(windowStartMs)
+        || (windowStartMs == getRunEndMs() && isInOverloadRun(windowStartMs - Windows.LENGTH_MS));
+  }
+
   public @Nullable Decision getLatestDecision() {
     return decisionsByStartMs.isEmpty() ? null : decisionsByStartMs.lastEntry().getValue();
   }

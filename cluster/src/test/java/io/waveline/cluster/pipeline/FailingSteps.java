@@ -45,6 +45,7 @@ public final class FailingSteps {
   private final Set<SimulatedMachine> defectiveMachines = new HashSet<>();
 
   private int killCount;
+  private long workerCostMs;
 
   public FailingSteps(Simulation simulation) {
     this.simulation = simulation;
@@ -52,6 +53,11 @@ public final class FailingSteps {
 
   public void failWindow(long startMs, Mode mode) {
     modesByWindow.put(startMs, mode);
+  }
+
+  /** Sets the virtual time that each later worker takes. */
+  public void setWorkerCostMs(long costMs) {
+    workerCostMs = costMs;
   }
 
   void repairWindow(long startMs) {
@@ -98,6 +104,7 @@ public final class FailingSteps {
       @Override
       public WindowWorker createWorker(WindowContext context, CounterPool pool) {
         queriedWindows.add(context.startMs());
+        machine.chargeComputeTimeMs(workerCostMs);
         Mode mode = modesByWindow.get(context.startMs());
         boolean isKilled =
             mode == Mode.WORKER_IS_ALWAYS_KILLED

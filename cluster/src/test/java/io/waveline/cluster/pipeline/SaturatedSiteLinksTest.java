@@ -9,6 +9,7 @@ import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.simulation.SimulatedNetwork;
+import io.waveline.runtime.simulation.Simulation;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -29,17 +30,20 @@ class SaturatedSiteLinksTest {
 
   @Test
   void publishesABacklogOverLinksThatDropATenthOfThePackets() {
-    assertBacklogIsPublished(0.1);
+    assertBacklogIsPublished(1, 0.1);
   }
 
   @Test
   @ExpectedFailure(bug = "saturated-site-links", message = "unpublished windows after the outage")
   void publishesABacklogOverLinksThatDropThreeTenthsOfThePackets() {
-    assertBacklogIsPublished(0.3);
+    assertBacklogIsPublished(1, 0.3);
   }
 
-  private static void assertBacklogIsPublished(double dropProbability) {
-    PipelineCluster cluster = new PipelineCluster(NODE_COUNT, 256 << 20, PipelineCluster.RETENTION);
+  private static void assertBacklogIsPublished(long seed, double dropProbability) {
+    PipelineCluster cluster =
+        new PipelineCluster(
+            new Simulation(seed), NODE_COUNT, 3, 256 << 20, PipelineCluster.RETENTION);
+    cluster.commitRoutes(getWindowStartMs(10_000_000));
     SimulatedNetwork network = cluster.simulation.getNetwork();
     network.setSites(IntStream.range(0, 3).mapToObj(SiteCutTest::listHosts).toList(), 35);
     network.limitSiteLinks(LINK_BYTES_PER_SECOND, dropProbability);

@@ -41,7 +41,7 @@ final class ClusterRun {
    * What to run; the seed determines everything else.
    *
    * @param analyzerCount 0 to draw it, from 3 to 25
-   * @param faultKinds empty to draw them
+   * @param faultKinds empty to draw them, or to have none if the load is not light
    * @param cutOffAtOnset whether the only fault cuts off the leader and the largest minority at the
    *     onset of the link fault
    * @param connectionDelayMs if not 0, the longest delay of a connection's first packet; handshakes
@@ -51,8 +51,17 @@ final class ClusterRun {
       int analyzerCount,
       List<FaultKind> faultKinds,
       boolean cutOffAtOnset,
-      long connectionDelayMs) {
+      long connectionDelayMs,
+      LoadProfile load) {
     static final Options DEFAULT = new Options(0, List.of(), false, 0);
+
+    Options(
+        int analyzerCount,
+        List<FaultKind> faultKinds,
+        boolean cutOffAtOnset,
+        long connectionDelayMs) {
+      this(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, LoadProfile.LIGHT);
+    }
   }
 
   /**
@@ -67,6 +76,7 @@ final class ClusterRun {
       int windowCount,
       int comparedWindowCount,
       long shedMessageCount,
+      long skippedWindowCount,
       long maxPublicationDelayMs,
       long timeToNameMs,
       TrafficProfile traffic,
@@ -80,6 +90,7 @@ final class ClusterRun {
   private final boolean hasGap;
   private final SimulatedCluster cluster;
   private final FaultInjector injector;
+  private final List<AnalyzerHost> outageHosts = new ArrayList<>();
   private final Map<FaultKind, Integer> faultCounts = new EnumMap<>(FaultKind.class);
 
   private ClusterRun(long seed, Options options, Consumer<String> traceSink) {
@@ -88,10 +99,17 @@ final class ClusterRun {
     random = simulation.getRandom();
     int drawnCount = random.nextInt(3) == 0 ? random.nextInt(3, 26) : random.nextInt(3, 8);
     analyzerCount = options.analyzerCount() > 0 ? options.analyzerCount() : drawnCount;
-    boolean longBacklog = random.nextInt(100) == 0 && analyzerCount <= 25;
-    hasGap = random.nextInt(20) == 0 && !longBacklog && !options.cutOffAtOnset();
+    boolean longBacklog =
+        random.nextInt(100) == 0 && analyzerCount <= 25 && options.load() == LoadProfile.LIGHT;
+    hasGap =
+        random.nextInt(20) == 0
+            && !longBacklog
+            && !options.cutOffAtOnset()
+            && options.load() == LoadProfile.LIGHT;
     offsetMs =
-        longBacklog || hasGap || options.connectionDelayMs() > 0 ? LONG_BACKLOG_OFFSET_MS : 0;
+        longBacklog || hasGap || options.connectionDelayMs() > 0
+            ? LONG_BACKLOG_OFFSET_MS
+            : options.load().offsetMs;
     long startMs = Simulation.START_WALL_CLOCK_MS;
     long gapMs = hasGap ? Workload.GAP_MS : 0;
     Workload workload =
@@ -108,7 +126,10 @@ final class ClusterRun {
     if (options.connectionDelayMs() > 0) {
       simulation.getNetwork().setConnectionCost((double) options.connectionDelayMs(), HANDSHAKE_MS);
     }
-    cluster.availability.startMeasuringAt(startMs + offsetMs);
+    cluster.load = options.load();
+    cluster.relays.getFirst().isLive =
+        !longBacklog && options.load() != LoadProfile.OVERLOADED_REPLAY;
+    cluster.availability.startMeasuringAt(startMs + offsetMs - options.load().offsetMs);
   }
 
   /** Throws if an invariant is violated or production code fails. */
@@ -130,20 +151,25 @@ final class ClusterRun {
       runUntilTime(FAULTS_START_MS);
       injectRandomFaults(Workload.GAP_REPLAY_MS, 10_000);
     }
+    if (options.load() != LoadProfile.LIGHT) {
+      startLoadProfile();
+    }
     runUntilTime(offsetMs + BACKUP_MS);
     injector.takeBackups();
     runUntilTime(offsetMs + FAULTS_START_MS);
+    outageHosts.forEach(this::endOutage);
     TrafficProfile.Meter meter = new TrafficProfile.Meter(cluster);
     TrafficProfile traffic = null;
     if (options.cutOffAtOnset()) {
       runUntilTime(SimulatedCluster.toRunTimeMs(cluster.workload.faultStartMs));
       traffic = meter.finish();
       startFault(FaultKind.LARGEST_MINORITY_LOSS, FAULTS_END_MS);
-    } else {
+    } else if (options.load() == LoadProfile.LIGHT || !options.faultKinds().isEmpty()) {
       injectRandomFaults(offsetMs + FAULTS_END_MS, Long.MAX_VALUE);
     }
     runUntilTime(offsetMs + FAULTS_END_MS);
     injector.endAllFaults();
+    cluster.failingSteps.setWorkerCostMs(0);
     waitUntil(this::isConverged, "the nodes and senders did not finish");
     int comparedCount = OfflineComparison.compareWindows(cluster);
     cluster.maintenance.checkPublications();
@@ -158,10 +184,28 @@ final class ClusterRun {
         cluster.analyzers.stream()
             .mapToLong(host -> host.getAnalyzer().getPipeline().getStatistics().shedMessageCount())
             .sum(),
+        cluster.publications.windows.stream().filter(line -> line.skipped() != null).count(),
         cluster.availability.getMaxDelayMs(),
         checkTimeToName(),
         traffic,
         simulation.getTraceHash());
+  }
+
+  private void startLoadProfile() {
+    runUntilTime(FAULTS_START_MS);
+    cluster.failingSteps.setWorkerCostMs(options.load().windowCostMs);
+    if (options.load().hasOutage()) {
+      outageHosts.addAll(cluster.analyzers.subList(0, analyzerCount / 2 + 1));
+      for (AnalyzerHost host : outageHosts) {
+        host.changeImpairmentCount(1);
+        host.machine.kill();
+      }
+    }
+  }
+
+  private void endOutage(AnalyzerHost host) {
+    host.changeImpairmentCount(-1);
+    host.startProcess();
   }
 
   private void injectRandomFaults(long endMs, long maxDurationMs) {
@@ -296,7 +340,9 @@ final class ClusterRun {
 
   private long checkTimeToName() {
     long onsetMs = cluster.workload.faultStartMs;
-    if (!cluster.availability.wasUninterruptedSince(cluster.workload.startMs)
+    if (options.load() == LoadProfile.OVERLOADED_REPLAY
+        || !cluster.availability.wasUninterruptedSince(
+            options.load().hasOutage() ? onsetMs : cluster.workload.startMs)
         || cluster.publications.windows.stream()
             .anyMatch(
                 line ->

@@ -30,7 +30,7 @@ final class Ledger {
   void recordOutcome(Message message, Outcome outcome) {
     long windowMs = SimulatedCluster.toRunTimeMs(message.getWindowStartMs());
     Invariant.P1_ACKNOWLEDGED_AFTER_COMMIT.require(
-        cluster.publications.isCommitted(message.getWindowStartMs()),
+        outcome == Outcome.SKIPPED || cluster.publications.isCommitted(message.getWindowStartMs()),
         "a message of the uncommitted window %d was answered %s",
         windowMs,
         outcome);

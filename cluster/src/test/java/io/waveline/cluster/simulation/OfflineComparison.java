@@ -84,6 +84,9 @@ final class OfflineComparison {
       if (published.failure() != null) {
         expected = expected.withFailure(published.failure());
       }
+      if (published.skipped() != null) {
+        expected = expected.withSkipReason(published.skipped());
+      }
       Invariant.P2_DIGEST_EQUALS_OFFLINE.require(
           expected.equals(published.withPublishedMs(null)),
           "the cluster published %s, but the acknowledged messages give %s",
@@ -181,6 +184,15 @@ final class OfflineComparison {
             .filter(message -> cluster.ledger.getOutcome(message) != Outcome.LATE)
             .toList();
     long recordCount = published.recordCount();
+    for (Message message : emitted) {
+      Invariant.P1_COUNTED_EXACTLY_ONCE.require(
+          published.skipped() == null
+              ? cluster.ledger.getOutcome(message) != Outcome.SKIPPED
+              : cluster.ledger.getOutcome(message) == Outcome.SKIPPED && recordCount == 0,
+          "a message of %s has the outcome %s",
+          published,
+          cluster.ledger.getOutcome(message));
+    }
     Invariant.P1_COUNTED_EXACTLY_ONCE.require(
         recordCount >= countRecords(acknowledged) && recordCount <= countRecords(possible),
         "window %d counts %d records, but %d were acknowledged",

@@ -66,6 +66,12 @@ final class Publications {
         "window %d was skipped: %s",
         windowMs,
         line.failure());
+    Invariant.P1_CONNECTED_SENDER_LOSES_NOTHING.require(
+        line.skipped() == null || cluster.load.allowsSkipping(),
+        "window %d was skipped for %s under the load %s",
+        windowMs,
+        line.skipped(),
+        cluster.load);
     windows.add(line);
     cluster.availability.checkPublication(line);
     cluster.trace(

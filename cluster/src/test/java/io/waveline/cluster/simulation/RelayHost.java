@@ -30,6 +30,9 @@ final class RelayHost extends SenderHost {
   /** Maps the true time to the time up to which this relay has its input. */
   LongUnaryOperator inputClock = LongUnaryOperator.identity();
 
+  /** False for a sender that behaves like {@code replay}. */
+  boolean isLive = true;
+
   private final List<Delivery> deliveries = new ArrayList<>();
   private final BitSet stragglers = new BitSet();
   private final BitSet resolved = new BitSet();
@@ -85,6 +88,9 @@ final class RelayHost extends SenderHost {
       }
     }
     long watermarkMs = Math.min(timeMs - LATENESS_MS, cluster.workload.endMs);
+    if (isLive) {
+      sender.setLiveWatermarkSource(() -> watermarkMs);
+    }
     sender.advanceWatermark(watermarkMs);
     return nextDelivery < deliveries.size() || watermarkMs < cluster.workload.endMs;
   }

@@ -47,6 +47,11 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   private long connectionDelayMs;
 
   @Option(
+      names = "--load",
+      description = "One of ${COMPLETION-CANDIDATES}. All but LIGHT have only the given faults.")
+  private LoadProfile load = LoadProfile.LIGHT;
+
+  @Option(
       names = "--relay-pair",
       description =
           "Instead, send sFlow and IPFIX through two relays, with an idle gap and a restore.")
@@ -70,7 +75,7 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterRun.Options options =
-        new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs);
+        new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load);
     if (lastSeed == null) {
       System.out.println(
           isRelayPair
@@ -130,6 +135,7 @@ public final class SimulateClusterCommand implements Callable<Integer> {
         "runs that shed messages: "
             + results.stream().filter(result -> result.shedMessageCount() > 0).count());
     printDistribution("analyzers", ClusterRun.Result::analyzerCount);
+    printDistribution("skipped windows", ClusterRun.Result::skippedWindowCount);
     printDistribution("longest publication delay, ms", ClusterRun.Result::maxPublicationDelayMs);
     printDistribution("time to name, ms", ClusterRun.Result::timeToNameMs);
     System.out.println(

@@ -47,6 +47,7 @@ final class SimulatedCluster {
   final long maxBufferedBytes;
 
   final boolean erasureCoding;
+  LoadProfile load = LoadProfile.LIGHT;
 
   /** Whether the voters may differ from {@link #analyzers} by one. */
   boolean membershipChanging;

@@ -80,6 +80,16 @@ public final class SimulatedMachine {
     computeLatency = new Latency(minimumMs, maximumMs);
   }
 
+  /**
+   * Lets the offloaded computation that calls this take {@code durationMs} longer. Such time is
+   * spent by one computation after another.
+   */
+  public void chargeComputeTimeMs(long durationMs) {
+    if (process != null) {
+      process.chargeComputeTimeUs(1000 * durationMs);
+    }
+  }
+
   /** Sets how long each offloaded I/O work item takes. */
   public void setDiskLatencyMs(double minimumMs, double maximumMs) {
     diskLatency = new Latency(minimumMs, maximumMs);

@@ -36,6 +36,8 @@ final class SimulatedProcess implements EventLoop, Network {
   private int nextEphemeralPort = FIRST_EPHEMERAL_PORT;
   private boolean alive = true;
   private boolean paused;
+  private long chargedUs;
+  private long busyUntilUs;
 
   SimulatedProcess(Simulation simulation, SimulatedMachine machine) {
     this.simulation = simulation;
@@ -82,9 +84,19 @@ final class SimulatedProcess implements EventLoop, Network {
     executeAfter(
         machine.getComputeLatency().drawUs(random),
         () -> {
+          chargedUs = 0;
           T result = work.get();
-          execute(() -> onResult.accept(result));
+          if (chargedUs == 0) {
+            execute(() -> onResult.accept(result));
+          } else {
+            busyUntilUs = Math.max(busyUntilUs, simulation.getNowUs()) + chargedUs;
+            executeAfter(busyUntilUs - simulation.getNowUs(), () -> onResult.accept(result));
+          }
         });
+  }
+
+  void chargeComputeTimeUs(long durationUs) {
+    chargedUs += durationUs;
   }
 
   /** The work takes effect at the end of its latency, so that a power loss before then loses it. */

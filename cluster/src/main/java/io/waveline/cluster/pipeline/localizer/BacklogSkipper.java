@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.common.Windows;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,8 +90,14 @@ final class BacklogSkipper {
   }
 
   private boolean isSkipDue(long windowStartMs) {
-    return windowStartMs >= state.getSkippedWindows().getRunEndMs()
-        && policy.countWindowsToSkip(countBacklogWindows()) > 0;
+    SkippedWindows skipped = state.getSkippedWindows();
+    long backlogWindowCount = countBacklogWindows();
+    // A run has at least one window, which renews the measurement.
+    boolean hasRunEnded =
+        windowStartMs >= skipped.getRunEndMs()
+            || (!skipped.isSkipped(windowStartMs - Windows.LENGTH_MS)
+                && policy.isRunOverdue(backlogWindowCount));
+    return hasRunEnded && policy.countWindowsToSkip(backlogWindowCount) > 0;
   }
 
   /** No window of the span may be frozen with messages until the result is known. */

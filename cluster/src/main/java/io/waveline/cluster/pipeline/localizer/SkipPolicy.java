@@ -89,6 +89,14 @@ public final class SkipPolicy {
         : backlogWindowCount - Math.max(1, RETAINED_WORK_MS / serviceTimeMs);
   }
 
+  /**
+   * Returns whether a run's next window would be published after the deadline, as after a failure
+   * or at far more than three times the capacity.
+   */
+  boolean isRunOverdue(long backlogWindowCount) {
+    return backlogWindowCount * Windows.LENGTH_MS + estimateServiceTimeMs() > DEADLINE_MS;
+  }
+
   SkipReason selectReason() {
     return estimateServiceTimeMs() > Windows.LENGTH_MS ? SkipReason.OVERLOAD : SkipReason.BACKLOG;
   }

@@ -223,7 +223,9 @@ final class StepRunner {
   }
 
   private void announceModel(long startMs, byte[] model) {
-    if (startMs > announcedWindowMs && !isSkipped(startMs) && mayWorkAhead.getAsBoolean()) {
+    if (startMs > announcedWindowMs
+        && !services.state().getSkippedWindows().isSkipExpected(startMs)
+        && mayWorkAhead.getAsBoolean()) {
       announcedWindowMs = startMs;
       root.executeRequest(
           new TreeRequest(TreeRequest.Type.MODEL, attempt, startMs, model), _ -> {});
