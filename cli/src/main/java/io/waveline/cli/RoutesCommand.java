@@ -1,11 +1,16 @@
 package io.waveline.cli;
 
+import io.waveline.client.ClusterClient;
+import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.derivation.DerivedRouteFeed;
+import io.waveline.fabric.forwarding.HistoryExport;
+import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.runtime.Permission;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -17,12 +22,13 @@ import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
     name = "routes",
-    description = "Checks, derives or sends a route feed.",
+    description = "Checks, derives, sends or exports a route feed.",
     subcommands = RoutesSendCommand.class)
 final class RoutesCommand {
   private static final String DIRECTORY_DESCRIPTION = "Directory with devices.csv and links.csv.";
@@ -111,6 +117,25 @@ final class RoutesCommand {
         feed.convertEvents(new LinkEventReader(sourceName, events, topology));
       }
     } finally {
+      writer.flush();
+    }
+  }
+
+  @Command(
+      name = "export",
+      description =
+          "Prints the cluster's retained routing history, with its unknown spans, as routes.jsonl lines.")
+  void exportRoutes(@Mixin ClusterOptions cluster) throws IOException {
+    record Routing(RoutingHistory history, Topology topology) {}
+    try (ClusterClient client = cluster.openClient(Permission.READ)) {
+      Routing routing =
+          StateDownload.readState(
+              client,
+              (snapshot, blobs) ->
+                  new Routing(
+                      Backup.loadRoutes(snapshot, blobs), Backup.loadTopology(snapshot, blobs)));
+      RouteFeedWriter writer = new RouteFeedWriter(new FileOutputStream(FileDescriptor.out));
+      HistoryExport.writeFeed(routing.history(), routing.topology(), writer);
       writer.flush();
     }
   }

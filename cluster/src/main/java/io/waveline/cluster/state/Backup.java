@@ -4,6 +4,7 @@ import io.waveline.cluster.blob.BlobFiles;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.Disk;
@@ -48,6 +49,18 @@ public final class Backup {
       }
     }
     return state;
+  }
+
+  /** Returns the topology of the next window of {@code snapshot}. */
+  public static Topology loadTopology(byte[] snapshot, BlobSource blobs) throws IOException {
+    ClusterState state = new ClusterState();
+    state.restoreSnapshot(snapshot);
+    if (!state.hasTopology()) {
+      throw new InvalidInputException("the cluster has no topology");
+    }
+    return Topology.decode(
+        Compression.decompress(
+            blobs.fetchBlob(state.getTopologyHash(state.getNextWindowStartMs()))));
   }
 
   /** Returns the routing history of {@code snapshot}. */

@@ -9,8 +9,10 @@ import io.waveline.client.sender.Sender;
 import io.waveline.cluster.state.Command;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.GroupTimeline;
+import io.waveline.fabric.forwarding.HistoryExport;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.fabric.routes.RouteFeedWriter;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.ByteArrayInputStream;
@@ -97,6 +99,7 @@ final class RouteFeedPropertyTest {
     RoutingHistory history = TestBackups.loadRoutes(cluster);
     assertThat(history.getWatermarkMs()).isGreaterThanOrEqualTo(model.getTimeMs(second - 2));
     assertMatchesModel(history, second - 2);
+    assertExportGivesEqualViews(history);
   }
 
   private void injectFailure() throws IOException {
@@ -184,6 +187,22 @@ final class RouteFeedPropertyTest {
             .mapToObj(model::formatSecond)
             .collect(Collectors.joining("", firstLines, ""))
             .getBytes(UTF_8));
+  }
+
+  private void assertExportGivesEqualViews(RoutingHistory history) throws IOException {
+    long fromMs = model.getTimeMs(random.nextInt(50));
+    long toMs = history.getWatermarkMs();
+    history.discardBefore(fromMs);
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    try (RouteFeedWriter writer = new RouteFeedWriter(lines)) {
+      HistoryExport.writeFeed(history, TOPOLOGY, writer);
+    }
+    RoutingHistory exported = new RoutingHistory();
+    exported.apply(
+        new RouteFeedReader("export", new ByteArrayInputStream(lines.toByteArray()), TOPOLOGY)
+            .readThrough(toMs));
+    assertThat(exported.getView(TOPOLOGY, fromMs, toMs).getDigest())
+        .isEqualTo(history.getView(TOPOLOGY, fromMs, toMs).getDigest());
   }
 
   private void assertMatchesModel(RoutingHistory history, int lastSecond) {

@@ -259,7 +259,11 @@ public final class DerivedRouteFeed {
   }
 
   private void writeSnapshot(int device, long timeMs) throws IOException {
-    writer.writeSnapshot(timeMs, topology.getDeviceName(device), routes.listRoutes(device, timeMs));
+    writer.writeSnapshot(
+        timeMs,
+        topology.getDeviceName(device),
+        routes.listRoutes(device, timeMs),
+        /* isOrderVerified= */ false);
   }
 
   /** Keeps the switches at both ends of a link unknown while its state is in doubt. */

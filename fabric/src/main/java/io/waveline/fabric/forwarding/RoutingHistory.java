@@ -304,7 +304,11 @@ public final class RoutingHistory {
     changes.applyFlagsTo(slot);
   }
 
-  private RouteSlot getSlot(String deviceName) {
+  TimeSpans getOutageSpans(String region) {
+    return outages.getSpans(region);
+  }
+
+  RouteSlot getSlot(String deviceName) {
     return slotByDeviceName.computeIfAbsent(
         deviceName,
         _ -> {

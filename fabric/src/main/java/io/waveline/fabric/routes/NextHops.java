@@ -35,6 +35,13 @@ public final class NextHops {
         && Arrays.equals(ifindexes, 0, length, UNKNOWN_MARKER, 0, length);
   }
 
+  /** Returns the next hops, or the possible ones of an unknown route. */
+  int[] listMembers() {
+    return isUnknown()
+        ? Arrays.copyOfRange(ifindexes, UNKNOWN_MARKER.length, ifindexes.length)
+        : ifindexes;
+  }
+
   @Override
   public boolean equals(Object other) {
     return other instanceof NextHops nextHops && Arrays.equals(ifindexes, nextHops.ifindexes);

@@ -26,8 +26,10 @@ public final class RouteFeedWriter implements Closeable, Flushable {
         () -> {
           generator.writeStringProperty("device", update.deviceName());
           generator.writeStringProperty("prefix", update.prefix().toString());
-          generator.writeArrayPropertyStart("next_hops");
-          for (int ifindex : update.nextHops()) {
+          NextHops nextHops = new NextHops(update.nextHops());
+          generator.writeArrayPropertyStart(
+              nextHops.isUnknown() ? "possible_next_hops" : "next_hops");
+          for (int ifindex : nextHops.listMembers()) {
             generator.writeNumber(Integer.toUnsignedLong(ifindex));
           }
           generator.writeEndArray();
@@ -38,13 +40,21 @@ public final class RouteFeedWriter implements Closeable, Flushable {
   }
 
   /** Writes the lines that replace the table of {@code deviceName} with {@code routes}. */
-  public void writeSnapshot(long timeMs, String deviceName, List<RouteUpdate> routes)
+  public void writeSnapshot(
+      long timeMs, String deviceName, List<RouteUpdate> routes, boolean isOrderVerified)
       throws IOException {
-    writeSnapshotBound(timeMs, deviceName, "begin");
+    writeLine(
+        timeMs,
+        () -> {
+          writeSnapshotFields(deviceName, "begin");
+          if (isOrderVerified) {
+            generator.writeBooleanProperty("order_verified", true);
+          }
+        });
     for (RouteUpdate route : routes) {
       writeUpdate(route.withTimes(timeMs, timeMs));
     }
-    writeSnapshotBound(timeMs, deviceName, "end");
+    writeLine(timeMs, () -> writeSnapshotFields(deviceName, "end"));
   }
 
   /** Writes that the routes of {@code deviceName} are unknown until its next snapshot. */
@@ -79,13 +89,8 @@ public final class RouteFeedWriter implements Closeable, Flushable {
     runOutputAction(generator::close);
   }
 
-  private void writeSnapshotBound(long timeMs, String deviceName, String bound) throws IOException {
-    writeLine(
-        timeMs,
-        () ->
-            generator
-                .writeStringProperty("device", deviceName)
-                .writeStringProperty("snapshot", bound));
+  private void writeSnapshotFields(String deviceName, String bound) {
+    generator.writeStringProperty("device", deviceName).writeStringProperty("snapshot", bound);
   }
 
   private void writeLine(long timeMs, Runnable fieldWriter) throws IOException {

@@ -44,6 +44,7 @@ final class RouteLineParser {
   private boolean isUnknown;
   private boolean isOrderVerified;
   private boolean hasNextHops;
+  private boolean areNextHopsUnknown;
   private boolean isOtherVrf;
   private boolean isMappedPrefix;
   private @Nullable String fieldError;
@@ -156,7 +157,12 @@ final class RouteLineParser {
       case "unknown" -> isUnknown = parser.hasToken(JsonToken.VALUE_TRUE);
       case "order_verified" -> isOrderVerified = parser.hasToken(JsonToken.VALUE_TRUE);
       case "snapshot" -> snapshotBound = parser.getString();
-      case "next_hops" -> readNextHops(parser);
+      case "next_hops" -> readNextHops(name, parser);
+      case "possible_next_hops" -> {
+        if (!hasNextHops) {
+          readNextHops(name, parser);
+        }
+      }
       case "stated_time_ms" ->
           statedTimeMs = TimedJsonLines.readInteger(name, parser, Long.MAX_VALUE);
       case "vrf" -> {
@@ -174,16 +180,17 @@ final class RouteLineParser {
     return isMappedPrefix ? null : Prefix.parse(text);
   }
 
-  private void readNextHops(JsonParser parser) {
+  private void readNextHops(String name, JsonParser parser) {
     if (!parser.isExpectedStartArrayToken()) {
-      throw TimedJsonLines.createValueError("next_hops", parser, "an array of ifindexes");
+      throw TimedJsonLines.createValueError(name, parser, "an array of ifindexes");
     }
     hasNextHops = true;
+    areNextHopsUnknown = !name.equals("next_hops");
     ifindexes.clear();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (ifindexes.size() == RouteUpdate.MAX_NEXT_HOPS) {
         throw new IllegalArgumentException(
-            "next_hops has more than " + RouteUpdate.MAX_NEXT_HOPS + " members");
+            name + " has more than " + RouteUpdate.MAX_NEXT_HOPS + " members");
       }
       ifindexes.add((int) TimedJsonLines.readInteger("a next hop", parser, 0xffff_ffffL));
     }
@@ -204,6 +211,15 @@ final class RouteLineParser {
       return applySnapshotBound(snapshotBound);
     }
     RouteUpdate route = createRoute();
+    if (route != null && areNextHopsUnknown) {
+      route =
+          new RouteUpdate(
+              route.timeMs(),
+              route.deviceName(),
+              route.prefix(),
+              new NextHops(route.nextHops()).toUnknown().ifindexes,
+              route.statedTimeMs());
+    }
     return route == null || snapshots.addRoute(route) ? List.of() : List.of(route);
   }
 

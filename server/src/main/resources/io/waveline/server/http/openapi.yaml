@@ -272,6 +272,9 @@ paths:
       summary: Commits route updates up to a watermark, all or none.
       parameters:
         - {name: region, in: query, description: The regions for which the watermark holds; by default all., schema: {type: array, items: {type: string}}}
+        - {name: writer, in: query, description: Names the sender of a numbered request., schema: {type: string, minLength: 1, maxLength: 64}}
+        - {name: epoch, in: query, description: The fencing token of a numbered request., schema: {type: integer, minimum: 0}}
+        - {name: sequence, in: query, description: "1 takes over, and 0 only asks for the present writer.", schema: {type: integer, minimum: 0}}
       requestBody:
         required: true
         content:
@@ -290,6 +293,17 @@ paths:
                   late_update_count: {type: integer, description: Updates at or before the previous watermark. New ones take effect after it.}
                   other_vrf_update_count: {type: integer}
                   unknown_devices: {type: array, maxItems: 10, items: {type: string}}
+        "409":
+          description: A numbered request is neither a takeover nor the writer's next one.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  error: {type: string}
+                  epoch: {type: integer, description: A takeover needs the next one.}
+                  sequence: {type: integer, description: Rises with each committed request; 0 without a writer.}
+                  watermark_ms: {type: integer, description: Absent before the first watermark.}
         default: {$ref: "#/components/responses/Error"}
   /api/v1/topology:
     get:

@@ -1,0 +1,97 @@
+package io.waveline.fabric.forwarding;
+
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingHistory.RouteSlot;
+import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.fabric.routes.RouteUpdate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Writes the retained part of a routing history as a route feed that gives the same views. */
+public final class HistoryExport {
+  private interface Lines {
+    void writeTo(RouteFeedWriter writer) throws IOException;
+  }
+
+  private final SortedMap<Long, List<Lines>> linesByTimeMs = new TreeMap<>();
+  private final long fromMs;
+  private final long toMs;
+
+  private HistoryExport(RoutingHistory history) {
+    fromMs = Math.max(0, history.getRetainedFromMs());
+    toMs = history.getWatermarkMs();
+  }
+
+  /** Writes the routes of the switches of {@code topology}, dated when they took effect. */
+  public static void writeFeed(RoutingHistory history, Topology topology, RouteFeedWriter writer)
+      throws IOException {
+    HistoryExport export = new HistoryExport(history);
+    if (export.toMs < export.fromMs) {
+      return;
+    }
+    for (int device = 0; device < topology.getSwitchCount(); device++) {
+      export.addSwitch(
+          history.getSlot(topology.getDeviceName(device)),
+          history.getOutageSpans(topology.getDevice(device).region()));
+    }
+    for (Map.Entry<Long, List<Lines>> entry : export.linesByTimeMs.entrySet()) {
+      for (Lines lines : entry.getValue()) {
+        lines.writeTo(writer);
+      }
+      writer.writeWatermark(entry.getKey());
+    }
+    writer.writeWatermark(export.toMs);
+  }
+
+  private void addSwitch(RouteSlot slot, TimeSpans outageSpans) {
+    DeviceRoutes routes = slot.routes.sliceRoutes(fromMs, toMs);
+    IntStream.range(0, routes.size())
+        .forEach(
+            row -> {
+              long timeMs = Math.max(fromMs, routes.timesMs[row]);
+              addLines(
+                  timeMs, writer -> writer.writeUpdate(createUpdate(slot, routes, row, timeMs)));
+            });
+    TimeSpans unknownSpans = slot.unknownSpans.union(outageSpans).slice(fromMs, toMs);
+    TimeSpans verifiedSpans = slot.verifiedSpans.slice(fromMs, toMs);
+    LongStream.concat(unknownSpans.streamBounds(), verifiedSpans.streamBounds())
+        .map(timeMs -> Math.max(fromMs, timeMs))
+        .distinct()
+        .forEach(
+            timeMs ->
+                addLines(
+                    timeMs,
+                    writer -> writeState(slot, timeMs, unknownSpans.contains(timeMs), writer)));
+  }
+
+  private void addLines(long timeMs, Lines lines) {
+    linesByTimeMs.computeIfAbsent(timeMs, _ -> new ArrayList<>()).add(lines);
+  }
+
+  private static void writeState(
+      RouteSlot slot, long timeMs, boolean isUnknown, RouteFeedWriter writer) throws IOException {
+    DeviceRoutes table = slot.routes.sliceRoutes(timeMs, timeMs);
+    writer.writeSnapshot(
+        timeMs,
+        slot.deviceName,
+        IntStream.range(0, table.size())
+            .mapToObj(row -> createUpdate(slot, table, row, timeMs))
+            .toList(),
+        slot.verifiedSpans.contains(timeMs));
+    if (isUnknown) {
+      writer.writeUnknown(timeMs, slot.deviceName);
+    }
+  }
+
+  private static RouteUpdate createUpdate(
+      RouteSlot slot, DeviceRoutes routes, int row, long timeMs) {
+    return new RouteUpdate(
+        timeMs, slot.deviceName, routes.prefixes[row], routes.nextHops[row].ifindexes);
+  }
+}
