@@ -187,10 +187,12 @@ final class RouteFeedTest {
   }
 
   @Test
-  void validationRefusesAnEmptyFile(@TempDir Path directory) throws IOException {
+  void everyWayOfReadingRefusesAnEmptyFile(@TempDir Path directory) throws IOException {
     Path file = Files.createFile(directory.resolve("routes.jsonl"));
     assertThatThrownBy(() -> RouteFeedReader.validate(file, new LeafSpine(EcmpHash.CRC32).topology))
         .hasMessageContaining("routes.jsonl:1: the file is empty");
+    assertThatThrownBy(() -> openFeed("").readThrough(0)).hasMessageContaining("is empty");
+    assertThatThrownBy(() -> openFeed("").readBatch()).hasMessageContaining("is empty");
   }
 
   private static RouteFeedReader openFeed(String text) {

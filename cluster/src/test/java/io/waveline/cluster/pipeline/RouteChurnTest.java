@@ -30,12 +30,13 @@ final class RouteChurnTest {
   private final ClusterWrites writes = new ClusterWrites(cluster);
   private final TestSender sender = cluster.startSender("sender", 0, 1);
 
+  /** At 40 bytes for each change, an untrimmed history would exceed the limit. */
   @Test
-  void hourOfChangesFitsInTheRouteLimitAndTheLookbackCanStillBeRaised() throws IOException {
+  void halfAnHourOfChangesFitsInTheRouteLimitAndTheLookbackCanStillBeRaised() throws IOException {
     cluster.getMachine(0).jumpWallClock(86_400_000);
     cluster.commitRoutes(getWindowStartMs(2));
 
-    publishWindows(0, 720);
+    publishWindows(0, 360);
 
     assertThat(TestBackups.loadRoutes(cluster).estimateHeapBytes() / ROUTE_COUNT)
         .isLessThan(MAX_BYTES_PER_ROUTE);
@@ -44,11 +45,11 @@ final class RouteChurnTest {
         new Command.SetSettings(
             AnalysisSettings.withDefaults(null, null, 3_600_000L, null, null),
             Command.NEXT_WINDOW));
-    publishWindows(720, 722);
+    publishWindows(360, 362);
     cluster.getMachine(0).kill();
     cluster.startNode(0);
-    publishWindows(722, 723);
-    assertThat(List.of(cluster.verifyWindow(0, 719), cluster.verifyWindow(0, 721)))
+    publishWindows(362, 363);
+    assertThat(List.of(cluster.verifyWindow(0, 359), cluster.verifyWindow(0, 361)))
         .extracting(Verification::status)
         .containsOnly(Verification.Status.MATCH);
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a route feed at its watermark: every device's {@link StatedTable}, and the updates
@@ -32,6 +33,7 @@ final class StatedRoutes {
   long nextWithdrawalCheckMs = WITHDRAWAL_RETENTION_MS;
 
   private final Map<String, StatedTable> tables = new HashMap<>();
+  private final StatedTable.@Nullable Entry[] entryCache = new StatedTable.Entry[4096];
   private final BiConsumer<String, DeviceChanges> listener;
   private long watermarkMs = Long.MIN_VALUE;
 
@@ -45,7 +47,7 @@ final class StatedRoutes {
   }
 
   StatedTable getTable(String deviceName) {
-    return tables.computeIfAbsent(deviceName, _ -> new StatedTable());
+    return tables.computeIfAbsent(deviceName, _ -> new StatedTable(entryCache));
   }
 
   List<String> listDeviceNames() {

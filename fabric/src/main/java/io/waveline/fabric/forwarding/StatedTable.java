@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a feed has stated about one device so far: the latest route of each prefix, its latest
@@ -51,8 +52,8 @@ final class StatedTable {
 
   private final Object2ObjectOpenHashMap<Prefix, Entry> entries = new Object2ObjectOpenHashMap<>(0);
 
-  /** Tables repeat one entry for many prefixes, which then share it. */
-  private Entry lastEntry = new Entry(NO_TIME, NextHops.WITHDRAWN);
+  /** Recent entries by hash. Many prefixes and devices have equal ones, and then share them. */
+  private final @Nullable Entry[] entryCache;
 
   private long snapshotTimeMs = NO_TIME;
 
@@ -67,6 +68,10 @@ final class StatedTable {
 
   /** Every discarded withdrawal was stated before this time. */
   private long discardedBeforeMs = NO_TIME;
+
+  StatedTable(@Nullable Entry[] entryCache) {
+    this.entryCache = entryCache;
+  }
 
   /** Applies one update, which takes effect at {@code timeMs}. */
   void applyRow(
@@ -174,8 +179,11 @@ final class StatedTable {
   }
 
   void putEntry(Prefix prefix, Entry entry) {
-    lastEntry = entry.equals(lastEntry) ? lastEntry : entry;
-    entries.put(prefix, lastEntry);
+    int index = Math.floorMod(entry.hashCode(), entryCache.length);
+    Entry cached = entryCache[index];
+    Entry shared = cached != null && cached.equals(entry) ? cached : entry;
+    entryCache[index] = shared;
+    entries.put(prefix, shared);
   }
 
   /** Visits the entries in order of prefix. */
