@@ -86,14 +86,22 @@ final class AlarmRules {
     return namings;
   }
 
-  /** P3 takes precedence over P4 when too few of a fault's windows were delivered. */
+  /**
+   * P3 takes precedence over P4 when too few of a fault's windows were delivered. Its time in
+   * maintenance or without a route feed does not count toward its duration.
+   */
   private boolean isPromised(LinkFault fault) {
     int completeCount = 0;
+    long unmonitoredMs = 0;
     long firstMs = Math.ceilDiv(fault.startMs(), Workload.WINDOW_MS) * Workload.WINDOW_MS;
     for (long windowMs = firstMs; windowMs < fault.endMs(); windowMs += Workload.WINDOW_MS) {
       completeCount += history.ledger.getTotals(windowMs).late() == 0 ? 1 : 0;
+      if (history.isRouteFeedStalled(windowMs)
+          || history.isInMaintenance(fault.getLinkId(), windowMs)) {
+        unmonitoredMs += Workload.WINDOW_MS;
+      }
     }
-    return fault.endMs() - fault.startMs() >= PROMISED_FAULT_DURATION_MS
+    return fault.endMs() - fault.startMs() - unmonitoredMs >= PROMISED_FAULT_DURATION_MS
         && completeCount >= MIN_COMPLETE_WINDOWS;
   }
 

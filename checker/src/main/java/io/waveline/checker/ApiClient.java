@@ -49,17 +49,27 @@ final class ApiClient implements AutoCloseable {
   }
 
   List<JsonNode> getLines(String url) throws IOException, InterruptedException {
-    return parseLines(sendRequest("GET", url, 3));
+    return parseLines(sendRequest("GET", url, "", 3));
   }
 
   JsonNode post(String url, int timeoutSeconds) throws IOException, InterruptedException {
-    return JSON.readTree(sendRequest("POST", url, timeoutSeconds));
+    return post(url, "", timeoutSeconds);
   }
 
-  private String sendRequest(String method, String url, int timeoutSeconds)
+  JsonNode post(String url, String body, int timeoutSeconds)
+      throws IOException, InterruptedException {
+    return JSON.readTree(sendRequest("POST", url, body, timeoutSeconds));
+  }
+
+  private String sendRequest(String method, String url, String body, int timeoutSeconds)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url)).method(method, HttpRequest.BodyPublishers.noBody());
+        HttpRequest.newBuilder(URI.create(url))
+            .method(
+                method,
+                body.isEmpty()
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofString(body));
     if (credentials != null && url.startsWith("https://")) {
       request.header("Authorization", "Bearer " + credentials.token());
     }

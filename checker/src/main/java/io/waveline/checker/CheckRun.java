@@ -123,6 +123,9 @@ final class CheckRun implements AutoCloseable {
     }
     stopTasks();
     windowRules.checkConvergence();
+    if (isSettled) {
+      MaintenanceRules.checkPeriods(history, api);
+    }
     if (history.verifiedCount.get() == 0) {
       eventLog.recordViolation("P2", "no node recomputed any window");
     }
@@ -157,7 +160,7 @@ final class CheckRun implements AutoCloseable {
     }
     startTask("verifier", this::verifyWindows);
     if (deployment.senders == Senders.CHECKER) {
-      startTask("routes", () -> RouteFeed.deliverRoutes(workload, createPool(), eventLog));
+      startTask("routes", () -> RouteFeed.deliverRoutes(history, createPool()));
     }
     startTask("sender crashes", this::crashExtraSenders);
     List<Thread> senders = new ArrayList<>();
@@ -256,6 +259,7 @@ final class CheckRun implements AutoCloseable {
     alarmRules.checkEvents(isFinal);
     List<Naming> namings = alarmRules.checkFaults(nowMs, isFinal);
     AdvisoryRules.checkEvents(history, isFinal);
+    MaintenanceRules.checkEvents(history);
     if (webhook != null) {
       history.alarmDeliveries.checkReceipts(isFinal);
       history.advisoryDeliveries.checkReceipts(isFinal);

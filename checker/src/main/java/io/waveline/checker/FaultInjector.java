@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -16,6 +18,11 @@ import java.util.stream.IntStream;
  */
 final class FaultInjector {
   private static final long RECOVERY_TIMEOUT_MS = 90_000;
+
+  /** Longer than windows may pause, so the cluster must stop waiting for the feed. */
+  private static final long ROUTE_FEED_STALL_MS = 70_000;
+
+  private static final long MAINTENANCE_MS = 45_000;
 
   enum Fault {
     KILL,
@@ -32,7 +39,9 @@ final class FaultInjector {
     WIPE_DISK_AND_RESTART_ALL,
     OLD_DISK,
     CORRUPT_FILE,
-    TRUNCATE_FILE
+    TRUNCATE_FILE,
+    STALL_ROUTE_FEED,
+    MAINTENANCE
   }
 
   private final LocalCluster cluster;
@@ -72,6 +81,15 @@ final class FaultInjector {
       cluster.signalNodes("CONT", nodes);
       return;
     }
+    if (fault == Fault.STALL_ROUTE_FEED) {
+      long nowMs = System.currentTimeMillis();
+      history.routeFeedStalls.put(nowMs, nowMs + ROUTE_FEED_STALL_MS);
+      Thread.sleep(ROUTE_FEED_STALL_MS);
+      return;
+    }
+    if (fault == Fault.MAINTENANCE) {
+      startMaintenance(history.nodes.get(nodes.getFirst()));
+    }
     if (fault == Fault.KILL_REPEATEDLY) {
       killRepeatedly(System.currentTimeMillis() + outageMs);
       return;
@@ -95,6 +113,23 @@ final class FaultInjector {
     }
     Thread.sleep(outageMs);
     cluster.startNodes(nodes);
+  }
+
+  /** Selects the link of the fault whose onset is nearest. */
+  private void startMaintenance(String node) throws IOException, InterruptedException {
+    long nowMs = System.currentTimeMillis();
+    String link =
+        history.workload.faults.stream()
+            .min(Comparator.comparingLong(fault -> Math.abs(fault.startMs() - nowMs)))
+            .map(Workload.LinkFault::getLinkId)
+            .orElse(Fabric.getLinkId(0));
+    String request =
+        ApiClient.JSON.writeValueAsString(
+            Map.of("link", link, "reason", "check", "duration_ms", MAINTENANCE_MS));
+    try (ApiClient api = new ApiClient(null)) {
+      history.maintenance.add(
+          MaintenanceRules.Period.parseLine(api.post(node + MaintenanceRules.PATH, request, 30)));
+    }
   }
 
   /** Restarts random nodes without waiting, so that faults also hit elections and recovery. */

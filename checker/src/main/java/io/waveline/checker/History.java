@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 
@@ -22,6 +23,10 @@ final class History {
   final Deliveries alarmDeliveries;
   final Deliveries advisoryDeliveries;
   final AtomicInteger verifiedCount = new AtomicInteger();
+  final List<MaintenanceRules.Period> maintenance = new CopyOnWriteArrayList<>();
+
+  /** The end of each stall of the route feed, by its start. */
+  final ConcurrentSkipListMap<Long, Long> routeFeedStalls = new ConcurrentSkipListMap<>();
 
   /** One sample a second, by wall clock time. */
   final ConcurrentSkipListMap<Long, Availability> availability = new ConcurrentSkipListMap<>();
@@ -36,6 +41,15 @@ final class History {
     advisories = new Publications("advisory events", "P5", eventLog);
     alarmDeliveries = new Deliveries("alarm", alarms, eventLog);
     advisoryDeliveries = new Deliveries("advisory", advisories, eventLog);
+  }
+
+  boolean isInMaintenance(String linkId, long windowStartMs) {
+    return maintenance.stream().anyMatch(period -> period.covers(linkId, windowStartMs));
+  }
+
+  boolean isRouteFeedStalled(long timeMs) {
+    Map.Entry<Long, Long> stall = routeFeedStalls.floorEntry(timeMs);
+    return stall != null && timeMs < stall.getValue();
   }
 
   int getMajority() {

@@ -26,6 +26,15 @@ final class OfflineComparison {
         directory.resolve("routes.jsonl"),
         workload.fabric.formatRoutes(
             workload.startMs, Connection.NO_TIME, workload.endMs + Workload.WINDOW_MS));
+    if (!history.routeFeedStalls.isEmpty()) {
+      // Only the cluster knows when the feed expired and returned.
+      Files.writeString(
+          directory.resolve("routes.jsonl"),
+          waveline.run("routes", "export", "--cluster", history.nodes.getFirst()));
+    }
+    Files.write(
+        directory.resolve("maintenance.jsonl"),
+        history.maintenance.stream().map(ApiClient.JSON::writeValueAsString).toList());
     writeCapture(history, Files.createDirectories(directory.resolve("flows")).resolve("all.pcap"));
     waveline.run("analyze", directory.toString(), "--output", directory.toString());
     int windowCount = compareLines(history, history.windows, directory.resolve("windows.jsonl"));

@@ -36,8 +36,9 @@ final class RouteFeed {
    * Sends each request to a random node. Every few requests a new writer takes over with snapshots,
    * and its predecessor tries to commit a wrong line. Runs until the thread is interrupted.
    */
-  static void deliverRoutes(Workload workload, ConnectionPool pool, EventLog eventLog)
-      throws InterruptedException {
+  static void deliverRoutes(History history, ConnectionPool pool) throws InterruptedException {
+    Workload workload = history.workload;
+    EventLog eventLog = history.eventLog;
     try (pool) {
       long acknowledgedMs = Connection.NO_TIME;
       long watermarkMs = System.currentTimeMillis();
@@ -78,7 +79,9 @@ final class RouteFeed {
           }
         }
         Connection connection = pool.selectServingConnection();
-        if (connection != null && System.currentTimeMillis() >= sendAtMs) {
+        if (connection != null
+            && System.currentTimeMillis() >= sendAtMs
+            && !history.isRouteFeedStalled(System.currentTimeMillis())) {
           String lines = formatLines(workload, acknowledgedMs, watermarkMs, _ -> true);
           // The watermark identifies the request's content, so it serves as request_id.
           connection.sendFrame(createRequest(watermarkMs, epoch, sequence, lines));

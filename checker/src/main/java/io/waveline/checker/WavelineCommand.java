@@ -13,11 +13,12 @@ record WavelineCommand(List<String> prefix) {
         .redirectErrorStream(true);
   }
 
-  void run(String... arguments) throws IOException, InterruptedException {
+  String run(String... arguments) throws IOException, InterruptedException {
     Process process = createProcessBuilder(arguments).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException("waveline " + String.join(" ", arguments) + " failed: " + output);
     }
+    return output;
   }
 }
