@@ -521,6 +521,15 @@ components:
               majority_size: {type: integer}
               monitoring: {$ref: "#/components/schemas/Monitoring"}
               region_watermarks_ms: {type: object, additionalProperties: {type: integer}}
+              expired_route_feeds:
+                type: array
+                description: The route feeds that windows no longer wait for. The routes of their switches are unknown.
+                items:
+                  type: object
+                  properties:
+                    region: {type: string, description: Empty for the feed of the whole fabric.}
+                    watermark_ms: {type: integer, description: Absent if the region has never had a feed.}
+                    in_maintenance: {type: boolean}
               attempt: {type: integer}
               has_topology: {type: boolean}
               routing_watermark_ms: {type: integer}
