@@ -7,15 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.verdict.InputProblem;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Half of a host's flows take one link, which drops some of them. */
 class HostAttachmentsTest {
   private static final int HOST = 20;
   private static final int UNLISTED_IFINDEX = 40;
-  private static final Predicate<TestFabric.Flow> USES_FAULTY_LINK =
-      flow -> flow.hasHost(HOST) && flow.key.sourcePort() % 2 == 0;
 
   private final TestFabric fabric = new TestFabric();
 
@@ -23,17 +20,14 @@ class HostAttachmentsTest {
   void raisesOnlyAnAdvisoryIfFlowsEnterByAnUnlistedPort() {
     fabric.ingressIfindex =
         flow ->
-            flow.source == HOST && USES_FAULTY_LINK.test(flow)
-                ? UNLISTED_IFINDEX
-                : getListedIfindex(flow);
+            flow.source == HOST && usesFaultyLink(flow) ? UNLISTED_IFINDEX : getListedIfindex(flow);
     assertAdvisoryWithoutAlarm();
   }
 
   @Test
   void raisesOnlyAnAdvisoryIfAnotherRackExportsTheFlows() {
     fabric.exportingRack =
-        flow ->
-            flow.source == HOST && USES_FAULTY_LINK.test(flow) ? 0 : flow.source / HOSTS_PER_RACK;
+        flow -> flow.source == HOST && usesFaultyLink(flow) ? 0 : flow.source / HOSTS_PER_RACK;
     fabric.reportsInterfaces = false;
     assertAdvisoryWithoutAlarm();
   }
@@ -67,8 +61,11 @@ class HostAttachmentsTest {
     fabric
         .runWindows(24, HEALTHY)
         .runWindows(
-            16,
-            flow -> flow.isStalled = USES_FAULTY_LINK.test(flow) && flow.key.sourcePort() % 3 == 0);
+            16, flow -> flow.isStalled = usesFaultyLink(flow) && flow.key.sourcePort() % 3 == 0);
+  }
+
+  private static boolean usesFaultyLink(TestFabric.Flow flow) {
+    return flow.hasHost(HOST) && flow.key.sourcePort() % 2 == 0;
   }
 
   private static int getListedIfindex(TestFabric.Flow flow) {
