@@ -46,6 +46,9 @@ final class ActivityModel {
   /** The documented template interval, which is assumed until a longer one is observed. */
   private static final int MIN_REFRESH_SECONDS = 60;
 
+  /** A flush that is not paced has messages in at most this many seconds. */
+  private static final int MAX_FLUSH_SECONDS = 2;
+
   final Source source;
 
   /** Share of the samples of each phase that had a message, scaled to {@link #FULL_ACTIVITY}. */
@@ -163,25 +166,28 @@ final class ActivityModel {
         : (double) activity[Math.floorMod(epochSecond, CYCLE_SECONDS)] / FULL_ACTIVITY;
   }
 
-  /** Like {@link #getActivity}, but an unsampled phase follows the other half of the cycle. */
+  /**
+   * Like {@link #getActivity}, but an unsampled phase follows the other half of the cycle, and is
+   * active if that is unsampled too.
+   */
   double getAssumedActivity(long epochSecond) {
-    boolean isSampled = sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)] > 0;
-    return getActivity(isSampled ? epochSecond : epochSecond + WINDOW_SECONDS);
+    long second = isSampled(epochSecond) ? epochSecond : epochSecond + WINDOW_SECONDS;
+    return isSampled(second) || isIdle() ? getActivity(second) : 1;
   }
 
-  /**
-   * Returns the probability that the working exporter sends nothing in {@code epochSecond}.
-   *
-   * @param priorIdleShare the result of {@link #estimateIdleShare} over all exporters
-   */
-  double getIdleProbability(long epochSecond, double priorIdleShare) {
+  private boolean isSampled(long epochSecond) {
+    return sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)] > 0;
+  }
+
+  /** Returns the probability that the working exporter sends nothing in {@code epochSecond}. */
+  double getIdleProbability(long epochSecond, FabricTrend trend) {
     if (getActivity(epochSecond) == 0) {
       return 1;
     }
     double pooled =
-        (countIdleSamples() + PRIOR_SAMPLE_COUNT * priorIdleShare)
+        (countIdleSamples() + PRIOR_SAMPLE_COUNT * trend.idleShare())
             / (countPooledSamples() + PRIOR_SAMPLE_COUNT);
-    if (!hasIdleSamples()) {
+    if (sendsContinuously(trend)) {
       return pooled;
     }
     // Pooling leaves out phases that were idle by chance, which matters while samples are few.
@@ -189,8 +195,25 @@ final class ActivityModel {
     return Math.min(1, pooled + 0.8 / (sampleCount * sampleCount * sampleCount));
   }
 
-  private boolean hasIdleSamples() {
-    return Arrays.stream(activity).anyMatch(share -> share < FULL_ACTIVITY);
+  /**
+   * Returns whether it has sent in every observed second, and not by chance: for a whole cycle,
+   * with several messages a second, or like nearly all other sources.
+   */
+  boolean sendsContinuously(FabricTrend trend) {
+    long phaseCount = Arrays.stream(sampleCounts).filter(count -> count > 0).count();
+    return !hasPaused()
+        && (phaseCount == CYCLE_SECONDS
+            || (phaseCount > MAX_FLUSH_SECONDS
+                && (hasDivisibleSeconds() || trend.arePausesRare())));
+  }
+
+  boolean hasPaused() {
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      if (sampleCounts[phase] > 0 && activity[phase] < FULL_ACTIVITY) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the share of seconds without a message, in the phases that were ever active. */
@@ -259,7 +282,9 @@ final class ActivityModel {
     }
     if (idleSeconds < CYCLE_SECONDS && !isIdle() && !isSilent()) {
       // Most of the gap lies in this window, so it is more exact than a forecast.
-      return Math.max(0, observation.outageRecords - unseenRecords);
+      return Math.min(
+          Math.max(0, observation.outageRecords - unseenRecords),
+          new OutageEstimate(this, observation, windowSecond).getMaxRecords());
     }
     double records =
         isIdle() ? 0 : new OutageEstimate(this, observation, windowSecond).getRecords();

@@ -100,12 +100,16 @@ public final class CoverageEstimator {
     for (int index = 0; index < exporters.size(); index++) {
       ExporterObservation observation = observations.get(index);
       observation.expectedVolume = forecast.predictVolume(exporters.get(index), observation);
+      observation.minVolume = forecast.predictMinVolume(exporters.get(index), observation);
       observation.peerLevelVolume =
           forecast.predictPeerLevelVolume(exporters.get(index), observation);
       observation.profile = forecast.getGroup(observation).profile;
     }
     idleRacks.correctForecasts(sourcesByAddress, remoteRecords.volumes);
-    List<TailEstimate> tails = createTails(exporters, observations, windowSecond);
+    FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
+    ShortHistory shortHistory =
+        new ShortHistory(context.topology(), observations, remoteRecords, forecast, trend);
+    List<TailEstimate> tails = createTails(exporters, observations, windowSecond, trend);
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);
 
@@ -122,6 +126,7 @@ public final class CoverageEstimator {
                   : tails.get(index).getMissingRecords());
       forecast.learnVolume(exporter, observation, exporter.isLearnable(windowSecond));
       exporter.learn(observation, tails.get(index), windowSecond);
+      missingRecords += shortHistory.estimateRecords(exporter, observation, windowSecond);
       builder.addSource(exporter, observation, missingRecords);
     }
     removeExpired(context);
@@ -171,8 +176,10 @@ public final class CoverageEstimator {
   }
 
   private static List<TailEstimate> createTails(
-      List<ActivityModel> exporters, List<ExporterObservation> observations, long windowSecond) {
-    FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
+      List<ActivityModel> exporters,
+      List<ExporterObservation> observations,
+      long windowSecond,
+      FabricTrend trend) {
     List<TailEstimate> tails = new ArrayList<>();
     for (int index = 0; index < exporters.size(); index++) {
       tails.add(
@@ -212,8 +219,15 @@ public final class CoverageEstimator {
           tally.unit != StreamTally.SequenceUnit.UNTIMED_DATAGRAMS
               || tally.activeMessageCount > 0
               || stream.hasCarriedRecords();
+      // A transient stream says nothing about the other streams of its source.
+      boolean representsSource =
+          stream.isEstablished()
+              || streamsByAddress.getOrDefault(tally.key.exporter(), List.of()).stream()
+                  .filter(other -> other.sourceIndex == stream.sourceIndex)
+                  .allMatch(other -> other.hasCarriedRecords() == other.equals(stream));
       stream.observe(
           tally,
+          representsSource,
           isFlowExport
               ? observations.computeIfAbsent(stream.getSource(), _ -> new ExporterObservation())
               : new ExporterObservation());

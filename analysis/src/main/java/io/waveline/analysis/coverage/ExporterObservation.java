@@ -20,6 +20,9 @@ final class ExporterObservation {
   /** The records in an active second without a surge of its own. */
   double peerLevelVolume;
 
+  /** The least volume that is expected of a source without messages. It is not learned. */
+  double minVolume;
+
   /** The result of {@link RackSurge}, which is not learned. */
   double surgeFactor = 1;
 
@@ -137,7 +140,12 @@ final class ExporterObservation {
 
   /** Returns the records expected in {@code second}, if the source is active in it. */
   double getExpectedVolume(int second) {
-    return surgeFactor * expectedVolume * profile[second];
+    return Math.max(minVolume, surgeFactor * expectedVolume * profile[second]);
+  }
+
+  /** Returns the records of {@code second} that arrived or left a gap within the window. */
+  double getEmittedRecords(int second) {
+    return (double) recordsBySecond[second] + gapRecords[second];
   }
 
   /** Returns the records emitted in an active second. */

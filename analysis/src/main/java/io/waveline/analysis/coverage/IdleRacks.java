@@ -13,7 +13,7 @@ import java.util.Objects;
 
 /** Begins and ends the idle periods of the racks' sources by each rack's {@link RackTraffic}. */
 final class IdleRacks {
-  private static final Section SECTION = new Section("rack_traffic", 2);
+  private static final Section SECTION = new Section("rack_traffic", 3);
 
   /** The sample may have fewer records for at most {@link #MAX_MISSED_SHARE} of the busy racks. */
   private static final int MIN_BUSY_RECORD_COUNT = 3;

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Finds the sources that were cut off within the window's last second, which leaves neither a gap
@@ -15,7 +16,7 @@ import java.util.Map;
  * peers rises. A shortfall is loss if it is significant by itself, or if the sum over the peers is.
  * A surge that ends at the volume before it is no loss. Nor is a second that ends with a partly
  * filled message. Other traffic that falls as abruptly delivers the same messages as a cut, and is
- * taken for one.
+ * taken for one. For a source that has just lost a burst of messages, any shortfall is loss.
  */
 final class LastSecondLoss {
   private static final int LAST_SECOND = ActivityModel.WINDOW_SECONDS - 1;
@@ -50,9 +51,22 @@ final class LastSecondLoss {
         groups
             .computeIfAbsent(forecast.getGroup(observation), _ -> new ArrayList<>())
             .add(new Peer(models.get(index), observation));
+      } else if (observation.hasLongGap && observation.mayBeTruncated) {
+        observation.lastSecondShortfall = measureBurstShortfall(observation);
       }
     }
     groups.forEach((group, members) -> estimateGroup(members, group.profile));
+  }
+
+  /** Compares the last second with the whole seconds after the end of any earlier outage. */
+  private static double measureBurstShortfall(ExporterObservation observation) {
+    int firstSecond = observation.outageRecords > 0 ? observation.resumeSecond + 1 : 0;
+    double level =
+        IntStream.range(firstSecond, LAST_SECOND)
+            .mapToDouble(observation::getEmittedRecords)
+            .average()
+            .orElse(0);
+    return Math.max(0, level - observation.getEmittedRecords(LAST_SECOND));
   }
 
   private static void estimateGroup(List<Peer> members, double[] meanProfile) {
@@ -111,9 +125,7 @@ final class LastSecondLoss {
   /** Records that a gap places in the last second are already counted as missing. */
   private static double[] listVolumes(ExporterObservation observation) {
     double[] volumes = new double[ActivityModel.WINDOW_SECONDS];
-    Arrays.setAll(
-        volumes,
-        second -> (double) observation.recordsBySecond[second] + observation.gapRecords[second]);
+    Arrays.setAll(volumes, observation::getEmittedRecords);
     return volumes;
   }
 

@@ -33,8 +33,7 @@ final class OutageEstimate {
     int laterSeconds = 0;
     for (int second = resumeSecond + 1; second < WINDOW_SECONDS; second++) {
       if (observation.isActive(second)) {
-        laterRecords +=
-            (double) observation.recordsBySecond[second] + observation.gapRecords[second];
+        laterRecords += observation.getEmittedRecords(second);
         laterProfile += observation.profile[second];
         laterSeconds++;
       }
@@ -56,6 +55,28 @@ final class OutageEstimate {
     return Math.max(
         Math.clamp(byForecast, Math.min(byGap, byLaterLevel), Math.max(byGap, byLaterLevel)),
         sumMissingRecords(_ -> Math.min(gapVolume, laterVolume)));
+  }
+
+  /**
+   * Returns the records that fill the seconds up to the outage's end to the highest later volume.
+   * The rest of a gap lies in the window before, as when a surge has ended with it.
+   */
+  double getMaxRecords() {
+    if (observation.getTailSecond() <= resumeSecond + 2) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double maxVolume = 0;
+    for (int second = resumeSecond; second < WINDOW_SECONDS; second++) {
+      maxVolume = Math.max(maxVolume, observation.getEmittedRecords(second));
+    }
+    // A first second above all later ones is part of a surge, whose volume is unknown.
+    double resumeRecords = observation.getEmittedRecords(resumeSecond);
+    return resumeRecords
+            > ActivityModel.SURGE_FACTOR * observation.getEmittedRecords(resumeSecond + 1)
+        ? Double.POSITIVE_INFINITY
+        : resumeSecond * Math.max(maxVolume, model.recordsPerActiveSecond)
+            + maxVolume
+            - resumeRecords;
   }
 
   /** Returns the mean records in an active second of the outage, or the base without a gap. */

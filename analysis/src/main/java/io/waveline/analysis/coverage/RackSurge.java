@@ -8,16 +8,11 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Corrects the forecast of a rack whose export is lost when its {@link RemoteVolumes} show that a
- * surge, such as an incast, has begun or ended.
+ * surge, such as an incast, has begun or ended. It assumes that the rack has a record for each of
+ * the other racks', as it does if it exports ACKs or inbound flows; otherwise coverage errs low.
  */
 final class RackSurge {
   private static final double MIN_DEVIATION_COUNT = 3;
-
-  /** A small sample does not show mirrored records in every window. */
-  private static final int MIRRORED_WINDOW_COUNT = 120;
-
-  /** The delivering windows for which {@link RemoteVolumes#isMirrored} is still assumed. */
-  private int mirroredWindowCount;
 
   // Means over the latest windows in which the rack delivered.
   private float ownRecords;
@@ -45,8 +40,6 @@ final class RackSurge {
       remoteRecords += (float) (weight * ((double) volume.recordCount() - remoteRecords));
       totalRemoteRecords +=
           (float) (weight * ((double) volumes.getTotalCount() - totalRemoteRecords));
-      mirroredWindowCount =
-          volumes.isMirrored() ? MIRRORED_WINDOW_COUNT : Math.max(0, mirroredWindowCount - 1);
       learnBase(volume, volumes.getTotalCount());
     }
   }
@@ -83,7 +76,7 @@ final class RackSurge {
     double count = (double) volume.recordCount();
     double countByForecast = forecast * remoteRecords / ownRecords;
     double countByShare = (double) totalCount * remoteRecords / totalRemoteRecords;
-    if (mirroredWindowCount > 0 && isSurge(volume, totalCount)) {
+    if (isSurge(volume, totalCount)) {
       double minFactor =
           Math.min(1, sumRecords(sources, source -> source.model().baseVolume) / forecast);
       // A rack with a longer sampling interval has far fewer records than the other ends.
@@ -116,8 +109,7 @@ final class RackSurge {
         .writeFloat(remoteRecords)
         .writeFloat(totalRemoteRecords)
         .writeFloat(baseRemoteRecords)
-        .writeFloat(baseRemoteShare)
-        .writeByte(mirroredWindowCount);
+        .writeFloat(baseRemoteShare);
   }
 
   void readMeans(BinaryReader reader) {
@@ -126,6 +118,5 @@ final class RackSurge {
     totalRemoteRecords = reader.readFloat();
     baseRemoteRecords = reader.readFloat();
     baseRemoteShare = reader.readFloat();
-    mirroredWindowCount = reader.readByte();
   }
 }

@@ -98,6 +98,10 @@ final class RackTraffic {
     if (version > 1) {
       rack.surge.readMeans(reader);
     }
+    if (version == 2) {
+      // The windows since a sample had both directions of a connection.
+      var _ = reader.readByte();
+    }
     return rack;
   }
 }

@@ -2,20 +2,20 @@ package io.waveline.analysis.coverage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.HashSet;
-import java.util.Set;
 
 /** By rack switch: the sampled records of other switches that have one of its hosts at an end. */
 public final class RemoteRecords {
   /** A domain's messages are sampled until they have this many records. */
   public static final int SAMPLE_SIZE = 64;
+
+  /** A SYN and its retransmissions: up to 12 packets of 100 octets. */
+  private static final int MAX_CONNECTION_ATTEMPT_OCTETS = 1_200;
 
   /**
    * The sampled records of one rack.
@@ -35,9 +35,6 @@ public final class RemoteRecords {
     }
   }
 
-  /** A flow within a rack, whose switch sees both directions of its connection. */
-  private record LocalFlow(int source, int sourcePort, int destination, int destinationPort) {}
-
   private final Int2ObjectMap<Sample> samples = new Int2ObjectOpenHashMap<>();
   private long totalCount;
 
@@ -47,32 +44,25 @@ public final class RemoteRecords {
    * Adds {@code records}, which are a sample of {@code recordCount} of the switch {@code exporter}.
    */
   public void addRecords(Topology topology, int exporter, RecordColumns records, long recordCount) {
-    // Sampled packets give the two directions of a connection different numbers of records.
-    boolean hasVolume = topology.getDevice(exporter).samplingMode() != SamplingMode.PACKET;
-    Set<LocalFlow> localFlows = new HashSet<>();
     for (int row = 0; row < records.size; row++) {
       long seed = HashCommon.murmurHash3(records.endUs[row]) + row;
-      // Only an ACK shows that the other end has sent packets, of which its rack has a record.
-      boolean isAnswered = (records.tcpFlags[row] & FlowRecord.TCP_ACK) != 0;
-      long weight = hasVolume && isAnswered ? computeWeight(row, records.size, recordCount) : 0;
+      long weight = isAnswered(records, row) ? computeWeight(row, records.size, recordCount) : 0;
       int source = topology.findHost(records.sourceHigh[row], records.sourceLow[row]);
       int destination =
           topology.findHost(records.destinationHigh[row], records.destinationLow[row]);
-      addRecord(topology, exporter, source, seed, true, weight);
-      addRecord(topology, exporter, destination, seed, false, weight);
-      if (isAttached(topology, source, exporter) && isAttached(topology, destination, exporter)) {
-        int sourcePort = records.sourcePort[row];
-        int destinationPort = records.destinationPort[row];
-        if (localFlows.contains(new LocalFlow(destination, destinationPort, source, sourcePort))) {
-          volumes.markReverseFlows();
-        }
-        localFlows.add(new LocalFlow(source, sourcePort, destination, destinationPort));
-      }
+      addRecord(topology, exporter, source, seed, weight);
+      addRecord(topology, exporter, destination, seed, weight);
     }
   }
 
-  private static boolean isAttached(Topology topology, int host, int device) {
-    return host != Topology.NONE && topology.getAttachedSwitch(host) == device;
+  /**
+   * Returns whether the other end has sent packets, of which its rack has a record. Without TCP
+   * flags, that is assumed for all but the few small packets of a connection attempt.
+   */
+  private static boolean isAnswered(RecordColumns records, int row) {
+    return records.tcpFlags[row] != 0
+        ? (records.tcpFlags[row] & FlowRecord.TCP_ACK) != 0
+        : records.octets[row] > MAX_CONNECTION_ATTEMPT_OCTETS;
   }
 
   /** Returns integers whose sum over a sample is {@code recordCount}. */
@@ -80,13 +70,12 @@ public final class RemoteRecords {
     return (row + 1) * recordCount / sampleSize - row * recordCount / sampleSize;
   }
 
-  void addRecord(
-      Topology topology, int exporter, int host, long seed, boolean isInbound, long weight) {
+  void addRecord(Topology topology, int exporter, int host, long seed, long weight) {
     if (host != Topology.NONE && topology.getAttachedSwitch(host) != exporter) {
       long hash = HashCommon.murmurHash3(seed + HashCommon.murmurHash3((long) exporter));
       addSample(topology.getAttachedSwitch(host), new Sample(1, hash << Integer.SIZE | exporter));
       if (topology.getTier(exporter) == 1 && weight > 0) {
-        volumes.addRecord(topology.getAttachedSwitch(host), isInbound, weight);
+        volumes.addRecord(topology.getAttachedSwitch(host), weight);
       }
     }
   }

@@ -93,8 +93,12 @@ final class StreamModel {
     return recordWindowCount == ESTABLISHED_WINDOW_COUNT;
   }
 
-  /** Adds the deliveries and gaps of {@code tally} to {@code observation}. */
-  void observe(StreamTally tally, ExporterObservation observation) {
+  /**
+   * Adds the deliveries and gaps of {@code tally} to {@code observation}.
+   *
+   * @param representsSource whether a gapless start proves that the whole source has been idle
+   */
+  void observe(StreamTally tally, boolean representsSource, ExporterObservation observation) {
     SequenceRule rule = learnRule(tally);
     List<SequenceRun> runs = new ArrayList<>(tally.runs.size());
     tally.runs.forEach(run -> runs.add(run.applyRule(rule)));
@@ -159,7 +163,7 @@ final class StreamModel {
           && gap >= -4 * unitsPerMessage
           && gap <= maxRate * (elapsedSeconds + 1.0)) {
         observation.isContinuous |= lastSecond < 0;
-        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && isEstablished();
+        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && representsSource;
         observation.leadingGapRecords += lastSecond < 0 ? gap * recordsPerUnit : 0;
         observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
         double earlierMissingUnits = missingUnits;

@@ -59,9 +59,11 @@ final class TailEstimate {
     trailingLossRecords =
         observation.isTruncated && !model.hasRecurringDips()
             ? observation.lastSecondShortfall
-            : Math.min(
-                volume * secondRemainder / 2,
-                secondRemainder * lossRate / (1 - lossRate) * volume / messageRate);
+            : Math.max(
+                observation.hasLongGap ? observation.lastSecondShortfall : 0,
+                Math.min(
+                    volume * secondRemainder / 2,
+                    secondRemainder * lossRate / (1 - lossRate) * volume / messageRate));
     otherCounterLossRecords = observation.otherCounterRecords * lossRate / (1 - lossRate);
     if (tailSecond == WINDOW_SECONDS) {
       return;
@@ -73,7 +75,7 @@ final class TailEstimate {
     for (int second = tailSecond; second < WINDOW_SECONDS; second++) {
       double idle =
           Math.max(
-              model.getIdleProbability(windowSecond + second, trend.idleShare()),
+              model.getIdleProbability(windowSecond + second, trend),
               Math.max(minIdle, MIN_IDLE_PROBABILITY));
       noArrivalProbability[second] = idle + (1 - idle) * allLost;
       expectedRecords[second] =

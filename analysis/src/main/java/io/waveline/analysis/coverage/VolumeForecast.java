@@ -64,11 +64,25 @@ final class VolumeForecast {
       return volume;
     }
     // The end of the peers' surge takes nothing from a source that had no part in it.
-    double usualVolume =
-        Math.min(
-            exporter.baseVolume,
-            Math.min(exporter.recordsPerActiveSecond, exporter.longTermRecords));
-    return Math.max(volume, usualVolume * Math.min(1, group.baseRatio));
+    return Math.max(volume, getUsualVolume(exporter) * Math.min(1, group.baseRatio));
+  }
+
+  /**
+   * Returns the volume that a source had outside surges when its messages ceased, or 0 if it has
+   * messages. Nothing shows that its traffic falls with that of its peers.
+   */
+  double predictMinVolume(ActivityModel exporter, ExporterObservation observation) {
+    if (observation.messageCount > 0) {
+      return 0;
+    }
+    return exporter.idleSeconds < ActivityModel.WINDOW_SECONDS
+        ? getUsualVolume(exporter)
+        : exporter.baseVolume;
+  }
+
+  private static float getUsualVolume(ActivityModel exporter) {
+    return Math.min(
+        exporter.baseVolume, Math.min(exporter.recordsPerActiveSecond, exporter.longTermRecords));
   }
 
   /**
@@ -89,6 +103,9 @@ final class VolumeForecast {
         && (!exporter.hasVolume() || (isObserved && observation.hasKnownVolume()))) {
       exporter.learnVolume(observation.getVolume() / group.getMeanProfile(observation));
     } else if (exporter.hasVolume()) {
+      if (observation.minVolume > 0 && !exporter.hasPaused()) {
+        exporter.baseVolume = (float) observation.minVolume;
+      }
       PeerGroup peers =
           group.memberCount < MIN_PEER_COUNT || group.peers.isEmpty() ? fabric : group;
       double share = getRepresentedShare(exporter, peers);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.waveline.analysis.coverage.ExportGenerator.ExportStream;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +79,6 @@ class CoverageStatusTest {
 
   @ParameterizedTest
   @CsvSource({"16, 5, 46", "16, 5, 48", "16, 3, 50", "4, 5, 48"})
-  @ExpectedFailure(bug = "short-exporter-history", message = "windows with a wrong status")
   void countsAnOutageAfterOneWindowOfHistory(int lostCount, int lossSecond, int resumeSecond) {
     ExportGenerator generator = createFabric(16, 0, 100);
     generator
@@ -100,7 +98,6 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "short-exporter-history", message = "windows with a wrong status")
   void countsAPartialOutageAfterOneWindowOfSingleMessages() {
     ExportGenerator generator = createFabric(16, 0, 10);
     generator.streams.subList(0, 4).forEach(stream -> stream.addLoss(5, 1e9, 1));
@@ -108,12 +105,51 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "unshared-traffic-change", message = "windows with a wrong status")
   void countsLostRacksWhileOnlyOtherRacksFallBelowTheirBase() {
     ExportGenerator generator = createFabric(32, 0, 100);
     generator.streams.subList(0, 1).forEach(stream -> stream.addLoss(59, 1e9, 1));
     generator.streams.subList(1, 32).forEach(stream -> stream.scaleRate(70, 90, 0.15));
     generator.assertStatusIsRight(90);
+  }
+
+  @Test
+  void countsALostRackWhileOnlyOtherRacksStayBelowTheirBase() {
+    ExportGenerator generator = createFabric(50, 0, 100);
+    generator.streams.getFirst().addLoss(59, 1e9, 1);
+    generator.streams.subList(1, 50).forEach(stream -> stream.scaleRate(70, 900, 0.15));
+    generator.assertStatusIsRight(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16, 100", "4, 100", "16, 10", "4, 10"})
+  void countsAnOutageThatBeginsInTheFirstCycle(int lostCount, int recordRate) {
+    for (int startSecond = 0; startSecond < 5; startSecond++) {
+      for (int historySeconds = 3; historySeconds < 12; historySeconds++) {
+        ExportGenerator generator = createFabric(16, 0, recordRate);
+        for (int index = 0; index < 16; index++) {
+          generator.streams.get(index).scaleRate(0, startSecond, 0);
+          generator
+              .streams
+              .get(index)
+              .addLoss(startSecond + historySeconds, 1e9, index < lostCount ? 1 : 0);
+        }
+        generator.assertStatusIsRight(40);
+      }
+    }
+  }
+
+  /** An overloaded relay drops the datagrams of all exporters together, in bursts. */
+  @ParameterizedTest
+  @CsvSource({"42.3, 44.65", "43.6, 44.7", "39.95, 44.6"})
+  void chargesTheLastBurstOfAnOverloadToItsOwnWindow(double firstBurst, double lastBurst) {
+    ExportGenerator generator = createFabric(16, 0, 500);
+    for (ExportStream stream : generator.streams) {
+      stream.scaleRate(30, 45, 20);
+      stream.addLoss(firstBurst, firstBurst + 0.1, 1);
+      stream.addLoss(lastBurst, 45, 1);
+    }
+    generator.runUntil(60);
+    assertErrorIsSmall(generator);
   }
 
   @ParameterizedTest
@@ -124,7 +160,6 @@ class CoverageStatusTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "short-exporter-history", message = "windows with a wrong status")
   void takesTemplatesAsProofOfIdlenessAfterOneWindowOfRecords() {
     createFabricWithBurst(20).assertStatusIsRight(220, second -> second >= 90);
   }
@@ -430,18 +465,7 @@ class CoverageStatusTest {
 
   @Test
   void countsTheIncastOfALostRack() {
-    assertIncastOfALostRackCounts(true);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "detector C3", message = "windows with a wrong status")
-  void countsTheIncastOfALostRackIfNoSampleHasBothDirections() {
-    assertIncastOfALostRackCounts(false);
-  }
-
-  private static void assertIncastOfALostRackCounts(boolean exportsReverseFlows) {
     ExportGenerator generator = createFabric(40, 0, 20);
-    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.forEach(stream -> stream.scaleRate(120, 200, 2));
     generator.streams.getFirst().scaleRate(120, 200, 20);
     generator.streams.getFirst().addLoss(100, 1e9, 1);
@@ -450,11 +474,9 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(200);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void doesNotCountTheIncastOfALostRackAfterItsEnd(boolean exportsReverseFlows) {
+  @Test
+  void doesNotCountTheIncastOfALostRackAfterItsEnd() {
     ExportGenerator generator = createFabric(40, 0, 20);
-    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.forEach(stream -> stream.scaleRate(100, 150, 2));
     generator.streams.getFirst().scaleRate(100, 150, 20);
     generator.streams.getFirst().addLoss(130, 1e9, 1);
@@ -465,11 +487,9 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(400);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void countsALostRackThatSendsAnIncastLikeItsPeers(boolean exportsReverseFlows) {
+  @Test
+  void countsALostRackThatSendsAnIncastLikeItsPeers() {
     ExportGenerator generator = createFabric(12, 0, 60);
-    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.forEach(stream -> stream.scaleRate(120, 200, 5));
     generator.streams.getLast().addLoss(100, 1e9, 1);
     generator.runUntil(120);
@@ -479,14 +499,16 @@ class CoverageStatusTest {
 
   /** Lost racks that also send the incast give the same input, with a true coverage of 91%. */
   @Test
-  @ExpectedFailure(bug = "silent-rack-beside-incast", message = "windows with a wrong status")
-  void doesNotCountAnIncastThatOnlyThePeersOfLostRacksSend() {
+  void assumesThatLostRacksSendTheIncastOfTheirPeers() {
     ExportGenerator generator = createFabric(32, 0, 20);
     generator.streams.subList(0, 29).forEach(stream -> stream.scaleRate(120, 200, 6));
     generator.streams.subList(29, 32).forEach(stream -> stream.addLoss(100, 1e9, 1));
     generator.runUntil(120);
     generator.maxPeerCount = 2;
-    generator.assertStatusIsRight(200);
+    generator.runUntil(200);
+
+    assertThat(generator.results.subList(24, 40))
+        .allMatch(result -> result.trueCoverage() > 0.97 && result.coverage() < 0.95);
   }
 
   @Test
@@ -509,11 +531,9 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(300);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void doesNotCountAFailoverWhileTheTrafficOfAnotherRegionDoubles(boolean exportsReverseFlows) {
+  @Test
+  void doesNotCountAFailoverWhileTheTrafficOfAnotherRegionDoubles() {
     ExportGenerator generator = createFabric(24, 16, 60);
-    generator.exportsReverseFlows = exportsReverseFlows;
     generator.streams.subList(0, 34).forEach(stream -> stream.scaleRate(200, 500, 2));
     for (int exporter = 24; exporter < 34; exporter++) {
       generator.addStream(exporter, 1, time -> time < 200 ? 60 : 0).refreshSeconds =
@@ -524,23 +544,9 @@ class CoverageStatusTest {
 
   /** Each five minutes have one change of the traffic, and then one loss. */
   @ParameterizedTest
-  @CsvSource({
-    "1, false",
-    "2, false",
-    "3, false",
-    "4, false",
-    "5, false",
-    "6, false",
-    "1, true",
-    "2, true",
-    "3, true",
-    "4, true",
-    "5, true",
-    "6, true"
-  })
-  void holdsForHoursOfRandomEvents(long seed, boolean exportsReverseFlows) {
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void holdsForHoursOfRandomEvents(long seed) {
     ExportGenerator generator = new ExportGenerator(seed, 60, 20);
-    generator.exportsReverseFlows = exportsReverseFlows;
     for (int exporter = 0; exporter < 80; exporter++) {
       for (int domain = generator.random.nextInt(3); domain >= 0; domain--) {
         double rate = 60 * Math.exp(0.7 * generator.random.nextGaussian());

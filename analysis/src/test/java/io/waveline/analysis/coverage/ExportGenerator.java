@@ -91,9 +91,6 @@ final class ExportGenerator {
   /** The sampled flows lead only to this many racks, as in an incast. */
   int maxPeerCount = Integer.MAX_VALUE;
 
-  /** Whether the sample has both directions of a connection. */
-  boolean exportsReverseFlows;
-
   private final SplittableRandom peerRandom = new SplittableRandom(1);
   private final Topology topology;
   private final RoutingHistory history = new RoutingHistory();
@@ -222,9 +219,6 @@ final class ExportGenerator {
                         && emittedByRack[topology.getAttachedSwitch(device)] > 0)
             .toArray();
     RemoteRecords records = new RemoteRecords();
-    if (exportsReverseFlows) {
-      records.volumes.markReverseFlows();
-    }
     for (StreamTally tally : tallies) {
       int exporter = topology.findSwitch(tally.key.exporter());
       long sampleSize = Math.min(tally.recordCount, RemoteRecords.SAMPLE_SIZE);
@@ -239,7 +233,6 @@ final class ExportGenerator {
               exporter,
               host,
               peerRandom.nextLong(),
-              false,
               RemoteRecords.computeWeight(remaining, sampleSize, tally.recordCount));
         }
       }
