@@ -19,3 +19,6 @@ Trimming always was rejected: any raise of the lookback would then give other di
 
 A node that replays a released log applies its batches by today's rules, while another loads the released snapshot that followed them.
 The two could differ, so a replica reloads after each compaction of a released format.
+
+A run of the real command found that the new `--live` failed with "Stream Closed" at the end of a file: the JSON parser closes its
+stream, and the tests had used byte arrays, which stay readable. `LiveDerivationTest.endsWithItsFile` uses a file.

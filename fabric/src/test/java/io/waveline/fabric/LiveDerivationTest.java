@@ -14,9 +14,13 @@ import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -31,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The feed of {@code routes derive --live}, alone and as the successor of another run. */
 @Timeout(60)
@@ -153,6 +158,18 @@ final class LiveDerivationTest {
     startFeed(formatEvent(25_000, "t1-s2", false) + formatEvent(5_000, "t2-s2", false));
 
     assertDownLinks(waitForWatermark(30_000), topology, 30_000, List.of("t1-s2", "t2-s2"));
+  }
+
+  @Test
+  void endsWithItsFile(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("events"), formatEvent(5_000, "t1-s2", false));
+
+    try (InputStream input = new FileInputStream(file.toFile())) {
+      new DerivedRouteFeed(topology, new RouteFeedWriter(output), warnings::add)
+          .followEvents("events", input, InstantSource.system(), 1_000);
+    }
+
+    assertDownLinks(readOutput(), topology, 5_000, List.of("t1-s2"));
   }
 
   @Test

@@ -292,7 +292,7 @@ class SenderTest {
   @Test
   void routeFeedSendsItsTablesAgainWhenItsClusterIsReplaced() {
     Scenario scenario = new Scenario(1, 3);
-    Producer producer = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
+    var _ = new Producer(scenario, "sender", 1 << 20, 1000, EXPORTER_COUNT);
     scenario.simulation.runFor(2_500);
     scenario.cluster.historyId = 2;
     scenario.simulation.getNetwork().resetConnections("sender");

@@ -73,6 +73,10 @@ final class LiveEventInput implements AutoCloseable {
       super(input);
     }
 
+    /** The parser closes its stream at the end, while {@link #isDrained} may still use it. */
+    @Override
+    public void close() {}
+
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
       isAwaitingBytes = true;

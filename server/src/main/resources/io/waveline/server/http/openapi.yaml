@@ -618,7 +618,7 @@ components:
         digest: {type: string}
         findings:
           type: object
-          description: Results weaker than an alarm, as lists named suspects, congestion, switches and services.
+          description: Results weaker than an alarm, as lists named suspects, congestion, switches and services. confirmed_alarms lists the alarmed links whose fault shows in the window.
         published_ms: {type: integer}
         failure: {type: string, description: Why none of the window's records was counted.}
         skipped:
@@ -654,7 +654,7 @@ components:
       required: [link]
       properties:
         link: {type: string}
-        reason: {enum: [recovered, drained, relocalized, operator]}
+        reason: {enum: [recovered, drained, relocalized, operator, inconclusive]}
         safe_to_drain: {type: boolean}
         drain_reason: {type: string}
         explanation: {$ref: "#/components/schemas/Explanation"}
@@ -679,7 +679,7 @@ components:
         id: {type: string}
         links: {type: array, items: {type: string}}
         cause: {enum: [host_or_link, link_set, switch, incomplete_window, suspected_fault]}
-        reason: {enum: [recovered, alarmed, drained, relocalized]}
+        reason: {enum: [recovered, alarmed, drained, relocalized, inconclusive]}
         device: {type: string, description: The host or switch that may be at fault.}
         summary: {type: string}
     Verdict:
