@@ -193,7 +193,7 @@ final class LinkClassifier {
     if (stoppedLinks.get(2 * link)
         || stoppedLinks.get(2 * link + 1)
         || hasStopped(observedCount, getMeanCount(2 * link) + getMeanCount(2 * link + 1))) {
-      return stoppedCause;
+      return hasOnlyExcludedFlows(link) ? Cause.MAINTENANCE : stoppedCause;
     }
     if (!topology.isHostLink(link) && distrustedSwitches.get(topology.getSourceDevice(2 * link))) {
       return Cause.CONTRADICTIONS;
@@ -213,6 +213,18 @@ final class LinkClassifier {
       return Cause.UNCOVERED_LINKS;
     }
     return positions.isIndistinguishable(link) ? Cause.LINK_SETS : null;
+  }
+
+  /** Flows that cross a link in maintenance leave only their load on the other links. */
+  private boolean hasOnlyExcludedFlows(int link) {
+    return stoppedCause == Cause.STOPPED_RECORDS
+        && !context.getMaintainedLinks().isEmpty()
+        && IntStream.of(2 * link, 2 * link + 1)
+            .allMatch(
+                directedLink ->
+                    observation.getUtilization(directedLink)
+                        > STOPPED_SHARE
+                            * observation.capacities().getUsualUtilization(directedLink));
   }
 
   private boolean isExported(int directedLink) {

@@ -126,6 +126,24 @@ class MaintenanceTest {
   }
 
   @Test
+  void linksWhoseFlowsAllCrossTheMaintenanceHaveThatCauseAndAreMonitoredAfterIt() {
+    fabric.isGenerated =
+        flow ->
+            flow.source / TestFabric.HOSTS_PER_RACK != flow.destination / TestFabric.HOSTS_PER_RACK;
+    fabric.runWindows(12, HEALTHY);
+    for (int spine = 0; spine < TestFabric.SPINE_COUNT; spine++) {
+      startMaintenance(fabric, TestFabric.getUplinkId(1, spine), null, 200);
+    }
+
+    fabric.runWindows(200, HEALTHY);
+    assertThat(listUnmonitoredLinks(UnmonitoredLinks.Cause.MAINTENANCE)).contains("host7");
+    assertThat(listUnmonitoredLinks(UnmonitoredLinks.Cause.STOPPED_RECORDS)).isEmpty();
+
+    fabric.runWindows(16, slowLink("host7"));
+    assertThat(fabric.listAlarmChanges()).containsExactly("host7 raised");
+  }
+
+  @Test
   void linksInMaintenanceAreNoRemainingCapacity() {
     fabric.runWindows(12, HEALTHY);
     startMaintenance(fabric, TestFabric.getUplinkId(1, 0), null, 20);

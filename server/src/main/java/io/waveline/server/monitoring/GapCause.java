@@ -34,7 +34,8 @@ public enum GapCause {
       "the latest window is incomplete",
       "Look for silent exporters and lost datagrams with 'waveline doctor'. If a region or switch stays down, put it into maintenance."),
   MAINTENANCE(
-      "links are in maintenance", "Once the work is done, end it with 'waveline maintenance end'."),
+      "links are in maintenance, or have only flows that cross such links",
+      "Once the work is done, end it with 'waveline maintenance end'."),
   UNKNOWN_ROUTES(
       "the routes of these links' switches are unknown",
       "Restore the route feed of the switches, or put them into maintenance."),

@@ -108,6 +108,7 @@ public final class Reports {
           .filter(
               link ->
                   observation.baselines().getAge(link) < START_UP_SUSPECT_WINDOWS
+                      && !observation.isExcluded(link)
                       && !watchlist.hasOpenAlarm(link))
           .limit(Findings.MAX_LINE_COUNT)
           .mapToObj(link -> List.of(topology.getLinkId(link)))
