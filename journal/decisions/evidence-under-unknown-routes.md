@@ -1,0 +1,40 @@
+# Evidence under unknown routes
+
+**Problem.** A flow that needs unknown routes is ambiguous, which the detector had met only for a few seconds around a route change. It took such
+flows for records that did not stall and for absent load. `UnknownRoutesTest` showed three wrong answers:
+
+| Situation | Wrong answer | Now |
+| --- | --- | --- |
+| The known end of an alarmed link withdraws its route | `drained`, although the unknown end may still use it | The alarm stays until the routes are known |
+| The ACK paths of a blackholed link's flows are unknown | `recovered` | A link that has lost three quarters of its usual share of scored records shows no recovery |
+| Five bulk flows from a rack with unknown routes can fill a downlink | An alarm for latency, at a counted load of 0.07% | The link's load is unknown |
+
+## Untraced load
+
+| Option | Result |
+| --- | --- |
+| The load of every core link is unknown while any switch is | Rejected on paper: with 1% of the switches unknown, no queue-like fault would ever get an alarm |
+| Twice an even share of the racks' untraced bytes | Missed the five bulk flows: the bound was 50% where 100% was possible. A larger factor would hit busy links that hide only small flows |
+| An even share plus four standard deviations of hashing, from the sum of the flows' squared loads | Chosen. Small flows give about the mean, and a few large ones about their total |
+
+Flows that are untraceable for lack of a route still count on their host links. That was not extended to unknown routes: a host whose peers are
+behind the unknown switch would be blamed for a fault there. The price is that a fault on a link of such a switch is named only by port counters,
+or on a host link by flows within the rack.
+
+With a trace stride above 1, all outliers of such paths are discarded but only one in *stride* of the other records. The fabric's rates now
+subtract an estimate of the rest. At 4.2M records a window, with a region or a quarter of the spines unknown, both faults elsewhere had their alarms
+after 5 and 15 s, and nothing else was raised.
+
+## Measured
+
+Offline, before the alarm policy had waits. Faults elsewhere that hurt at least 150 flows:
+
+| Workload | Routes | Alarms | Named | False alarms | False advisories | Alarms ended early |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18 seeds of `cloud`, 2 of 192 switches for 240 s, with faults behind them, elephants beside them and incasts | Known | 85 of 86 | 86 | 0 | 0 | 0 |
+| | Unknown, before this change | 84 | 86 | 0 | 0 | 1 |
+| | Unknown | 84 | 86 | 0 | 1 | 0 |
+| 12 seeds, one region of three, which keeps exporting | Known | 68 of 69 | 69 | 0 | 0 | 0 |
+| | Unknown | 68 | 69 | 0 | 0 | 0 |
+
+The false advisory was `host_or_link` on a host link during a rack incast elsewhere. No link near it had an unknown load, and its cause was not found.
