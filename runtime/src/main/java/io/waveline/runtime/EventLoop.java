@@ -56,11 +56,11 @@ public interface EventLoop extends Executor {
   }
 
   /**
-   * Passes the milliseconds that a fixed computation of under a millisecond took to {@code
-   * onDurationMs}. It does not queue behind offloaded work, so it measures the machine's speed and
-   * not this process's load.
+   * Passes the milliseconds that {@code repeatCount} runs of a fixed computation of about 0.1 ms
+   * took to {@code onDurationMs}. It does not queue behind offloaded work, so it measures the
+   * machine's speed and not this process's load.
    */
-  void probeCompute(LongConsumer onDurationMs);
+  void probeCompute(int repeatCount, LongConsumer onDurationMs);
 
   /** Returns the compute pool, for offloaded work that divides itself. Thread-safe. */
   Executor getComputeExecutor();

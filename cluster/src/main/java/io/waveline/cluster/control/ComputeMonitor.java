@@ -39,6 +39,7 @@ final class ComputeMonitor {
     }
     probing = true;
     loop.probeCompute(
+        /* repeatCount= */ 1,
         durationMs -> {
           probing = false;
           if (durationMs < PROBE_PERIOD_MS) {

@@ -53,7 +53,6 @@ class RoleRecoveryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "cluster 24", message = "localizer")
   void localizerThatIsSlowFromItsStartLosesItsRole() {
     PipelineCluster cluster = new PipelineCluster(5);
     int slowId = cluster.getLocalizerId();

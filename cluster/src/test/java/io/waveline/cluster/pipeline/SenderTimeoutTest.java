@@ -3,7 +3,6 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame;
-import io.waveline.common.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -133,7 +132,6 @@ class SenderTimeoutTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "continual-restarts", message = "outcomes after 60 s")
   void expiresDeadSenderWhileThreeNodesRestartBackToBackInHalfASecond() {
     assertExpiryDuringBackToBackRestarts(1, /* downtimeMs= */ 500);
   }

@@ -118,7 +118,7 @@ final class SimulatedProcess implements EventLoop, Network {
   }
 
   @Override
-  public void probeCompute(LongConsumer onDurationMs) {
+  public void probeCompute(int repeatCount, LongConsumer onDurationMs) {
     long durationUs = machine.getComputeLatency().drawUs(random);
     executeAfter(durationUs, () -> onDurationMs.accept(durationUs / 1000));
   }

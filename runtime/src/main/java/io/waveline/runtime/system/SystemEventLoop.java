@@ -102,12 +102,15 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
-  public void probeCompute(LongConsumer onDurationMs) {
+  public void probeCompute(int repeatCount, LongConsumer onDurationMs) {
     long startMs = getMonotonicMs();
     offloadTo(
         probePool,
         () -> {
-          new Adler32().update(PROBE_INPUT);
+          Adler32 checksum = new Adler32();
+          for (int count = 0; count < repeatCount; count++) {
+            checksum.update(PROBE_INPUT);
+          }
           return getMonotonicMs() - startMs;
         },
         onDurationMs::accept);

@@ -10,7 +10,7 @@ public final class LocalizerWatchdog {
   private static final long INITIAL_TIMEOUT_MS = 20_000;
 
   /** A machine counts as slowed down if the same work takes this multiple of its shortest time. */
-  private static final double MAX_SLOWDOWN = 3.5;
+  static final double MAX_SLOWDOWN = 3.5;
 
   /** Shorter work delays a window by less than a new localizer would. */
   private static final long MIN_SLOW_DURATION_MS = 400;

@@ -50,6 +50,7 @@ public final class WindowScheduler {
   private final Deque<WindowCommit> frozenWindows = new ArrayDeque<>();
   private final Set<String> proposedSenderIds = new HashSet<>();
   private final LoadTracker loads;
+  private final SpeedComparison speeds;
   private StepRunner steps;
   private List<ShardLoad> probedLoads = List.of();
 
@@ -81,6 +82,7 @@ public final class WindowScheduler {
             state.getSenders(),
             RouteFeedTimer.selectSenderDelays(assignment.senderDelays()));
     this.routeFeeds = new RouteFeedTimer(services, senders, assignment.senderDelays());
+    this.speeds = new SpeedComparison(services, root, assignment.attempt());
     this.loads = new LoadTracker(services.loop(), root, assignment);
     this.steps =
         new StepRunner(services, root, assignment, loads, watchdog, () -> !followsFailedAttempt());
@@ -102,6 +104,8 @@ public final class WindowScheduler {
     steps.start();
     // Opens the connections of the first commit while senders still resend.
     services.blobs().replicate(List.of(), _ -> {}, _ -> {});
+    // Otherwise the senders' timeouts would stand still through attempts of under two ticks.
+    probeOwners();
   }
 
   public void acceptHeartbeat(Frame.Heartbeat heartbeat) {
@@ -146,6 +150,7 @@ public final class WindowScheduler {
     if (frozenWindows.size() == 1) {
       loads.onTick();
     }
+    speeds.onTick(frozenWindows.isEmpty());
     probeOwners();
     logSenderChanges();
     freezeDeliveredWindows();
@@ -159,7 +164,7 @@ public final class WindowScheduler {
 
   public List<Suspicion> listSuspicions() {
     List<Suspicion> suspicions = new ArrayList<>();
-    if (watchdog.isExpired()) {
+    if (watchdog.isExpired() || speeds.isLocalizerSlow()) {
       suspicions.add(new Suspicion(services.localId(), Cause.STALLED));
     }
     for (int nodeIndex : senders.listUnreachableNodeIndexes(assignment.nodes().size())) {

@@ -21,7 +21,9 @@ public record TreeRequest(Type type, long attempt, long windowStartMs, byte[] qu
     /** Carries the model with which owners work on a window before its freeze. */
     MODEL,
     /** Answered with what owners have counted before the freeze. The first query gets the rest. */
-    PARTIAL_COUNTS
+    PARTIAL_COUNTS,
+    /** Answered by each participant with its id and the duration of a fixed computation. */
+    BENCHMARK
   }
 
   public static TreeRequest withoutQuery(Type type, long attempt, long windowStartMs) {

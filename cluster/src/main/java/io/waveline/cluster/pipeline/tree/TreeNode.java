@@ -36,6 +36,9 @@ public final class TreeNode {
   /** Added for each level below a node, so that the straggler's own parent notices it first. */
   private static final long STRAGGLER_TIMEOUT_PER_LEVEL_MS = 5_000;
 
+  /** Outlasts a time slice, so that a machine with a share of a core is seen as slow. */
+  private static final int BENCHMARK_REPEAT_COUNT = 300;
+
   private final NodeServices services;
   private final PipelineChannel channel;
   private final ShardOwner owner;
@@ -197,6 +200,17 @@ public final class TreeNode {
           answerQuery(request, onResult);
         }
       }
+      case BENCHMARK ->
+          services
+              .loop()
+              .probeCompute(
+                  BENCHMARK_REPEAT_COUNT,
+                  durationMs ->
+                      onResult.accept(
+                          new BinaryWriter()
+                              .writeVarLong(services.localId())
+                              .writeVarLong(durationMs)
+                              .toByteArray()));
       case LOAD -> onResult.accept(analyses.encodeLoad(request.windowStartMs()));
       case FIND_MESSAGES ->
           onResult.accept(
