@@ -6,6 +6,7 @@ import io.waveline.analysis.offline.FeedAnalysis;
 import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
@@ -107,7 +108,14 @@ public final class SkipPatternBenchmark {
     for (AlarmEvent alarm : window.events()) {
       if (alarm.type() == AlarmEvent.Type.RAISED) {
         recordDelay(namingDelaysMs, alarm.link(), line);
-        falseAlarmCount += recordDelay(alarmDelaysMs, alarm.link(), line) ? 0 : 1;
+        if (!recordDelay(alarmDelaysMs, alarm.link(), line)) {
+          falseAlarmCount++;
+          System.out.printf(
+              "run_length %d false_alarm %s%n", runLength, Json.MAPPER.writeValueAsString(alarm));
+          simulation.getOtherEvents().stream()
+              .filter(event -> event.getLinkId().equals(alarm.link()))
+              .forEach(System.out::println);
+        }
       }
     }
     window.advisoryEvents().stream()

@@ -5,6 +5,7 @@ import io.waveline.checker.History.Availability;
 import io.waveline.checker.Ledger.Totals;
 import io.waveline.checker.Publications.Entry;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Checks published windows against the ledger and the nodes' availability. */
@@ -13,6 +14,9 @@ final class WindowRules {
   private static final double COVERAGE_TOLERANCE = 0.02;
   private static final int READY_STALL_LIMIT_SECONDS = 60;
   private static final int ALIVE_STALL_LIMIT_SECONDS = 120;
+
+  /** The documented shortest backlog that may be skipped, less its first window. */
+  private static final long MIN_SKIP_DELAY_MS = 25_000;
 
   private final History history;
   private final EventLog eventLog;
@@ -28,6 +32,7 @@ final class WindowRules {
   void checkWindows(long nowMs) {
     long startMs = history.workload.startMs;
     long previousObservedMs = startMs;
+    JsonNode previousWindow = null;
     for (Entry entry : history.windows.getEntries()) {
       JsonNode window = entry.line();
       if (window.path("start_ms").asLong(0) != startMs
@@ -46,6 +51,10 @@ final class WindowRules {
       Totals totals = history.ledger.getTotals(startMs);
       checkRecordCount(window, totals);
       checkCoverage(window, totals);
+      if (window.has("skipped")) {
+        checkSkip(window, previousWindow);
+      }
+      previousWindow = window;
       checkProgress(startMs, previousObservedMs, entry.observedMs());
       if (!deployment.isCheckerPartitioned) {
         checkBacklog(totals);
@@ -112,6 +121,26 @@ final class WindowRules {
             ? trueCoverage < COVERAGE_THRESHOLD - COVERAGE_TOLERANCE
             : trueCoverage > COVERAGE_THRESHOLD + COVERAGE_TOLERANCE)) {
       eventLog.recordViolation("P3", "true coverage is %.4f in %s".formatted(trueCoverage, window));
+    }
+  }
+
+  private void checkSkip(JsonNode window, @Nullable JsonNode previousWindow) {
+    if (window.path("record_count").asLong(-1) != 0) {
+      eventLog.recordViolation("P1", "a skipped window counts records: " + window);
+    }
+    if (window.path("coverage").asDouble(-1) != 0) {
+      eventLog.recordViolation("P3", "a skipped window has coverage: " + window);
+    }
+    if (!List.of("backlog", "overload").contains(window.path("skipped").asString(""))) {
+      eventLog.recordViolation("skip", "unknown reason in " + window);
+    }
+    if (deployment.senders == Senders.CHECKER) {
+      eventLog.recordViolation("skip", "no sender is live, but this was skipped: " + window);
+    }
+    if ((previousWindow == null || !previousWindow.has("skipped"))
+        && window.path("published_ms").asLong(0) - window.path("end_ms").asLong(0)
+            < MIN_SKIP_DELAY_MS) {
+      eventLog.recordViolation("skip", "skipped without a backlog: " + window);
     }
   }
 

@@ -197,6 +197,7 @@ public final class Pipeline {
       participant.onTick();
     }
     zoneMonitor.onTick();
+    leader.setCongested(zoneMonitor.isCongested());
     services.segments().setUnreachableZones(zoneMonitor.listUnreachableZones());
     services.membership().getLeaderId().ifPresent(this::reportProblems);
     leader.advance(NodeServices.TICK_MS);

@@ -5,12 +5,15 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.simulation.SimulatedNetwork;
 import io.waveline.runtime.simulation.Simulation;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +42,32 @@ class SaturatedSiteLinksTest {
     assertBacklogIsPublished(1, 0.3);
   }
 
+  @Test
+  void publishesWithin80SecondsForLiveSendersOverLinksThatDropThreeTenthsOfThePackets() {
+    Result result = runOutage(1, 0.3, /* isLive= */ true);
+
+    assertThat(result.unpublishedWindowCount()).isLessThanOrEqualTo(16);
+    assertThat(result.outcomes()).isSubsetOf(ACKED, Outcome.SKIPPED);
+  }
+
+  @Test
+  void keepsAllOwnersWhileTheLinksDropThreeTenthsOfThePackets() {
+    assertThat(runOutage(1, 0.3, /* isLive= */ false).minOwnerCount()).isEqualTo(NODE_COUNT);
+  }
+
+  /** {@code minOwnerCount} covers the last minute. */
+  private record Result(Set<Outcome> outcomes, long unpublishedWindowCount, long minOwnerCount) {}
+
   private static void assertBacklogIsPublished(long seed, double dropProbability) {
+    Result result = runOutage(seed, dropProbability, /* isLive= */ false);
+
+    assertThat(result.outcomes()).containsOnly(ACKED);
+    assertThat(result.unpublishedWindowCount())
+        .as("unpublished windows after the outage")
+        .isLessThanOrEqualTo(2);
+  }
+
+  private static Result runOutage(long seed, double dropProbability, boolean isLive) {
     PipelineCluster cluster =
         new PipelineCluster(
             new Simulation(seed), NODE_COUNT, 3, 256 << 20, PipelineCluster.RETENTION);
@@ -51,6 +79,13 @@ class SaturatedSiteLinksTest {
         IntStream.range(0, 3)
             .mapToObj(site -> cluster.startSender("relay" + site, 0, RACK_COUNT))
             .toList();
+    long startMs = cluster.simulation.getNowMs();
+    if (isLive) {
+      senders.forEach(
+          sender ->
+              sender.sender.setLiveWatermarkSource(
+                  () -> getWindowStartMs(1) + cluster.simulation.getNowMs() - startMs));
+    }
     sendLiveWindows(cluster, senders, 0, OUTAGE_START_WINDOW);
     assertThat(countUnpublishedWindows(cluster, OUTAGE_START_WINDOW))
         .as("unpublished windows before the outage")
@@ -59,12 +94,23 @@ class SaturatedSiteLinksTest {
     IntStream.range(0, NODE_COUNT).forEach(id -> cluster.getMachine(id).kill());
     sendLiveWindows(cluster, senders, OUTAGE_START_WINDOW, OUTAGE_END_WINDOW);
     IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
-    sendLiveWindows(cluster, senders, OUTAGE_END_WINDOW, END_WINDOW);
-
-    senders.forEach(sender -> assertThat(sender.getOutcomeCounts()).containsOnlyKeys(ACKED));
-    assertThat(countUnpublishedWindows(cluster, END_WINDOW))
-        .as("unpublished windows after the outage")
-        .isLessThanOrEqualTo(2);
+    sendLiveWindows(cluster, senders, OUTAGE_END_WINDOW, END_WINDOW - 12);
+    long minOwnerCount = NODE_COUNT;
+    for (int window = END_WINDOW - 12; window < END_WINDOW; window++) {
+      sendLiveWindows(cluster, senders, window, window + 1);
+      minOwnerCount =
+          Math.min(
+              minOwnerCount,
+              IntStream.range(0, NODE_COUNT)
+                  .filter(id -> cluster.getStatistics(id).ownedShardCount() > 0)
+                  .count());
+    }
+    return new Result(
+        senders.stream()
+            .flatMap(sender -> sender.getOutcomeCounts().keySet().stream())
+            .collect(Collectors.toSet()),
+        countUnpublishedWindows(cluster, END_WINDOW),
+        minOwnerCount);
   }
 
   private static void sendLiveWindows(

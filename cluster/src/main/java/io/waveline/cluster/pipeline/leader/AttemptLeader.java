@@ -83,6 +83,7 @@ public final class AttemptLeader {
   private final NodeServices services;
   private final ClusterState state;
   private final ExclusionList exclusions = new ExclusionList();
+  private final SilentMembers silentMembers = new SilentMembers();
   private final ZoneConnectivity zones = new ZoneConnectivity();
   private final Map<Integer, List<Suspicion>> suspicionsByReporter = new TreeMap<>();
   private final Map<Integer, List<StepFailure>> failuresByReporter = new TreeMap<>();
@@ -100,6 +101,7 @@ public final class AttemptLeader {
 
   private StepFailures stepFailures = StepFailures.NONE;
   private boolean proposing;
+  private boolean isCongested;
   private boolean stepRunning;
   private boolean hasBacklog;
   private long countRoundMs;
@@ -147,6 +149,12 @@ public final class AttemptLeader {
     zones.acceptReport(reporterId, unreachableZones, services.loop().getMonotonicMs());
   }
 
+  /** While the links between sites are congested, shards move only if their owner stays silent. */
+  public void setCongested(boolean congested) {
+    isCongested = congested;
+    exclusions.setCongested(congested);
+  }
+
   public void acceptStepFailures(int reporterId, List<StepFailure> failures) {
     failuresByReporter.put(reporterId, failures);
     advance(0);
@@ -184,6 +192,8 @@ public final class AttemptLeader {
       resetObservations();
       return;
     }
+    live = silentMembers.updateMembers(live, isCongested, services.loop().getMonotonicMs());
+
     AttemptPlanner currentPlanner = getPlanner();
     List<LiveMember> capable = live.stream().filter(this::hasActiveVersion).toList();
     if (currentPlanner == null || proposing || capable.isEmpty()) {
@@ -225,7 +235,7 @@ public final class AttemptLeader {
     }
     rebalanceAgeMs += elapsedMs;
 
-    boolean isRebalanceDue = followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS;
+    boolean isRebalanceDue = followsCommit && rebalanceAgeMs >= REBALANCE_PERIOD_MS && !isCongested;
     if (restartReason != null || isRebalanceDue) {
       rebalanceAgeMs = 0;
     } else if (hasBacklog

@@ -38,6 +38,7 @@ final class ExclusionList {
   private final Map<Integer, Long> lastFailureTimesMs = new HashMap<>();
   private final Map<Node, Long> dropTimesMs = new HashMap<>();
   private Set<Node> previousNodes = Set.of();
+  private boolean isCongested;
   private Set<Integer> slowIds = Set.of();
   private Set<Integer> cutOffIds = Set.of();
   private final Set<Integer> unreachableForSenderIds = new HashSet<>();
@@ -77,6 +78,11 @@ final class ExclusionList {
     evictBeyondLimit();
   }
 
+  /** During congestion, a failed connection is no evidence against a member. */
+  void setCongested(boolean congested) {
+    isCongested = congested;
+  }
+
   Set<Integer> getExcludedIds() {
     Set<Integer> ids = new TreeSet<>(endTimesMs.keySet());
     ids.addAll(ineligibleIds);
@@ -94,6 +100,10 @@ final class ExclusionList {
   /** Acts on one member's suspicions; returns whether they call for a new attempt. */
   boolean applySuspicions(int reporterId, List<Suspicion> suspicions, long nowMs) {
     List<Integer> failedIds = selectLiveIds(suspicions, Cause.REQUEST_FAILED);
+    if (isCongested) {
+      return suspicions.stream()
+          .anyMatch(suspicion -> suspicion.cause() != Cause.UNREACHABLE_FOR_SENDER);
+    }
     // One member that fails to reach several others is the likelier cause.
     for (int memberId : failedIds.size() > 1 ? List.of(reporterId) : failedIds) {
       Long lastFailureMs = lastFailureTimesMs.put(memberId, nowMs);

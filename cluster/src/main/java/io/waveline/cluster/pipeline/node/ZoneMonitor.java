@@ -18,7 +18,11 @@ public final class ZoneMonitor {
   private static final long SILENCE_TIMEOUT_MS = 3_000;
   private static final long PING_TIMEOUT_MS = 1_500;
 
+  /** Outlasts the pauses of a backlog's traffic. */
+  private static final long CONGESTION_HOLD_MS = 20_000;
+
   private static final class Zone {
+    final RoundTripHistory roundTrips = new RoundTripHistory();
     int contactId = -1;
     long silenceMs;
   }
@@ -26,6 +30,7 @@ public final class ZoneMonitor {
   private final NodeServices services;
   private final PipelineChannel channel;
   private final Map<String, Zone> zones = new TreeMap<>();
+  private long congestionHoldMs;
 
   public ZoneMonitor(NodeServices services, PipelineChannel channel) {
     this.services = services;
@@ -43,6 +48,18 @@ public final class ZoneMonitor {
     idsByZone.remove(services.membership().getLocalMember().zone());
     zones.keySet().retainAll(idsByZone.keySet());
     idsByZone.forEach((name, ids) -> pingZone(zones.computeIfAbsent(name, _ -> new Zone()), ids));
+    boolean isDropping =
+        !zones.isEmpty()
+            && zones.values().stream()
+                .allMatch(
+                    zone -> zone.silenceMs < SILENCE_TIMEOUT_MS && zone.roundTrips.isCongested());
+    congestionHoldMs =
+        isDropping ? CONGESTION_HOLD_MS : Math.max(0, congestionHoldMs - NodeServices.TICK_MS);
+  }
+
+  /** Returns whether the links to all other sites have recently dropped many packets. */
+  public boolean isCongested() {
+    return congestionHoldMs > 0;
   }
 
   public List<String> listUnreachableZones() {
@@ -62,12 +79,14 @@ public final class ZoneMonitor {
       memberId = candidateIds.get(services.loop().getRandom().nextInt(candidateIds.size()));
     }
     int pingedId = memberId;
+    long sentMs = services.loop().getMonotonicMs();
     zone.silenceMs += NodeServices.TICK_MS;
     channel.sendPing(
         pingedId,
         services.messenger().scaleTimeout(PING_TIMEOUT_MS),
         () -> {
           zone.contactId = pingedId;
+          zone.roundTrips.addRoundTrip(services.loop().getMonotonicMs() - sentMs);
           zone.silenceMs = 0;
         });
   }
