@@ -86,6 +86,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Analyzer {{ $labels.instance }} is down, cut off or catching up.
+      - alert: WavelineWindowsSkipped
+        expr: >-
+          max by (job, reason) (waveline_skipped_windows_total)
+          > max by (job, reason) (max_over_time(waveline_skipped_windows_total[1d] offset 5m))
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster skips windows to keep up ({{ $labels.reason }}).
       - alert: WavelineMessagesShed
         expr: increase(waveline_messages_total{status="shed"}[5m]) > 0
         labels: {severity: warning}

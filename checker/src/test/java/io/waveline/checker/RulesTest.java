@@ -174,6 +174,18 @@ class RulesTest {
 
   static Stream<Arguments> listDefects() {
     return Stream.of(
+        createCase(
+            "a skipped window with records",
+            "P1: a skipped window counts records.*",
+            test -> test.windows.get(3).put("skipped", "overload")),
+        createCase(
+            "a skipped window of a sender that is not live",
+            "skip: no sender is live.*",
+            test -> test.windows.get(3).put("skipped", "backlog")),
+        createCase(
+            "a window that is skipped on time",
+            "skip: skipped without a backlog.*",
+            test -> test.windows.get(3).put("skipped", "backlog")),
         createCase("lost record", "P1: .*record_count.*", t -> t.changeRecordCount(-1)),
         createCase("record counted twice", "P1: .*record_count.*", t -> t.changeRecordCount(1)),
         createCase(

@@ -203,6 +203,10 @@ final class Spool {
     while (!unreadFiles.isEmpty()) {
       SpoolFile file = unreadFiles.getFirst();
       SpoolFileSummary summary = file.summary;
+      if (file.readPosition == file.size && !isOutput(file)) {
+        readFiles.add(unreadFiles.removeFirst());
+        continue;
+      }
       if (file.readPosition > 0
           || isOutput(file)
           || summary.byteCount < file.size

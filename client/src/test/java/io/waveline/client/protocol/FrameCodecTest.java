@@ -61,6 +61,12 @@ class FrameCodecTest {
             new Frame.Routes(1, List.of("a"), Frame.RouteEncoding.JSON_LINES, new byte[] {9}),
             "0106" + ONE + "0101610009"),
         arguments(
+            new Frame.Heartbeat(7, 1, 7, 1, Frame.SenderState.ACTIVE, List.of(), Frame.NO_NODE, 7),
+            "0104" + SEVEN + ONE + SEVEN + ONE + "0000ffffffff0000000000000080" + SEVEN),
+        arguments(
+            new Frame.Status(1, 7, 7, 1, List.of(new SkippedSpan(1, 7))),
+            "0141" + ONE + SEVEN + SEVEN + ONE + "01" + ONE + SEVEN),
+        arguments(
             new Frame.Status(1, 7, 7, 1250), "0141" + ONE + SEVEN + SEVEN + "e204000000000000"),
         arguments(
             new Frame.PlacementReply(PLACEMENT),

@@ -6,6 +6,7 @@ import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.common.Windows;
 import org.slf4j.Logger;
@@ -53,8 +54,12 @@ final class BacklogSkipper {
 
   void recordCommit(long windowStartMs) {
     measureServiceTime();
-    if (!state.getSkippedWindows().isSkipped(windowStartMs)) {
+    CommittedWindow window = state.getRecentWindow(windowStartMs);
+    if (window != null && window.line().recordCount() > 0) {
       policy.recordCommit();
+    } else if (!state.getSkippedWindows().isSkipped(windowStartMs)) {
+      // A backlog of empty windows, as after a restore, is about to be published as one gap.
+      policy.discardServiceTime();
     }
     if (countBacklogWindows() == 0) {
       policy.clearSamples();

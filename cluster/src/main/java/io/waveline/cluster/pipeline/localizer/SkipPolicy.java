@@ -55,10 +55,14 @@ public final class SkipPolicy {
       clearSamples();
     }
     lastAttempt = attempt;
+    discardServiceTime();
+  }
+
+  void discardServiceTime() {
     pendingSampleMs = 0;
   }
 
-  /** Records the commit of a window that was not skipped. */
+  /** Records the commit of a window with records. */
   void recordCommit() {
     samplesMs.add(pendingSampleMs);
     measuredMs += pendingSampleMs;

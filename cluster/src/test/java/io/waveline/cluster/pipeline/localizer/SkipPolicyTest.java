@@ -1,0 +1,50 @@
+package io.waveline.cluster.pipeline.localizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.analysis.verdict.SkipReason;
+import org.junit.jupiter.api.Test;
+
+class SkipPolicyTest {
+  private final SkipPolicy policy = new SkipPolicy();
+
+  @Test
+  void skipsOnlyABacklogThatWouldMissTheDeadline() {
+    commitWindows(2_000, 2_000, 2_000, 2_000, 2_000, 2_000, 2_000);
+    assertThat(policy.countWindowsToSkip(720)).as("after 14 s of measurement").isZero();
+    commitWindows(2_000);
+
+    assertThat(policy.countWindowsToSkip(36)).isZero();
+    assertThat(policy.countWindowsToSkip(120)).isEqualTo(108);
+    assertThat(policy.selectReason()).isEqualTo(SkipReason.BACKLOG);
+  }
+
+  @Test
+  void takesNeitherOnePauseNorFailedAttemptsForLoad() {
+    commitWindows(100, 90_000);
+    for (int attempt = 1; attempt <= 5; attempt++) {
+      policy.addServiceTime(20_000);
+      policy.recordNewAttempt(attempt);
+      commitWindows(100);
+    }
+
+    assertThat(policy.countWindowsToSkip(100)).isZero();
+  }
+
+  @Test
+  void detectsOverloadWhenWindowsCommitInBursts() {
+    commitWindows(85_000, 1_000, 1_000, 1_000, 1_000, 1_000, 85_000);
+
+    assertThat(policy.countWindowsToSkip(20)).isEqualTo(19);
+    assertThat(policy.selectReason()).isEqualTo(SkipReason.OVERLOAD);
+    assertThat(policy.allowsFreeze(0)).isTrue();
+    assertThat(policy.allowsFreeze(1)).isFalse();
+  }
+
+  private void commitWindows(long... serviceTimesMs) {
+    for (long serviceTimeMs : serviceTimesMs) {
+      policy.addServiceTime(serviceTimeMs);
+      policy.recordCommit();
+    }
+  }
+}
