@@ -150,7 +150,7 @@ public final class PeerClocks {
         && loop.getMonotonicMs() >= nextWarningMs) {
       nextWarningMs = loop.getMonotonicMs() + WARNING_PERIOD_MS;
       LOG.warn(
-          "the clock of node {} is {} ms {} this node's; windows can lag by as much until both are synchronized",
+          "the clock of node {} is {} ms {} this node's; windows can lag by up to twice that until both are synchronized",
           peerId,
           Math.abs(offsetMs),
           offsetMs < 0 ? "behind" : "ahead of");

@@ -105,6 +105,27 @@ class TiedClocksTest {
         .containsOnly(entry(Outcome.ACKED, windowCount * TestFabric.RACK_COUNT));
   }
 
+  /** A feed collects its next batch while one waits, and a batch commits whole. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 60_000})
+  void liveFeedWithRouteChangesLagsByAtMostTwiceTheOffset(long offsetMs) {
+    startCluster(2, 0);
+    cluster.getMachine(1).jumpWallClock(-offsetMs);
+    TestSender feed = cluster.startSender();
+    long startMs = getTimeMs();
+
+    for (int second = 0; second < 300; second++) {
+      feed.sender.addRoutes(
+          RouteBatch.of(
+              second % 5 == 0 ? TestFabric.createRoutes(getTimeMs()) : List.of(), getTimeMs()));
+      cluster.simulation.runFor(1_000);
+
+      long watermarkMs = cluster.getAnalyzer(0).getState().getRoutingWatermarkMs();
+      assertThat(watermarkMs).isLessThanOrEqualTo(getTimeMs() - offsetMs + 5_100);
+      assertThat(getTimeMs() - Math.max(startMs, watermarkMs)).isLessThanOrEqualTo(2 * offsetMs);
+    }
+  }
+
   /** The same inputs occur if node 0 and the feed are ahead, and the remainder is untrue. */
   @Test
   void reducedWatermarkIsCompletedOnlyByARepeatAfterTheOffset() {
