@@ -37,4 +37,4 @@ Offline, before the alarm policy had waits. Faults elsewhere that hurt at least 
 | 12 seeds, one region of three, which keeps exporting | Known | 68 of 69 | 69 | 0 | 0 | 0 |
 | | Unknown | 68 | 69 | 0 | 0 | 0 |
 
-The false advisory was `host_or_link` on a host link during a rack incast elsewhere. No link near it had an unknown load, and its cause was not found.
+The false advisory was `host_or_link` on a host link during a rack incast elsewhere. Its cause was not found.
