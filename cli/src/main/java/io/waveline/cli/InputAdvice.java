@@ -32,9 +32,9 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
     return switch (kind) {
       case SAMPLING_INTERVALS ->
           new InputAdvice(
-              "%,d switches have a sampling interval that their traffic contradicts",
+              "%,d switches have a sampling interval that their traffic makes doubtful",
               "%s states about %.4g times the plausible interval",
-              "Correct sampling_interval in devices.csv, or the interval that the switch exports. If it multiplies its counters by the interval, turn that off. Until then congestion cannot be ruled out on their links.");
+              "Correct sampling_interval in devices.csv, or the interval that the switch exports. If it multiplies its counters by the interval, turn that off. If the interval is right, set sampling_verified to true. Until then congestion cannot be ruled out on their links.");
       case IMPOSSIBLE_COUNTERS ->
           new InputAdvice(
               "%,d switches export impossible counters or sampling intervals, which are ignored",
@@ -55,6 +55,26 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d switches give their records the time of export as their end, which hides slow flows",
               "%s",
               "Compare end_us within one message in 'waveline decode'. Export the time of a flow's last packet in element 153.");
+      case UNDECODED_DATA ->
+          new InputAdvice(
+              "%,d switches export data that has no valid template, or that two relays decode differently, so their load is unknown",
+              "%s",
+              "Refresh templates and options every 60 s or less, and send the same datagrams to all relays. Until then congestion cannot be ruled out on their links.");
+      case UNDECODED_COUNTERS ->
+          new InputAdvice(
+              "%,d switches export traffic in unsupported counters or in none, so their load is unknown",
+              "%s",
+              "'waveline decode' names the counter. Export octetDeltaCount (1) in every flow template, for each direction of a biflow. Until then congestion cannot be ruled out on the paths of their flows.");
+      case UNKNOWN_SAMPLING ->
+          new InputAdvice(
+              "%,d switches have an unknown sampling interval, so their load is unknown",
+              "%s",
+              "Set sampling_interval in devices.csv, to 1 for a switch that does not sample. If the switch has announced another interval or algorithm, also set sampling_verified to true. Until then congestion cannot be ruled out on the paths of their flows.");
+      case MISSING_FLOW_KEYS ->
+          new InputAdvice(
+              "%,d switches export much traffic without readable addresses, protocol or ports, so their load is unknown",
+              "%s",
+              "Find the records with 'waveline decode'. Add the missing elements, or sample at least 128 bytes of each frame. Until then congestion cannot be ruled out on their links.");
       case REPEATED_RECORDS ->
           new InputAdvice(
               "%,d switches export records twice, which overstates their load and can hide faults",
@@ -74,7 +94,7 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
           new InputAdvice(
               "%,d links have a higher speed_gbps than their port counters have ever stated",
               "%s at %.1f Gbit/s",
-              "Correct speed_gbps in links.csv. Until then congestion is judged by the ports' speed.");
+              "Correct speed_gbps in links.csv, or set speed_verified to true if it is right. Until then congestion cannot be ruled out on them.");
       case OVERLOADED_LINKS ->
           new InputAdvice(
               "%,d links usually carry more load than their speed allows",

@@ -1,6 +1,5 @@
 package io.waveline.flow;
 
-import static io.waveline.flow.MessageLayout.ALL_FLAGS;
 import static io.waveline.flow.MessageLayout.DOMAIN_OFFSET;
 import static io.waveline.flow.MessageLayout.EXPORTER_OFFSET;
 import static io.waveline.flow.MessageLayout.EXPORT_TIME_MASK;
@@ -8,6 +7,7 @@ import static io.waveline.flow.MessageLayout.EXPORT_TIME_OFFSET;
 import static io.waveline.flow.MessageLayout.FIELD_COUNT;
 import static io.waveline.flow.MessageLayout.FLAGS_OFFSET;
 import static io.waveline.flow.MessageLayout.HAS_COUNTERS;
+import static io.waveline.flow.MessageLayout.HAS_REVERSE_ROWS;
 import static io.waveline.flow.MessageLayout.HAS_UPTIME;
 import static io.waveline.flow.MessageLayout.IPV6_ADDRESS_BASE;
 import static io.waveline.flow.MessageLayout.IPV6_EXPORTER;
@@ -46,6 +46,9 @@ public final class FlowMessage {
   public static final int MIN_LENGTH = EXPORTER_OFFSET + 4;
 
   public static final int MAX_RECORD_COUNT = 0xffff;
+
+  /** The undecoded bytes that stand for one missing record. */
+  public static final int UNDECODED_RECORD_BYTES = 48;
 
   private byte[] data = {};
   private int offset;
@@ -90,7 +93,7 @@ public final class FlowMessage {
   private void validateLayout(int availableBytes, int index) {
     if (data[offset] < OLDEST_VERSION || data[offset] > VERSION) {
       throw createError(
-          index, "unsupported format version %d; expected 2 to 4", data[offset] & 0xff);
+          index, "unsupported format version %d; expected 2 to 5", data[offset] & 0xff);
     }
     if (availableBytes < MIN_LENGTH || getLength() > availableBytes) {
       throw createError(index, "truncated after %d bytes", availableBytes);
@@ -98,8 +101,11 @@ public final class FlowMessage {
     if (!ExportProtocol.isValidCode(data[offset + PROTOCOL_OFFSET])) {
       throw createError(index, "unknown protocol code %d", data[offset + PROTOCOL_OFFSET] & 0xff);
     }
-    if ((getFlags() & ~ALL_FLAGS) != 0) {
+    if ((getFlags() & HAS_REVERSE_ROWS) != 0 && data[offset] < VERSION) {
       throw createError(index, "unknown flags 0x%x", getFlags());
+    }
+    if (getHeaderEnd() > offset + getLength() || getRowCount() > 2 * getRecordCount()) {
+      throw createError(index, "length %d does not match its header and rows", getLength());
     }
     if (hasCounters() && getHeaderEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
       throw createError(index, "length %d leaves no room for the counter section", getLength());
@@ -121,7 +127,7 @@ public final class FlowMessage {
     if (invalidField >= 0) {
       throw createError(index, "the width of field %d exceeds its maximum", invalidField);
     }
-    return getRecordCount() * MessageLayout.getFieldPosition(data, widthsOffset, FIELD_COUNT)
+    return getRowCount() * MessageLayout.getFieldPosition(data, widthsOffset, FIELD_COUNT)
         <= availableBytes * Byte.SIZE;
   }
 
@@ -191,7 +197,7 @@ public final class FlowMessage {
   public long getUptimeMs() {
     return (getFlags() & HAS_UPTIME) == 0
         ? 0
-        : Integer.toUnsignedLong(LittleEndian.getInt(data, getHeaderEnd() - Integer.BYTES));
+        : Integer.toUnsignedLong(LittleEndian.getInt(data, getUptimeOffset()));
   }
 
   public long getPayloadHash() {
@@ -203,7 +209,15 @@ public final class FlowMessage {
     return LittleEndian.getUnsignedShort(data, offset + RECORD_COUNT_OFFSET);
   }
 
-  /** Returns the size of the data sets whose template did not arrive in time. */
+  /** Returns the number of records plus that of the {@link FlowRecord#REVERSE} rows. */
+  public int getRowCount() {
+    return getRecordCount()
+        + ((getFlags() & HAS_REVERSE_ROWS) == 0
+            ? 0
+            : LittleEndian.getUnsignedShort(data, getHeaderEnd() - Short.BYTES));
+  }
+
+  /** Returns the size of the data sets that had no valid template in time. */
   public int getUndecodedBytes() {
     return getProtocol() == ExportProtocol.SFLOW5 ? 0 : getShortfall();
   }
@@ -275,22 +289,51 @@ public final class FlowMessage {
   }
 
   /**
-   * Orders copies of one message; the least is the one that counts. It has the fewest undecoded
-   * bytes, then the fewest missing options, then a confirmed template, then the latest
-   * redefinition, then the most exact count of dropped samples, then the earliest export time, then
-   * the lexicographically least bytes after the format version.
+   * Orders copies of one message by what their senders knew. The least has the fewest undecoded
+   * bytes, then the fewest missing options, then a confirmed template.
    */
-  public int compareCopies(FlowMessage other) {
+  public int compareDecodings(FlowMessage other) {
     int order = Integer.compare(getUndecodedBytes(), other.getUndecodedBytes());
     if (order == 0 && !hasSameRecords(other)) {
       order = Integer.compare(countMissingOptions(), other.countMissingOptions());
     }
-    if (order == 0) {
-      order = Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
-    }
-    if (order == 0) {
-      order = Long.compare(rankRedefinition(), other.rankRedefinition());
-    }
+    return order != 0
+        ? order
+        : Boolean.compare(hasUnconfirmedTemplate(), other.hasUnconfirmedTemplate());
+  }
+
+  /**
+   * Returns whether {@code copy} has other flows although neither is the better decoding. One of
+   * the senders has then missed a template or an option, and nothing shows which.
+   */
+  public boolean conflictsWith(FlowMessage copy) {
+    return getProtocol() != ExportProtocol.SFLOW5
+        && !hasSameRecords(copy)
+        && compareDecodings(copy) == 0
+        && !readRows().hasSameFlows(copy.readRows());
+  }
+
+  /** Returns a copy that has {@code undecodedBytes} instead of its records. */
+  public FlowMessage copyWithoutRecords(int undecodedBytes) {
+    return new FlowMessageWriter()
+        .start(
+            getProtocol(),
+            getExporterHigh(),
+            getExporterLow(),
+            getSourcePort(),
+            getDomain(),
+            getSequence(),
+            getExportTimeMs())
+        .finish(getPayloadHash(), getSequenceIncrement(), Math.min(undecodedBytes, 0xffff));
+  }
+
+  /**
+   * Orders copies of one message; the least is the one that counts. It has the best {@link
+   * #compareDecodings decoding}, then the most exact count of dropped samples, then the earliest
+   * export time, then the lexicographically least bytes after the format version.
+   */
+  public int compareCopies(FlowMessage other) {
+    int order = compareDecodings(other);
     if (order == 0) {
       order = Integer.compare(rankDropCount(), other.rankDropCount());
     }
@@ -320,16 +363,16 @@ public final class FlowMessage {
             copy.offset + copy.getLength());
   }
 
-  /** Appends one row for each record to {@code columns}, which grow as needed. */
+  /** Appends {@link #getRowCount} rows to {@code columns}, which grow as needed. */
   public void appendRecords(RecordColumns columns) {
-    int recordCount = getRecordCount();
-    if (recordCount == 0) {
+    int rowCount = getRowCount();
+    if (rowCount == 0) {
       return;
     }
-    columns.reserveRows(recordCount);
+    columns.reserveRows(rowCount);
     int basesOffset = getBasesOffset();
     int addressOffset = basesOffset + Long.BYTES;
-    RowReader rows = new RowReader(data, getRecordSectionOffset(), recordCount, columns);
+    RowReader rows = new RowReader(data, getRecordSectionOffset(), rowCount, columns);
     rows.readAddresses(
         readAddressHigh(addressOffset, IPV6_ADDRESS_BASE),
         readAddressLow(addressOffset, IPV6_ADDRESS_BASE));
@@ -337,7 +380,7 @@ public final class FlowMessage {
     rows.readInterfaces();
     rows.readNumbers(basesOffset);
     rows.readTimes(getExportTimeMs());
-    columns.size += recordCount;
+    columns.size += rowCount;
   }
 
   public boolean hasCounters() {
@@ -363,13 +406,14 @@ public final class FlowMessage {
     if (getRecordCount() == 0) {
       return 2;
     }
-    RecordColumns records = new RecordColumns(getRecordCount());
-    appendRecords(records);
+    RecordColumns records = readRows();
     boolean lacksInterval =
         Arrays.stream(records.samplingInterval).anyMatch(interval -> interval == 0);
     boolean lacksBootTime =
         Arrays.stream(records.flags).anyMatch(flags -> (flags & FlowRecord.ESTIMATED_TIME) != 0);
-    return (lacksInterval ? 1 : 0) + (lacksBootTime ? 1 : 0);
+    boolean hasUnknownSampling =
+        Arrays.stream(records.flags).anyMatch(flags -> (flags & FlowRecord.UNKNOWN_SAMPLING) != 0);
+    return (lacksInterval || hasUnknownSampling ? 1 : 0) + (lacksBootTime ? 1 : 0);
   }
 
   private boolean hasRedefinitionAge() {
@@ -378,18 +422,17 @@ public final class FlowMessage {
         && getProtocol() != ExportProtocol.SFLOW5;
   }
 
-  /** Orders by age; a redefinition without one follows these, and no redefinition is last. */
-  private long rankRedefinition() {
-    if ((getFlags() & RECENT_REDEFINITION) == 0) {
-      return Long.MAX_VALUE;
-    }
-    return hasRedefinitionAge() ? getUptimeMs() : Long.MAX_VALUE - 1;
+  private RecordColumns readRows() {
+    RecordColumns rows = new RecordColumns(getRowCount());
+    appendRecords(rows);
+    return rows;
   }
 
   private byte[] copyWithoutRedefinitionAge() {
-    int ageOffset = getHeaderEnd() - Integer.BYTES - offset;
+    int ageOffset = getUptimeOffset() - offset;
     byte[] copy = Arrays.copyOfRange(data, offset, offset + getLength() - Integer.BYTES);
-    System.arraycopy(data, getHeaderEnd(), copy, ageOffset, copy.length - ageOffset);
+    System.arraycopy(
+        data, getUptimeOffset() + Integer.BYTES, copy, ageOffset, copy.length - ageOffset);
     LittleEndian.putInt(copy, 0, copy.length << 8 | VERSION);
     copy[FLAGS_OFFSET] &= (byte) ~HAS_UPTIME;
     return copy;
@@ -417,9 +460,14 @@ public final class FlowMessage {
     return hasCounters() ? headerEnd + CounterSection.readLength(data, headerEnd) : headerEnd;
   }
 
+  private int getUptimeOffset() {
+    return offset + EXPORTER_OFFSET + getAddressLength(getFlags(), IPV6_EXPORTER);
+  }
+
   private int getHeaderEnd() {
-    int uptimeLength = (getFlags() & HAS_UPTIME) == 0 ? 0 : Integer.BYTES;
-    return offset + EXPORTER_OFFSET + getAddressLength(getFlags(), IPV6_EXPORTER) + uptimeLength;
+    return getUptimeOffset()
+        + ((getFlags() & HAS_UPTIME) == 0 ? 0 : Integer.BYTES)
+        + ((getFlags() & HAS_REVERSE_ROWS) == 0 ? 0 : Short.BYTES);
   }
 
   private int getBasesOffset() {

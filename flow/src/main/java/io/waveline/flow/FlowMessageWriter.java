@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * method. Each field gets the smallest width that holds it in every record of the message.
  */
 public final class FlowMessageWriter {
-  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 52;
+  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 54;
 
   private final FlowMessage message = new FlowMessage();
   private final CRC32C crc = new CRC32C();
@@ -78,17 +78,6 @@ public final class FlowMessageWriter {
     return this;
   }
 
-  /**
-   * States that a template or an option changed {@code ageMs} ago, which another sender may have
-   * missed. The least age of a message takes the field of the sFlow uptime.
-   */
-  public FlowMessageWriter markRecentRedefinition(int ageMs) {
-    boolean hasAge = (version4Flags & MessageLayout.RECENT_REDEFINITION) != 0;
-    uptimeMs = hasAge ? Math.min(uptimeMs, ageMs) : ageMs;
-    version4Flags |= MessageLayout.RECENT_REDEFINITION | MessageLayout.HAS_UPTIME;
-    return this;
-  }
-
   /** States that the count of dropped sFlow samples may be too low. */
   public FlowMessageWriter markDropCountPartial() {
     version4Flags |= MessageLayout.PARTIAL_DROP_COUNT;
@@ -103,7 +92,12 @@ public final class FlowMessageWriter {
   }
 
   public int getRecordCount() {
-    return rows.getRowCount();
+    return rows.getRowCount() - rows.getReverseRowCount();
+  }
+
+  /** Returns the {@link FlowRecord#flags} that any record of the message has. */
+  public int getRecordFlags() {
+    return rows.getRecordFlags();
   }
 
   /**
@@ -142,6 +136,11 @@ public final class FlowMessageWriter {
       LittleEndian.putInt(buffer, length, uptimeMs);
       length += Integer.BYTES;
     }
+    if (rows.getReverseRowCount() > 0) {
+      flags |= MessageLayout.HAS_REVERSE_ROWS;
+      LittleEndian.putShort(buffer, length, rows.getReverseRowCount());
+      length += Short.BYTES;
+    }
     if (!counters.isEmpty()) {
       flags |= MessageLayout.HAS_COUNTERS;
       length = CounterSection.writeEntries(counters, buffer, length);
@@ -164,7 +163,12 @@ public final class FlowMessageWriter {
 
   private void writeHeader(int length, int flags, long payloadHash) {
     byte[] buffer = this.buffer;
-    int version = version4Flags != 0 ? MessageLayout.VERSION : MessageLayout.DEFAULT_VERSION;
+    int version =
+        (getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0
+            ? MessageLayout.VERSION
+            : version4Flags != 0
+                ? MessageLayout.SENDER_STATE_VERSION
+                : MessageLayout.DEFAULT_VERSION;
     LittleEndian.putInt(buffer, 0, length << 8 | version);
     buffer[MessageLayout.PROTOCOL_OFFSET] = (byte) protocol.getCode();
     buffer[MessageLayout.FLAGS_OFFSET] = (byte) (flags | version4Flags);

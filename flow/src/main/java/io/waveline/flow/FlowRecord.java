@@ -20,10 +20,25 @@ public final class FlowRecord {
   /** The duration is exact, but the end time is inferred from the export time. */
   public static final int ESTIMATED_TIME = 8;
 
-  /** The forward direction of an RFC 5103 biflow, whose reverse counters are not used. */
-  public static final int BIFLOW = 16;
+  /** The record has further traffic in counters that are not decoded. */
+  public static final int UNDECODED_COUNTERS = 16;
 
   public static final int HAS_TCP_SEQUENCE = 32;
+
+  /** The reverse direction of the RFC 5103 biflow in the preceding row; not a record of its own. */
+  public static final int REVERSE = 64;
+
+  /** The exporter states that it dropped or consumed the packets. */
+  public static final int NOT_FORWARDED = 128;
+
+  /** The octets include link-layer headers that may have tags or labels. */
+  public static final int TAGGED_FRAMES = 256;
+
+  /**
+   * The exporter samples, or did so, at an interval that is not known. {@link #samplingInterval} is
+   * the one whose announcement has expired, or 0.
+   */
+  public static final int UNKNOWN_SAMPLING = 512;
 
   /** A bit of {@link #tcpFlags}. */
   public static final int TCP_ACK = 0x10;
@@ -71,6 +86,19 @@ public final class FlowRecord {
     destinationHigh = destination.high();
     destinationLow = destination.low();
     return this;
+  }
+
+  /** Exchanges the addresses and the ports. */
+  public void swapEndpoints() {
+    long high = sourceHigh;
+    long low = sourceLow;
+    int port = sourcePort;
+    sourceHigh = destinationHigh;
+    sourceLow = destinationLow;
+    sourcePort = destinationPort;
+    destinationHigh = high;
+    destinationLow = low;
+    destinationPort = port;
   }
 
   public IpAddress getSourceAddress() {

@@ -13,17 +13,19 @@ import io.waveline.common.LittleEndian;
  * 32 sequence increment u16 | undecoded bytes u16
  * 36 exporter address (4 or 16)
  *    if flagged: sFlow uptime, or age of a redefinition, in ms u32
+ *    if flagged: reverse row count u16
  *    if flagged: counter sample count u16 | counter samples
  *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
  * </pre>
  */
 final class MessageLayout {
-  static final int VERSION = 4;
+  /** Adds {@link #EXTENDED_ATTRIBUTES} and {@link #HAS_REVERSE_ROWS}. */
+  static final int VERSION = 5;
 
-  /**
-   * Version 4 adds only the flags from {@link #UNCONFIRMED_TEMPLATE} on, so other messages keep
-   * this one.
-   */
+  /** Adds the flags from {@link #UNCONFIRMED_TEMPLATE} to {@link #RECENT_REDEFINITION}. */
+  static final int SENDER_STATE_VERSION = 4;
+
+  /** A message has the lowest version that holds it, from this one on. */
   static final int DEFAULT_VERSION = 3;
 
   /** Every message of this version or a later one is also valid in the present version. */
@@ -47,8 +49,11 @@ final class MessageLayout {
   static final int UNCONFIRMED_TEMPLATE = 8;
   static final int HAS_UPTIME = 16;
   static final int PARTIAL_DROP_COUNT = 32;
+
+  /** Only in messages of earlier releases, and ignored. */
   static final int RECENT_REDEFINITION = 64;
-  static final int ALL_FLAGS = 127;
+
+  static final int HAS_REVERSE_ROWS = 128;
   static final long EXPORT_TIME_MASK = (1L << 48) - 1;
 
   // The fields of a row, in order. Byte i of the widths holds the width of field i in bits.
@@ -74,6 +79,13 @@ final class MessageLayout {
   static final int RECORD_FLAGS_MASK = 0x3f;
   static final int RESOLUTION_SHIFT = 30;
   static final int SAMPLING_SHIFT = 32;
+
+  /** With this attribute bit, the six bits below it are record flags instead of interval bits. */
+  static final long EXTENDED_ATTRIBUTES = Long.MIN_VALUE;
+
+  static final int EXTENDED_FLAGS_MASK = 0xfc0;
+  static final int EXTENDED_FLAGS_SHIFT = 51;
+  static final int MAX_EXTENDED_INTERVAL = (1 << 25) - 1;
 
   /** The widest run of bits that one 8-byte access covers at any bit position. */
   static final int MAX_SINGLE_ACCESS_BITS = 56;

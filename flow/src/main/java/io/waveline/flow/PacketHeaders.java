@@ -11,9 +11,16 @@ public final class PacketHeaders {
   public static final int TCP = 6;
   public static final int UDP = 17;
 
+  /** Lower values are the length of an LLC frame, such as one of the spanning tree protocol. */
+  public static final int MIN_ETHER_TYPE = 0x600;
+
+  /** The LLC and SNAP headers that precede an EtherType (RFC 1042). */
+  private static final long SNAP_PREFIX = 0xaaaa_0300_0000L;
+
   private static final int IPV4 = 0x0800;
   private static final int IPV6 = 0x86dd;
   private static final int MPLS = 0x8847;
+  private static final int MPLS_MULTICAST = 0x8848;
   private static final int HOP_BY_HOP_OPTIONS = 0;
   private static final int ROUTING = 43;
   private static final int FRAGMENT = 44;
@@ -25,6 +32,12 @@ public final class PacketHeaders {
   public long destinationLow;
   public int protocol;
   public int classOfService;
+
+  /** The type behind all tags of the latest frame that had one, even if it is not IP. */
+  public int etherType;
+
+  /** The array index of the IP header. */
+  public int ipOffset;
 
   /** The array index after the IP headers; beyond the captured bytes if those end earlier. */
   public int payloadOffset;
@@ -51,11 +64,20 @@ public final class PacketHeaders {
     }
     int type = BigEndian.getUnsignedShort(data, typeOffset);
     int position = offset;
-    while (isVlanTag(type) && position + 4 <= limit) {
-      type = BigEndian.getUnsignedShort(data, position + 2);
-      position += 4;
+    for (int length = getTagLength(type);
+        length > 0 && position + length <= limit;
+        length = getTagLength(type)) {
+      position += length;
+      type = BigEndian.getUnsignedShort(data, position - 2);
     }
-    return type == MPLS
+    if (type < MIN_ETHER_TYPE
+        && position + Long.BYTES <= limit
+        && BigEndian.getLong(data, position) >>> Short.SIZE == SNAP_PREFIX) {
+      position += Long.BYTES;
+      type = BigEndian.getUnsignedShort(data, position - 2);
+    }
+    etherType = type;
+    return type == MPLS || type == MPLS_MULTICAST
         ? parseMpls(data, position, limit)
         : (type == IPV4 || type == IPV6) && parseIp(data, position, limit);
   }
@@ -72,12 +94,20 @@ public final class PacketHeaders {
     if (limit - offset < 20) {
       return false;
     }
+    ipOffset = offset;
     int version = (data[offset] & 0xff) >>> 4;
     return version == 4 ? parseIpv4(data, offset) : version == 6 && parseIpv6(data, offset, limit);
   }
 
-  private static boolean isVlanTag(int type) {
-    return type == 0x8100 || type == 0x88a8 || type == 0x9100;
+  /** Returns the bytes from a tag's EtherType to the end of the next one, or 0 for another type. */
+  private static int getTagLength(int type) {
+    return switch (type) {
+      case 0x8100, 0x88a8, 0x9100, 0x9200, 0x9300 -> 4; // VLAN
+      case 0x8926 -> 6; // VN-Tag
+      case 0x893f, 0x8909 -> 8; // IEEE 802.1BR E-Tag, Cisco MetaData
+      case 0x88e7 -> 18; // IEEE 802.1ah I-Tag, with the customer's addresses
+      default -> 0;
+    };
   }
 
   private boolean parseIpv4(byte[] data, int offset) {

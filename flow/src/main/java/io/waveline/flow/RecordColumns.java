@@ -1,6 +1,7 @@
 package io.waveline.flow;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Flow records as reusable primitive columns, each with the meaning of the {@link FlowRecord} field
@@ -45,6 +46,11 @@ public final class RecordColumns {
 
   public int getCapacity() {
     return flags.length;
+  }
+
+  /** Returns whether {@code row} exists and has {@link FlowRecord#REVERSE}. */
+  public boolean isReverseRow(int row) {
+    return row < size && (flags[row] & FlowRecord.REVERSE) != 0;
   }
 
   /** Copies row {@code index} into {@code record} and returns {@code record}. */
@@ -95,6 +101,34 @@ public final class RecordColumns {
     System.arraycopy(source.egressIfindex, firstRow, egressIfindex, 0, rowCount);
     System.arraycopy(source.samplingInterval, firstRow, samplingInterval, 0, rowCount);
     System.arraycopy(source.flags, firstRow, flags, 0, rowCount);
+  }
+
+  /** Compares durations instead of times, which shift with each announcement of a boot time. */
+  boolean hasSameFlows(RecordColumns other) {
+    return size == other.size
+        && IntStream.range(0, size)
+            .allMatch(row -> Arrays.equals(listFlowValues(row), other.listFlowValues(row)));
+  }
+
+  private long[] listFlowValues(int row) {
+    return new long[] {
+      sourceHigh[row],
+      sourceLow[row],
+      destinationHigh[row],
+      destinationLow[row],
+      sourcePort[row],
+      destinationPort[row],
+      protocol[row],
+      classOfService[row],
+      tcpFlags[row],
+      octets[row],
+      packets[row],
+      endUs[row] - startUs[row],
+      ingressIfindex[row],
+      egressIfindex[row],
+      samplingInterval[row],
+      flags[row]
+    };
   }
 
   void reserveRows(int rowCount) {

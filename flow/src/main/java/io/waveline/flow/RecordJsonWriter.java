@@ -3,6 +3,8 @@ package io.waveline.flow;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Json;
 import java.io.OutputStream;
+import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.io.SerializedString;
 
@@ -24,10 +26,15 @@ public final class RecordJsonWriter {
   private static final SerializedString SAMPLING = new SerializedString("sampling_interval");
   private static final SerializedString TCP_SEQUENCE = new SerializedString("tcp_sequence");
 
-  /** The names of the {@link FlowRecord} flags, by bit index. */
-  private static final String[] FLAG_NAMES = {
-    "cumulative_counters", "missing_counters", "egress", "estimated_time", "biflow"
-  };
+  private static final List<Map.Entry<Integer, String>> FLAG_NAMES =
+      List.of(
+          Map.entry(FlowRecord.CUMULATIVE_COUNTERS, "cumulative_counters"),
+          Map.entry(FlowRecord.MISSING_COUNTERS, "missing_counters"),
+          Map.entry(FlowRecord.EGRESS, "egress"),
+          Map.entry(FlowRecord.ESTIMATED_TIME, "estimated_time"),
+          Map.entry(FlowRecord.UNDECODED_COUNTERS, "undecoded_counters"),
+          Map.entry(FlowRecord.NOT_FORWARDED, "not_forwarded"),
+          Map.entry(FlowRecord.UNKNOWN_SAMPLING, "unknown_sampling"));
 
   private final JsonGenerator json;
   private final RecordColumns columns = new RecordColumns();
@@ -55,9 +62,17 @@ public final class RecordJsonWriter {
                 + message.getExportTimeMs()
                 + ",");
     for (int index = 0; index < columns.size; index++) {
+      if (columns.isReverseRow(index)) {
+        continue;
+      }
       json.writeStartObject().writeRaw(messageFields);
       columns.readRecord(index, record);
       writeRecordFields();
+      if (columns.isReverseRow(index + 1)) {
+        json.writeBooleanProperty("biflow", true);
+        json.writeNumberProperty("reverse_octets", columns.octets[index + 1]);
+        json.writeNumberProperty("reverse_packets", columns.packets[index + 1]);
+      }
       json.writeEndObject().writeRaw('\n');
     }
   }
@@ -78,13 +93,15 @@ public final class RecordJsonWriter {
     }
     writeUnlessZero(INGRESS, record.ingressIfindex);
     writeUnlessZero(EGRESS, record.egressIfindex);
-    writeUnlessZero(SAMPLING, record.samplingInterval);
+    if ((record.flags & FlowRecord.UNKNOWN_SAMPLING) == 0) {
+      writeUnlessZero(SAMPLING, record.samplingInterval);
+    }
     if ((record.flags & FlowRecord.HAS_TCP_SEQUENCE) != 0) {
       json.writeName(TCP_SEQUENCE).writeNumber(Integer.toUnsignedLong(record.tcpSequence));
     }
-    for (int bit = 0; bit < FLAG_NAMES.length; bit++) {
-      if ((record.flags & (1 << bit)) != 0) {
-        json.writeBooleanProperty(FLAG_NAMES[bit], true);
+    for (int index = 0; record.flags != 0 && index < FLAG_NAMES.size(); index++) {
+      if ((record.flags & FLAG_NAMES.get(index).getKey()) != 0) {
+        json.writeBooleanProperty(FLAG_NAMES.get(index).getValue(), true);
       }
     }
   }

@@ -87,6 +87,12 @@ final class RowReader {
       columns.flags[row] = (int) attributes >>> RECORD_FLAGS_SHIFT & RECORD_FLAGS_MASK;
       columns.samplingInterval[row] = (int) (attributes >>> SAMPLING_SHIFT) & Integer.MAX_VALUE;
       columns.timeResolutionUs[row] = RESOLUTIONS_US[(int) attributes >>> RESOLUTION_SHIFT];
+      if ((attributes & MessageLayout.EXTENDED_ATTRIBUTES) != 0) {
+        columns.flags[row] |=
+            (int) (attributes >>> MessageLayout.EXTENDED_FLAGS_SHIFT)
+                & MessageLayout.EXTENDED_FLAGS_MASK;
+        columns.samplingInterval[row] &= MessageLayout.MAX_EXTENDED_INTERVAL;
+      }
     }
   }
 

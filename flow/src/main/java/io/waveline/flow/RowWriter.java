@@ -52,6 +52,8 @@ final class RowWriter {
 
   private long[] words = new long[64 * WORD_COUNT];
   private int rowCount;
+  private int reverseRowCount;
+  private int recordFlags;
   private long exportTimeMs;
   private long baseHigh;
   private long baseLow;
@@ -60,6 +62,8 @@ final class RowWriter {
   void start(long exportTimeMs) {
     this.exportTimeMs = exportTimeMs;
     rowCount = 0;
+    reverseRowCount = 0;
+    recordFlags = 0;
     portsAndExponentsBits = 0;
     sourceBits = 0;
     destinationBits = 0;
@@ -89,6 +93,14 @@ final class RowWriter {
 
   int getRowCount() {
     return rowCount;
+  }
+
+  int getReverseRowCount() {
+    return reverseRowCount;
+  }
+
+  int getRecordFlags() {
+    return recordFlags;
   }
 
   long getBaseHigh() {
@@ -199,12 +211,24 @@ final class RowWriter {
     buffer[offset + TCP_SEQUENCE] = getWidth(tcpSequenceBits);
   }
 
-  private static long packAttributes(FlowRecord record) {
+  private long packAttributes(FlowRecord record) {
+    recordFlags |= record.flags;
     return (record.tcpFlags & 0xffL)
         | (record.classOfService & 0xffL) << CLASS_OF_SERVICE_SHIFT
         | (record.protocol & 0xffL) << PROTOCOL_SHIFT
         | (long) (record.flags & RECORD_FLAGS_MASK) << RECORD_FLAGS_SHIFT
-        | (long) record.samplingInterval << SAMPLING_SHIFT;
+        | ((record.flags & MessageLayout.EXTENDED_FLAGS_MASK) == 0
+            ? (long) record.samplingInterval << SAMPLING_SHIFT
+            : packExtendedAttributes(record));
+  }
+
+  private long packExtendedAttributes(FlowRecord record) {
+    reverseRowCount += (record.flags & FlowRecord.REVERSE) == 0 ? 0 : 1;
+    return MessageLayout.EXTENDED_ATTRIBUTES
+        | (long) (record.flags & MessageLayout.EXTENDED_FLAGS_MASK)
+            << MessageLayout.EXTENDED_FLAGS_SHIFT
+        | (long) Math.min(record.samplingInterval, MessageLayout.MAX_EXTENDED_INTERVAL)
+            << SAMPLING_SHIFT;
   }
 
   /** Returns the code of the time unit. */

@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import io.waveline.flow.admission.CaptureFeed;
@@ -144,8 +143,8 @@ class AdmissionTest {
     assertThat(sink.records)
         .extracting("octets", "samplingInterval")
         .containsExactly(tuple(1000L, 64));
-    saved[0] = 5;
-    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 5");
+    saved[0] = 6;
+    assertThatThrownBy(() -> admission.restoreTemplates(saved)).hasMessageContaining("version 6");
   }
 
   @Test
@@ -206,290 +205,6 @@ class AdmissionTest {
     assertThat(sink.getOctets()).containsExactly(1000L, 1000L, 1000L, 1000L);
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, 0", "1, 40", "50, 40"})
-  void restoredTemplateOutlastsSomeImpossibleRecords(int impossibleCount, int possibleCount) {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    admission.restoreTemplates(previous.saveTemplates());
-
-    for (int index = 0; index < impossibleCount + possibleCount; index++) {
-      long octets = index < impossibleCount ? 0 : 1000;
-      admission.accept(createMessage(0, 0, buildSet(256, encode(4, octets, 7))));
-    }
-    admission.finish();
-
-    assertThat(sink.records).hasSize(impossibleCount + possibleCount);
-  }
-
-  @Test
-  void restoredTemplateIsNotValidatedByOneImpossibleRecord() {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    admission.restoreTemplates(previous.saveTemplates());
-    byte[] record = encode(4, 7, 1000);
-
-    admission.accept(createMessage(0, 0, buildSet(256, record)));
-    admission.accept(createMessage(6_000_000, 6, buildSet(256, record, record, record, record)));
-    admission.finish();
-
-    assertThat(sink.records).hasSize(1);
-  }
-
-  @Test
-  void dataThatDoesNotFitItsTemplateMakesNoDefectUsual() {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    byte[] record = encode(4, 7, 1000);
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    previous.accept(createMessage(0, 0, buildSet(256, record, encode(4, 1))));
-    admission.restoreTemplates(previous.saveTemplates());
-
-    admission.accept(createMessage(0, 0, buildSet(256, record, record, record, record)));
-    admission.finish();
-
-    assertThat(sink.records).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 0", "100, 1", "100, 9"})
-  void occasionalImpossibleRecordsMakeNoDefectUsual(int impossibleCount, int possibleCount) {
-    restartAfterImpossibleRecords(impossibleCount, possibleCount);
-    assertThat(sink.records).isEmpty();
-  }
-
-  @Test
-  void restoredTemplateDecodesAnExporterWhoseRecordsAreMostlyImpossible() {
-    restartAfterImpossibleRecords(40, 0);
-    assertThat(sink.records).hasSize(4);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"25, 0, 25, 29", "25, 0, 40, 0", "17, 15, 25, 0"})
-  void restoredTemplateOutlastsOnlyARunOfImpossibleRecordsThatTheExporterHasHad(
-      int earlierImpossibleCount,
-      int earlierPossibleCount,
-      int impossibleCount,
-      int expectedCount) {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    previous.accept(createMessage(0, 0, buildCounterSet(0, 4)));
-    previous.accept(
-        createMessage(0, 0, buildCounterSet(earlierImpossibleCount, earlierPossibleCount)));
-    admission.restoreTemplates(previous.saveTemplates());
-
-    admission.accept(createMessage(0, 0, buildCounterSet(impossibleCount, 0)));
-    admission.accept(createMessage(0, 0, buildCounterSet(0, 4)));
-    admission.finish();
-
-    assertThat(sink.records).hasSize(expectedCount);
-  }
-
-  /** The template is specialized, so that its sets are sampled, before the second switch starts. */
-  @ParameterizedTest
-  @CsvSource({"0, 100", "100, 0"})
-  void restoredTemplateDecodesTheUsualDefectOfASwitchThatSentFewSets(
-      int otherImpossibleCount, int otherPossibleCount) {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    byte[] template = buildIpfixTemplate(256, 1, 4, 2, 4);
-    for (int index = 0; index < 21; index++) {
-      previous.accept(
-          createMessage(0, 0, template, buildCounterSet(otherImpossibleCount, otherPossibleCount))
-              .setSource(IpAddress.ofIpv4(1), PORT));
-    }
-    previous.accept(createMessage(0, 0, template, buildCounterSet(20, 0), buildCounterSet(20, 0)));
-    for (int index = 0; index < 100; index++) {
-      previous.accept(
-          createMessage(0, 0, template, buildCounterSet(0, 4))
-              .setSource(IpAddress.ofIpv4(2), PORT));
-    }
-    admission.restoreTemplates(previous.saveTemplates());
-
-    admission.accept(createMessage(0, 0, buildCounterSet(40, 0)));
-    admission.finish();
-
-    assertThat(sink.records).hasSize(40);
-  }
-
-  /** After 105 sets the template is specialized, so that its sets are sampled. */
-  @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "105, false", "105, true"})
-  void possibleRecordsEndAUsualDefect(int impossibleSetCount, boolean restartsDuringDefect) {
-    Admission previous = createAdmissionWithCounterTemplate();
-    sendSets(previous, impossibleSetCount, buildCounterSet(20, 0));
-    if (restartsDuringDefect) {
-      byte[] saved = previous.saveTemplates();
-      previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-      previous.restoreTemplates(saved);
-    }
-    sendSets(previous, 5, buildCounterSet(0, 20));
-    long revision = previous.getTemplateRevision();
-    sendSets(previous, 10, buildCounterSet(0, 20));
-
-    assertThat(countRecordsAfterRestart(previous, buildCounterSet(4, 0))).isZero();
-    assertThat(previous.getTemplateRevision()).isGreaterThan(revision);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 100, 0", "40, 200, 40"})
-  void usualDefectPersistsOnlyIfItRecursOften(
-      int impossibleCount, int possibleCount, int expectedCount) {
-    Admission previous = createAdmissionWithCounterTemplate();
-    sendSets(previous, 1, buildCounterSet(40, 0));
-    for (int index = 0; index < 20; index++) {
-      sendSets(previous, 1, buildCounterSet(impossibleCount, 0));
-      sendSets(previous, 1, buildCounterSet(0, possibleCount));
-    }
-
-    assertThat(countRecordsAfterRestart(previous, buildCounterSet(40, 0))).isEqualTo(expectedCount);
-  }
-
-  /** Every record lacks its packets, and the first 40 also their protocol. */
-  @ParameterizedTest
-  @CsvSource({"6, 4", "0, 0"})
-  void transientDefectEndsWhileAnotherStaysUsual(int protocol, int expectedCount) {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    sendSets(previous, 1, buildIpfixTemplate(256, 1, 4, 2, 4, 4, 4));
-    sendSets(previous, 40, buildSet(256, encode(4, 1000, 0, 0)));
-    sendSets(previous, 300, buildSet(256, encode(4, 1000, 0, 6)));
-    byte[] record = encode(4, 1000, 0, protocol);
-
-    assertThat(countRecordsAfterRestart(previous, buildSet(256, record, record, record, record)))
-        .isEqualTo(expectedCount);
-  }
-
-  @Test
-  void restoredDefectOfADefinitionOutlastsThePossibleRecordsOfAnotherSwitch() {
-    Admission previous = createAdmissionWithCounterTemplate();
-    sendSets(previous, 1, buildCounterSet(1, 0));
-    admission.restoreTemplates(previous.saveTemplates());
-
-    admission.accept(
-        createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4), buildCounterSet(0, 300))
-            .setSource(IpAddress.ofIpv4(1), PORT));
-    sendSets(admission, 1, buildCounterSet(40, 0));
-
-    assertThat(sink.records).hasSize(340);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "W6", message = "records decoded after an old short run")
-  void possibleRecordsEndTheToleranceOfAShortRun() {
-    Admission previous = createAdmissionWithCounterTemplate();
-    sendSets(previous, 1, buildCounterSet(20, 0));
-    sendSets(previous, 150, buildCounterSet(0, 20));
-
-    assertThat(countRecordsAfterRestart(previous, buildCounterSet(4, 0)))
-        .as("records decoded after an old short run")
-        .isZero();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "W6", message = "records of a switch with a constant defect")
-  void restoredTemplateDecodesTheConstantDefectOfASwitchThatSentUnder32Records() {
-    Admission previous = createAdmissionWithCounterTemplate();
-    sendSets(previous, 1, buildCounterSet(20, 0));
-    previous.accept(
-        createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4), buildCounterSet(0, 1))
-            .setSource(IpAddress.ofIpv4(1), PORT));
-
-    assertThat(countRecordsAfterRestart(previous, buildCounterSet(40, 0)))
-        .as("records of a switch with a constant defect")
-        .isEqualTo(40);
-  }
-
-  private Admission createAdmissionWithCounterTemplate() {
-    Admission created = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    sendSets(created, 1, buildIpfixTemplate(256, 1, 4, 2, 4));
-    return created;
-  }
-
-  private void sendSets(Admission receiver, int setCount, byte[] set) {
-    for (int index = 0; index < setCount; index++) {
-      receiver.accept(createMessage(0, 0, set));
-    }
-  }
-
-  private int countRecordsAfterRestart(Admission previous, byte[] set) {
-    admission.restoreTemplates(previous.saveTemplates());
-    sendSets(admission, 1, set);
-    admission.finish();
-    return sink.records.size();
-  }
-
-  @Test
-  void restoresTheUsualDefectsOfVersion3() {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    previous.accept(createMessage(0, 0, buildCounterSet(1, 0)));
-    // Version 3 lacks the defects of single exporters, of which there is none.
-    byte[] version3 = Arrays.copyOf(previous.saveTemplates(), previous.saveTemplates().length - 1);
-    version3[0] = 3;
-    admission.restoreTemplates(version3);
-
-    admission.accept(createMessage(0, 0, buildCounterSet(40, 0)));
-
-    assertThat(sink.records).hasSize(40);
-  }
-
-  private static byte[] buildCounterSet(int impossibleCount, int possibleCount) {
-    byte[][] records = new byte[impossibleCount + possibleCount][];
-    Arrays.setAll(records, index -> encode(4, 1000, index < impossibleCount ? 0 : 7));
-    return buildSet(256, records);
-  }
-
-  /** Before the restart, {@code possibleCount} records follow each impossible one. */
-  private void restartAfterImpossibleRecords(int impossibleCount, int possibleCount) {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    byte[] record = encode(4, 7, 1000);
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    previous.accept(createMessage(0, 0, buildSet(256, encode(4, 1000, 7))));
-    for (int index = 0; index < impossibleCount * (1 + possibleCount); index++) {
-      boolean isPossible = index % (1 + possibleCount) > 0;
-      previous.accept(createMessage(0, 0, buildSet(256, isPossible ? encode(4, 1000, 7) : record)));
-    }
-    admission.restoreTemplates(previous.saveTemplates());
-
-    admission.accept(createMessage(0, 0, buildSet(256, record, record, record, record)));
-    admission.finish();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "W6", message = "records with exchanged addresses")
-  void restoredTemplateDecodesNothingAfterTheAddressesWereExchanged() {
-    restartAndExchangeElements(8, 12);
-    assertThat(sink.records).as("records with exchanged addresses").isEmpty();
-  }
-
-  @Test
-  void restoredTemplateDecodesNoDefectThatNoSwitchHasHad() {
-    restartAndExchangeCountersAfterAnotherSwitchSent(encode(4, 1000, 7));
-    assertThat(sink.records).isEmpty();
-  }
-
-  @Test
-  void restoredTemplateDecodesNoDefectThatIsUsualOnlyAtAnotherSwitch() {
-    restartAndExchangeCountersAfterAnotherSwitchSent(encode(4, 7, 1000));
-    assertThat(sink.records).as("records with exchanged counters").isEmpty();
-  }
-
-  /** Both switches have one template. The second sends {@code otherRecord} 40 times. */
-  private void restartAndExchangeCountersAfterAnotherSwitchSent(byte[] otherRecord) {
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    byte[] template = buildIpfixTemplate(256, 1, 4, 2, 4);
-    previous.accept(createMessage(0, 0, template, buildSet(256, encode(4, 1000, 7))));
-    for (int index = 0; index < 40; index++) {
-      previous.accept(
-          createMessage(0, 0, template, buildSet(256, otherRecord))
-              .setSource(IpAddress.ofIpv4(1), PORT));
-    }
-    admission.restoreTemplates(previous.saveTemplates());
-
-    byte[] exchanged = encode(4, 7, 1000);
-    admission.accept(
-        createMessage(0, 0, buildSet(256, exchanged, exchanged, exchanged, exchanged)));
-    admission.finish();
-  }
-
   private void restartAndExchangeElements(long first, long second) {
     long[][] elementsWidthsAndValues = {
       {8, 4, 0x0a000001},
@@ -522,23 +237,6 @@ class AdmissionTest {
     admission.finish();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoredTemplateDecodesRecordsThatWereAlwaysImpossible(boolean hasVersion2) {
-    byte[] impossibleData = buildSet(256, encode(4, 7, 1000));
-    Admission previous = new Admission(AdmissionSettings.DEFAULTS, new RecordingSink());
-    previous.accept(createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4)));
-    // Version 2 lacks the two lists of defects, which are still empty.
-    byte[] version2 = Arrays.copyOf(previous.saveTemplates(), previous.saveTemplates().length - 2);
-    version2[0] = 2;
-    previous.accept(createMessage(0, 0, impossibleData));
-    admission.restoreTemplates(hasVersion2 ? version2 : previous.saveTemplates());
-
-    admission.accept(createMessage(0, 0, impossibleData));
-
-    assertThat(sink.getOctets()).containsExactly(7L);
-  }
-
   @Test
   void copyWithoutTheSamplingIntervalOfAnOptionsRecordLoses() {
     RecordingSink partnerSink = new RecordingSink();
@@ -556,7 +254,7 @@ class AdmissionTest {
   /** Options in domain 1 apply to the whole exporter. */
   @ParameterizedTest
   @CsvSource({"0, true", "1, true", "0, false", "1, false"})
-  void copyWithAFormerSamplingIntervalLosesUntilItIsAnnouncedAgain(
+  void copyWithAFormerSamplingIntervalDoesNotCountUntilItIsAnnouncedAgain(
       int optionsDomain, boolean isRestored) {
     IntFunction<Datagram> createOptions =
         interval ->
@@ -581,7 +279,10 @@ class AdmissionTest {
 
     partner.accept(createMessage(0, 0, TEMPLATE, DATA));
     admission.accept(createMessage(0, 0, TEMPLATE, DATA));
-    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+    assertThat(sink.messages.getLast().compareDecodings(partnerSink.messages.getLast()))
+        .isEqualTo(isRestored ? 1 : 0);
+    assertThat(sink.messages.getLast().conflictsWith(partnerSink.messages.getLast()))
+        .isEqualTo(!isRestored);
 
     admission.accept(createOptions.apply(35));
     admission.accept(createMessage(0, 0, TEMPLATE, DATA));
@@ -591,7 +292,7 @@ class AdmissionTest {
   }
 
   @Test
-  void copyOfARelayThatMissedTheSecondOfTwoRedefinitionsLoses() {
+  void copyOfARelayThatMissedTheSecondOfTwoRedefinitionsConflicts() {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
     Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
@@ -601,14 +302,11 @@ class AdmissionTest {
     List.of(original, changed, data).forEach(admission::accept);
     List.of(original, changed, reverted, data).forEach(partner::accept);
 
-    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast()))
-        .as("order of the stale copy")
-        .isPositive();
+    assertThat(sink.messages.getLast().conflictsWith(partnerSink.messages.getLast())).isTrue();
   }
 
   @Test
-  @ExpectedFailure(bug = "missed-reverted-change", message = "order of the stale copy")
-  void copyOfARelayThatMissedAReversalLosesAgainstOneThatSawNoChange() {
+  void copyOfARelayThatMissedAReversalConflictsWithOneThatSawNoChange() {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
     Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
@@ -618,30 +316,12 @@ class AdmissionTest {
     List.of(original, changed, data).forEach(admission::accept);
     List.of(original, reverted, data).forEach(partner::accept);
 
-    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast()))
-        .as("order of the stale copy")
-        .isPositive();
-  }
-
-  @Test
-  void ageOfARedefinitionDoesNotChangeTheContentHash() {
-    RecordingSink partnerSink = new RecordingSink();
-    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
-    Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
-    Datagram changed = createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4));
-    Datagram data = createMessage(50_000_000, 50, buildSet(256, encode(4, 1000, 7)));
-    List.of(original, changed, data).forEach(admission::accept);
-    List.of(changed, data).forEach(partner::accept);
-
-    byte[] message = sink.messages.getLast().toByteArray();
-    assertThat(FlowMessage.validate(message, 0, message.length)).isOne();
-    assertThat(sink.messages.getLast().hashContent())
-        .isEqualTo(partnerSink.messages.getLast().hashContent());
+    assertThat(sink.messages.getLast().conflictsWith(partnerSink.messages.getLast())).isTrue();
   }
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 1"})
-  void copyOfARelayThatMissedARedefinitionLoses(int first, int second) {
+  void copyOfARelayThatMissedARedefinitionConflicts(int first, int second) {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
     Datagram former = createMessage(0, 0, buildIpfixTemplate(256, first, 4, second, 4));
@@ -649,8 +329,7 @@ class AdmissionTest {
     List.of(former, data).forEach(admission::accept);
     List.of(former, createMessage(0, 0, buildIpfixTemplate(256, second, 4, first, 4)), data)
         .forEach(partner::accept);
-
-    assertThat(sink.messages.getLast().compareCopies(partnerSink.messages.getLast())).isPositive();
+    assertThat(sink.messages.getLast().conflictsWith(partnerSink.messages.getLast())).isTrue();
   }
 
   @Test
@@ -666,8 +345,12 @@ class AdmissionTest {
             datagram ->
                 datagrams.add(datagram.copy().setSource(address, 1_000 + datagrams.size())));
     exporter.addTemplates(NOW_MS * 1000);
+    FlowRecord record = new FlowRecord().setAddresses(Wire.EXPORTER, Wire.EXPORTER);
+    record.protocol = 6;
+    record.startUs = NOW_US;
+    record.endUs = NOW_US;
     for (int index = 0; index < 3; index++) {
-      exporter.addRecord(new FlowRecord().setAddresses(address, address), NOW_MS * 1000);
+      exporter.addRecord(record, NOW_MS * 1000);
       exporter.flush(NOW_MS * 1000);
     }
     Datagram last = datagrams.removeLast();

@@ -17,7 +17,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
 import java.util.List;
@@ -131,7 +130,6 @@ class ExporterVariantsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector E6", message = "octets of both processes")
   void waitsForTheOwnTemplateOfASecondProcessWhileTheFirstIsIdle() {
     sendNetflow9(1000, 1, NETFLOW9_TEMPLATE, DATA);
     sendNetflow9(2000, 900, DATA);
@@ -141,35 +139,25 @@ class ExporterVariantsTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listProxyPorts")
-  void decodesAllDataBehindAProxyThatChangesItsPortDuringALoss(IntUnaryOperator getPort) {
-    sendNetflow9(getPort.applyAsInt(0), 0, NETFLOW9_TEMPLATE);
+  @ValueSource(ints = {2, 1000})
+  void decodesAllDataOfAKnownProxyThatChangesItsPortDuringALoss(int portCount) {
+    sendNetflow9(1000, 0, NETFLOW9_TEMPLATE);
     for (; second < 20; second++) {
-      int sequence = 9 + 3 * second;
-      byte[] otherTemplate = second == 1 ? buildNetflow9Template(257, 1, 4) : NO_SETS;
-      sendNetflow9(getPort.applyAsInt(sequence), sequence, otherTemplate, DATA);
+      int sequence = second < 2 ? second + 1 : 3 * second;
+      sendNetflow9(1000 + sequence % portCount, sequence, DATA);
     }
     assertThat(sink.getOctets()).hasSize(20).containsOnly(1000L);
   }
 
+  /** A proxy after a loss has the datagrams of a second process. */
   @Test
-  void decodesTheDataOfANewPortInTimeIfTheFormerOneStaysSilent() {
+  void countsTheDataOfANewPortAfterAGapAsUndecodedUntilItsTemplateArrives() {
     sendNetflow9(1000, 1, NETFLOW9_TEMPLATE);
     for (; second < 10; second++) {
-      sendNetflow9(2000, 900 + second, DATA);
+      sendNetflow9(2000, 900 + second, second == 8 ? NETFLOW9_TEMPLATE : NO_SETS, DATA);
     }
-    assertThat(sink.getOctets()).hasSize(10).containsOnly(1000L);
-  }
-
-  @Test
-  void decodesTheDataOfANewPortAfterALateDatagramOfTheFormerOne() {
-    sendNetflow9(1000, 1, NETFLOW9_TEMPLATE);
-    sendNetflow9(2000, 3, DATA);
-    sendNetflow9(1000, 2, DATA);
-    for (; second < 10; second++) {
-      sendNetflow9(2000, 4 + second, DATA);
-    }
-    assertThat(sink.getOctets()).hasSize(12);
+    assertThat(sink.getOctets()).hasSize(6).containsOnly(1000L);
+    assertThat(sink.messages).filteredOn("undecodedBytes", 8).hasSize(4);
   }
 
   @Test
@@ -323,7 +311,9 @@ class ExporterVariantsTest {
             buildSet(256, encode(4, 1518, 0, 1, 49, 64, 7, 1, 50))));
     assertThat(sink.records)
         .extracting("octets", "ingressIfindex", "egressIfindex", "flags")
-        .containsExactly(tuple(1518L, 1, 49, 0), tuple(64L, 7, 50, 0));
+        .containsExactly(
+            tuple(1518L, 1, 49, FlowRecord.TAGGED_FRAMES),
+            tuple(64L, 7, 50, FlowRecord.TAGGED_FRAMES));
   }
 
   @ParameterizedTest
@@ -339,7 +329,9 @@ class ExporterVariantsTest {
     assertThat(sink.records.subList(isStandard ? 0 : 30, 100))
         .extracting(record -> record.endUs - record.startUs)
         .containsOnly(40_000L);
-    assertThat(sink.warnings).hasSize(isStandard ? 0 : 1);
+    assertThat(sink.warnings)
+        .filteredOn(warning -> warning.contains("NTP"))
+        .hasSize(isStandard ? 0 : 1);
   }
 
   @ParameterizedTest

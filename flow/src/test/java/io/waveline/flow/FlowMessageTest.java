@@ -65,6 +65,12 @@ class FlowMessageTest {
         record.tcpSequence = (int) (random.nextLong() >>> shift);
         record.samplingInterval = random.nextInt(Integer.MAX_VALUE);
         record.flags = random.nextInt(64);
+        if (random.nextBoolean()) {
+          record.flags |=
+              (random.nextInt(1024) & ~FlowRecord.REVERSE)
+                  | expected.size() % 2 * FlowRecord.REVERSE;
+          record.samplingInterval >>>= 6;
+        }
         writer.addRecord(record);
         expected.add(record);
       }
@@ -118,8 +124,8 @@ class FlowMessageTest {
     }
     batch[0] = 2;
     assertThat(FlowMessage.validate(batch, 0, batch.length)).isEqualTo(2);
-    batch[0] = 5;
+    batch[0] = 6;
     assertThatThrownBy(() -> FlowMessage.validate(batch, 0, batch.length))
-        .hasMessageContaining("version 5");
+        .hasMessageContaining("version 6");
   }
 }

@@ -18,8 +18,13 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.waveline.common.IpAddress;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SflowDecodingTest {
   private static final byte[] TCP_HEADER =
@@ -67,7 +72,7 @@ class SflowDecodingTest {
     expected.ingressIfindex = 0xc0000001;
     expected.egressIfindex = 0xfffffffe;
     expected.samplingInterval = 4096;
-    expected.flags = FlowRecord.HAS_TCP_SEQUENCE;
+    expected.flags = FlowRecord.HAS_TCP_SEQUENCE | FlowRecord.TAGGED_FRAMES;
     assertThat(sink.records).usingRecursiveComparison().isEqualTo(List.of(expected));
     assertThat(sink.messages)
         .extracting("domain", "sequence", "sequenceIncrement", "exportTimeMs")
@@ -193,5 +198,69 @@ class SflowDecodingTest {
     byte[] padded = buildSample(8, buildSampledHeader(frame));
     admission.accept(createDatagram(NOW_US, buildSflow(unpadded, padded, unpadded)));
     assertThat(sink.records).extracting("sourcePort").containsExactly(5000, 5000, 5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "8926 00000011 8100 0064",
+        "893f 000000010000",
+        "8909 010100010005",
+        "9200 0007",
+        "88a8 0001 88e7 00000001 020000000001 020000000002",
+        "0030 aaaa03 000000"
+      })
+  void readsAddressesBehindLinkLayerTags(String tags) {
+    byte[] frame =
+        concat(
+            new byte[12],
+            HexFormat.of().parseHex(tags.replace(" ", "") + "0800"),
+            buildIpv4(6, 0, TCP_HEADER));
+    admission.accept(createDatagram(NOW_US, buildSflow(buildSample(8, buildSampledHeader(frame)))));
+    assertThat(sink.records)
+        .extracting("sourceAddress", "destinationPort")
+        .containsExactly(tuple(EXPORTER, 443));
+    assertThat(sink.warnings).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0x88e5, 54, 1", "0x0800, 30, 1", "0x0800, 36, 1", "0x0806, 54, 0", "0x88cc, 54, 0"})
+  void warnsOfAnUnreadableHeaderButNotOfAControlFrame(int etherType, int length, int warningCount) {
+    byte[] frame = Arrays.copyOf(buildEthernet(etherType, buildIpv4(6, 0, TCP_HEADER)), length);
+    admission.accept(createDatagram(NOW_US, buildSflow(buildSample(8, buildSampledHeader(frame)))));
+    assertThat(sink.warnings).hasSize(warningCount);
+  }
+
+  /** With another source, the structure describes the inner packet of a tunnel. */
+  @ParameterizedTest
+  @CsvSource({"34, 0xc0000207, 443, 2", "40, 0xc0000207, 443, 2", "34, 0x0a000001, 0, 0"})
+  void completesATruncatedHeaderFromTheIpStructure(
+      int length, long source, int port, int tcpFlags) {
+    byte[] frame = Arrays.copyOf(buildEthernet(0x0800, buildIpv4(6, 0, TCP_HEADER)), length);
+    byte[] sample =
+        buildSflowStructure(
+            1,
+            encode(4, 1, 0, 4096, 0, 0, 7, 8, 2),
+            buildSampledHeader(frame),
+            buildSflowStructure(3, encode(4, 60, 6, source, 0xc0000201L, 5000, 443, 2, 0)));
+    admission.accept(createDatagram(NOW_US, buildSflow(sample)));
+    assertThat(sink.records)
+        .extracting("sourceAddress", "destinationPort", "tcpFlags")
+        .containsExactly(tuple(EXPORTER, port, tcpFlags));
+  }
+
+  @Test
+  void marksADiscardedPacket() {
+    byte[] header = buildSampledHeader(buildEthernet(0x0800, buildIpv4(6, 0, TCP_HEADER)));
+    byte[] expanded =
+        buildSflowStructure(3, encode(4, 1, 0, 0, 4096, 0, 0, 0, 7, 1, 258, 1), header);
+    admission.accept(
+        createDatagram(
+            NOW_US,
+            buildSflow(
+                buildSample(0x40000102, header), expanded, buildSample(0x80000002L, header))));
+    assertThat(sink.records)
+        .extracting(record -> (record.flags & FlowRecord.NOT_FORWARDED) != 0)
+        .containsExactly(true, true, false);
   }
 }

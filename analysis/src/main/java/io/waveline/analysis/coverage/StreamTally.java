@@ -2,6 +2,7 @@ package io.waveline.analysis.coverage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.flow.FlowMessage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ public final class StreamTally {
   }
 
   /** Assumed size of a record that could not be decoded: the NetFlow v5 record. */
-  private static final double UNDECODED_RECORD_BYTES = 48;
+  private static final double UNDECODED_RECORD_BYTES = FlowMessage.UNDECODED_RECORD_BYTES;
 
   /** Among fewer messages of random sizes, the last one is the smallest too often. */
   private static final int MIN_INNER_MESSAGE_COUNT = 10;

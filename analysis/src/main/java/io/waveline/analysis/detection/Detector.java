@@ -282,11 +282,13 @@ public final class Detector {
       state.exports().learnWindow(statistics, coverage.recordCount());
       exporters.learnWindow(statistics, context);
     }
+    exporters.learnUnknownLoads(statistics, topology);
     return new ExporterEstimates(
         new Capacities(
             topology,
             state.baselines(),
             exporters.findUnknownLoadSwitches(topology),
+            exporters.findTransitSwitches(topology),
             state.watchlist().switches.ports.findOverstatedLinks(topology)),
         exporters.estimateSliceLatencies(
             topology, coverage.constantSequenceSwitches(), coverage.coverage()));
@@ -365,7 +367,6 @@ public final class Detector {
             .annotateDetection(
                 new Detection(
                     lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
-    state.watchlist().switches.discardFalseCongestion(state.watchlist(), observation.capacities());
 
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
     if (!isComplete

@@ -47,7 +47,7 @@ record DetectorState(
   private static final Section PEERS = new Section("peer_groups", 2);
   private static final Section FIRST_PEERS = new Section("peer_groups", 1);
   private static final Section RATES = new Section("fabric_rates", 1);
-  private static final Section EXPORTS = new Section("export_profile", 5);
+  private static final Section EXPORTS = new Section("export_profile", 6);
   private static final int OLDEST_EXPORTS_VERSION = 2;
   private static final Section WATCHLIST = new Section("watchlist", 5);
 

@@ -68,6 +68,7 @@ final class DiagnosticsBuilder {
             topology,
             state.baselines(),
             new BitSet(),
+            new BitSet(),
             state.watchlist().switches.ports.findOverstatedLinks(topology))
         .addProblems(problems);
     Positions positions =

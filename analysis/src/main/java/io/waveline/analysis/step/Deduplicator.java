@@ -37,7 +37,10 @@ final class Deduplicator {
   private final @Nullable DomainMessages[] recentDomains;
 
   /** Copies with records that lost against a provisional copy with other records. */
-  final List<FlowMessage> conflictingCopies = new ArrayList<>();
+  private final List<FlowMessage> conflictingCopies = new ArrayList<>();
+
+  /** By message index: the copies behind a message that counts as undecoded. */
+  private final Map<Integer, DecodingConflict> conflicts = new HashMap<>();
 
   private final RecordColumns sampledRecords = new RecordColumns();
   private ContentHash digest = new ContentHash(0, 0);
@@ -61,14 +64,44 @@ final class Deduplicator {
       return false;
     }
     FlowMessage copy = getMessage(copyIndex);
-    if (message.compareCopies(copy) >= 0) {
-      recordConflict(message, copy);
+    FlowMessage selected = selectCopy(copyIndex, copy, message);
+    if (selected.equals(copy)) {
       return false;
     }
-    recordConflict(copy, message);
-    digest = addHash(addHash(digest, copy, -1), message, 1);
-    domain.replaceMessage(copyIndex, message);
-    return !message.hasSameRecords(copy);
+    digest = addHash(addHash(digest, copy, -1), selected, 1);
+    domain.replaceMessage(copyIndex, selected);
+    return !selected.hasSameRecords(copy)
+        || selected.getUndecodedBytes() != copy.getUndecodedBytes();
+  }
+
+  /** Returns what counts once {@code message} joins the copies behind {@code counted}. */
+  private FlowMessage selectCopy(int index, FlowMessage counted, FlowMessage message) {
+    DecodingConflict conflict = conflicts.isEmpty() ? null : conflicts.remove(index);
+    FlowMessage previous = conflict == null ? counted : conflict.leastCopy();
+    boolean isLeast = message.compareCopies(previous) < 0;
+    FlowMessage least = isLeast ? message : previous;
+    FlowMessage discarded = isLeast ? previous : message;
+    recordConflict(discarded, least);
+    if (least.conflictsWith(discarded)) {
+      conflict = DecodingConflict.of(least, discarded);
+    } else if (conflict != null && least.conflictsWith(conflict.otherCopy())) {
+      conflict = DecodingConflict.of(least, conflict.otherCopy());
+    } else {
+      return least;
+    }
+    conflicts.put(index, conflict);
+    return conflict.createUndecodedCopy();
+  }
+
+  /**
+   * Returns the copies that another instance needs besides {@link #messages} for the same result.
+   */
+  List<FlowMessage> listDiscardedCopies() {
+    List<FlowMessage> copies = new ArrayList<>(conflictingCopies);
+    conflicts
+        .values()
+        .forEach(conflict -> copies.addAll(List.of(conflict.leastCopy(), conflict.otherCopy())));
+    return copies;
   }
 
   /**
@@ -156,6 +189,7 @@ final class Deduplicator {
 
   private RejectedMessages findConflictingCopies() {
     RejectedMessages rejected = new RejectedMessages();
+    conflicts.values().forEach(conflict -> rejected.addAllCopies(conflict.leastCopy()));
     for (FlowMessage copy : conflictingCopies) {
       if (isConflict(copy, getMessage(getDomain(copy).addIfAbsent(copy)))) {
         rejected.addConflictingCopy(copy);

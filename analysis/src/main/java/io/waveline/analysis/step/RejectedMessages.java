@@ -3,7 +3,6 @@ package io.waveline.analysis.step;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -28,20 +27,21 @@ public final class RejectedMessages {
   }
 
   /**
-   * Returns whether a provisional copy with other records was counted instead of {@code message}.
+   * Returns whether a provisional copy with other records was counted instead of {@code message},
+   * or none because its copies conflict.
    */
   public boolean isConflictingCopy(FlowMessage message) {
     return !conflictingRecordHashes.isEmpty()
-        && conflictingRecordHashes.contains(message.hashRecords());
-  }
-
-  /** Returns false if no step can reject {@code message}. */
-  public static boolean isRejectable(FlowMessage message) {
-    return message.getProtocol() == ExportProtocol.SFLOW5 || message.isProvisional();
+        && (conflictingRecordHashes.contains(message.hashRecords())
+            || conflictingRecordHashes.contains(message.hashId()));
   }
 
   void addPossibleCopy(StreamKey key, long sequence) {
     unknownSequences.computeIfAbsent(key, _ -> new SequenceRanges()).addSequence(sequence);
+  }
+
+  void addAllCopies(FlowMessage message) {
+    conflictingRecordHashes.add(message.hashId());
   }
 
   void addConflictingCopy(FlowMessage message) {

@@ -81,7 +81,7 @@ public final class WindowWorker {
       return;
     }
     context = newContext;
-    List<FlowMessage> conflictingCopies = deduplicator.conflictingCopies;
+    List<FlowMessage> conflictingCopies = deduplicator.listDiscardedCopies();
     MessageList messages = deduplicator.messages;
     deduplicator = new Deduplicator(context);
     conflictingCopies.forEach(deduplicator::addMessage);

@@ -27,6 +27,10 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     /** The value is the recent share of records. */
     FLOW_TIMES,
     END_TIMES,
+    UNDECODED_DATA,
+    UNDECODED_COUNTERS,
+    UNKNOWN_SAMPLING,
+    MISSING_FLOW_KEYS,
     /** The value is the recent share of records. */
     REPEATED_RECORDS,
     OUTBOUND_FLOWS,

@@ -75,7 +75,7 @@ public final class Admission implements DatagramAdmitter {
   @Override
   public void accept(Datagram datagram) {
     advanceTo(datagram.captureTimeUs);
-    long revision = getTemplateRevision();
+    long revision = decoder.getSessions().getRevision();
     try {
       FlowMessage message = decoder.decode(datagram);
       Refusal refusal = checkTimes(message, datagram.captureTimeUs);
@@ -89,7 +89,7 @@ public final class Admission implements DatagramAdmitter {
     } catch (MalformedDatagramException failure) {
       refuseMalformed(datagram, failure);
     }
-    if (revision != getTemplateRevision()) {
+    if (revision != decoder.getSessions().getRevision()) {
       removeWaiting(
           partitions.get(getPartitionIndex(datagram)),
           entry ->
@@ -123,7 +123,7 @@ public final class Admission implements DatagramAdmitter {
 
   /** Returns a number that changes when the result of {@link #saveTemplates} is out of date. */
   public long getTemplateRevision() {
-    return decoder.getSessions().getRevision();
+    return decoder.getSessions().getEncodingRevision();
   }
 
   /** Encodes the templates and options of all exporters. */
@@ -196,7 +196,7 @@ public final class Admission implements DatagramAdmitter {
   /** Decodes a waiting datagram again; returns false if it has to keep waiting. */
   private boolean retryWaiting(WaitingDatagram entry, boolean isLastAttempt) {
     try {
-      FlowMessage message = decoder.decodeAgain(entry.datagram(), isLastAttempt);
+      FlowMessage message = decoder.decodeAgain(entry.datagram());
       if (message.getUndecodedBytes() > 0 && !isLastAttempt) {
         return false;
       }

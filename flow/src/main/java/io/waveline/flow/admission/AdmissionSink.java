@@ -14,6 +14,9 @@ public interface AdmissionSink {
 
   default void onRefusal(Refusal refusal) {}
 
-  /** Receives the description of an unsupported element when an exporter defines its template. */
+  /**
+   * Receives the description of content that is not interpreted, in a new template or in a
+   * datagram.
+   */
   default void onWarning(IpAddress exporter, String warning) {}
 }

@@ -59,7 +59,7 @@ public final class ProblemSummary implements AdmissionSink {
 
   @Override
   public void onWarning(IpAddress exporter, String warning) {
-    countProblem("templates in which " + warning, exporter, "");
+    countProblem("datagrams in which " + warning, exporter, "");
   }
 
   /**

@@ -37,6 +37,11 @@ record AddressFields(
         fields.get(InformationElement.UDP_DESTINATION_PORT));
   }
 
+  boolean hasBothAddresses() {
+    return (sourceIpv4.isPresent() && destinationIpv4.isPresent())
+        || (sourceLow.isPresent() && destinationLow.isPresent());
+  }
+
   void readInto(byte[] data, int offset, FlowRecord record) {
     long source = sourceIpv4.read(data, offset) & 0xffffffffL;
     long destination = destinationIpv4.read(data, offset) & 0xffffffffL;

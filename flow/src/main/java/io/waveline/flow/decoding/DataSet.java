@@ -4,7 +4,7 @@ import io.waveline.flow.FlowRecord;
 
 /** The fixed-length records of one set and what they need from their message; reused. */
 final class DataSet {
-  static final int VARYING_INTERVAL = -1;
+  static final long VARYING_INTERVAL = Long.MAX_VALUE;
 
   byte[] data = {};
   int offset;
@@ -18,8 +18,10 @@ final class DataSet {
 
   boolean hasNanosecondFractions;
 
-  /** The announced interval of every record, 0 for none, or {@link #VARYING_INTERVAL}. */
-  int uniformInterval;
+  /**
+   * The {@link ExporterOptions#getInterval interval} of every record, or {@link #VARYING_INTERVAL}.
+   */
+  long uniformInterval;
 
   private ExporterOptions options = ExporterOptions.EMPTY;
   private ExporterOptions sharedOptions = ExporterOptions.EMPTY;
@@ -48,8 +50,11 @@ final class DataSet {
   private int findInterval(long samplerId, int egressIfindex, int ingressIfindex) {
     int interval =
         options.getInterval(samplerId, egressIfindex, ingressIfindex, templateId, domain);
-    return interval != 0
+    return interval > 0
         ? interval
-        : sharedOptions.getInterval(samplerId, egressIfindex, ingressIfindex, templateId, domain);
+        : ExporterOptions.selectInterval(
+            interval,
+            sharedOptions.getInterval(
+                samplerId, egressIfindex, ingressIfindex, templateId, domain));
   }
 }

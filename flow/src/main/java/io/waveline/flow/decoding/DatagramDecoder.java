@@ -20,30 +20,29 @@ public final class DatagramDecoder {
   private final Netflow5Decoder netflow5Decoder;
   private final Sflow5Decoder sflow5Decoder;
 
-  /** {@code warnings} receives an exporter and the unsupported element in a new template of it. */
+  /** {@code warnings} receives an exporter and a description of content that is not interpreted. */
   public DatagramDecoder(BiConsumer<IpAddress, String> warnings) {
     FlowMessageWriter writer = new FlowMessageWriter();
     templateDecoder = new TemplateDecoder(sessions, writer, warnings);
     netflow5Decoder = new Netflow5Decoder(writer);
-    sflow5Decoder = new Sflow5Decoder(writer);
+    sflow5Decoder = new Sflow5Decoder(writer, warnings);
   }
 
   /** Decodes {@code datagram} and retains the templates and options that it defines. */
   public FlowMessage decode(Datagram datagram) throws MalformedDatagramException {
-    return decodeDatagram(datagram, DecodeAttempt.FIRST);
+    return decodeDatagram(datagram, true);
   }
 
   /** Decodes a datagram again after more templates arrived, without changing any state. */
-  public FlowMessage decodeAgain(Datagram datagram, boolean isLastAttempt)
-      throws MalformedDatagramException {
-    return decodeDatagram(datagram, isLastAttempt ? DecodeAttempt.LAST : DecodeAttempt.RETRY);
+  public FlowMessage decodeAgain(Datagram datagram) throws MalformedDatagramException {
+    return decodeDatagram(datagram, false);
   }
 
   public SessionTable getSessions() {
     return sessions;
   }
 
-  private FlowMessage decodeDatagram(Datagram datagram, DecodeAttempt attempt)
+  private FlowMessage decodeDatagram(Datagram datagram, boolean isFirstAttempt)
       throws MalformedDatagramException {
     if (datagram.missingBytes > 0) {
       throw new MalformedDatagramException(
@@ -58,7 +57,7 @@ public final class DatagramDecoder {
     int version = word >>> 16;
     if (version == 10 || version == 9) {
       ExportProtocol protocol = version == 10 ? ExportProtocol.IPFIX : ExportProtocol.NETFLOW9;
-      return templateDecoder.decode(datagram, protocol, attempt);
+      return templateDecoder.decode(datagram, protocol, isFirstAttempt);
     }
     if (version == 5) {
       return netflow5Decoder.decode(datagram);

@@ -2,6 +2,8 @@ package io.waveline.flow.decoding;
 
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.InformationElement;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The fields of a flow record. It and its parts are records with short methods, because the JIT
@@ -20,14 +22,25 @@ record FlowLayout(
     Field egress,
     Field physicalIngress,
     Field physicalEgress,
-    Field direction)
+    Field direction,
+    ForwardingFields forwarding,
+    ReverseFields reverse,
+    List<String> warnings)
     implements RecordLayout {
 
   static FlowLayout compile(FieldIndex fields) {
+    AddressFields addresses = AddressFields.select(fields);
+    CounterFields counters = CounterFields.select(fields);
+    List<String> warnings = new ArrayList<>();
+    if (!addresses.hasBothAddresses()) {
+      warnings.add(
+          "a template lacks IP addresses, so its load cannot be traced; export elements 8 and 12, or 27 and 28");
+    }
+    warnings.addAll(counters.listWarnings(fields));
     return new FlowLayout(
-        AddressFields.select(fields),
-        CounterFields.select(fields),
-        TimingFields.select(fields),
+        addresses,
+        counters,
+        TimingFields.select(fields, fields.get(InformationElement.SYSTEM_INIT_TIME_MILLISECONDS)),
         SamplingFields.select(fields),
         OptionsLayout.selectSamplerId(fields),
         fields.get(InformationElement.PROTOCOL_IDENTIFIER),
@@ -37,7 +50,10 @@ record FlowLayout(
         fields.get(InformationElement.EGRESS_INTERFACE),
         fields.get(InformationElement.INGRESS_PHYSICAL_INTERFACE),
         fields.get(InformationElement.EGRESS_PHYSICAL_INTERFACE),
-        fields.get(InformationElement.FLOW_DIRECTION));
+        fields.get(InformationElement.FLOW_DIRECTION),
+        ForwardingFields.select(fields, counters),
+        ReverseFields.select(fields),
+        List.copyOf(warnings));
   }
 
   void readHeaderFields(byte[] data, int offset, FlowRecord record) {
@@ -59,13 +75,23 @@ record FlowLayout(
   }
 
   /** Follows {@link #readInterfaces}. */
-  int readSamplingInterval(byte[] data, int offset, DataSet set, FlowRecord record) {
+  void readSampling(byte[] data, int offset, DataSet set, FlowRecord record) {
     int interval = sampling.isPresent() ? sampling.readInterval(data, offset) : 0;
-    if (interval != 0) {
-      return interval;
+    if (interval <= 0) {
+      interval =
+          ExporterOptions.selectInterval(
+              interval, findAnnouncedInterval(data, offset, set, record));
     }
+    if (interval < 0) {
+      record.flags |= FlowRecord.UNKNOWN_SAMPLING;
+      interval = interval == SamplingFields.UNKNOWN_INTERVAL ? 0 : -interval;
+    }
+    record.samplingInterval = interval;
+  }
+
+  private int findAnnouncedInterval(byte[] data, int offset, DataSet set, FlowRecord record) {
     if (set.uniformInterval != DataSet.VARYING_INTERVAL) {
-      return set.uniformInterval;
+      return (int) set.uniformInterval;
     }
     long sampler = samplerId.isPresent() ? samplerId.read(data, offset) & 0xffffffffL : -1;
     return set.findInterval(sampler, record);

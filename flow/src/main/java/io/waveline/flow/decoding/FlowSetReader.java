@@ -45,9 +45,15 @@ final class FlowSetReader implements BiConsumer<DataSet, FlowMessageWriter> {
       layout.counters().readInto(data, offset, record);
       layout.readInterfaces(data, offset, record);
       layout.timing().readInto(data, offset, set, record);
-      record.samplingInterval = layout.readSamplingInterval(data, offset, set, record);
+      layout.readSampling(data, offset, set, record);
+      layout.forwarding().readInto(data, offset, record);
+      layout.reverse().markUndecodedCounters(data, offset, record);
       record.flags |= set.flags;
       writer.addRecord(record);
+      if (layout.reverse().hasTraffic(data, offset)) {
+        layout.reverse().readInto(data, offset, set, record);
+        writer.addRecord(record);
+      }
     }
   }
 

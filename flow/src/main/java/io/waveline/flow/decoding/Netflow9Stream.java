@@ -30,8 +30,10 @@ final class Netflow9Stream {
   /** From this score on, the stream's newest templates replace even those of the port itself. */
   private static final int MIN_OVERRIDING_SCORE = 12;
 
-  /** The time that the former port has to show that it belongs to another process. */
-  private static final long CONFIRMATION_PERIOD_US = 4_000_000;
+  /**
+   * From this score on, the stream is known to change its port often, so it may do so in a loss.
+   */
+  private static final int MIN_PROXY_SCORE = 2;
 
   final SetNumbering setNumbering = new SetNumbering();
 
@@ -46,8 +48,6 @@ final class Netflow9Stream {
 
   /** The difference between the next message's number and {@link #lastSequence}. */
   private int lastIncrement = 1;
-
-  private long unconfirmedUntilUs = Long.MIN_VALUE;
 
   Netflow9Stream(int port, int sequence) {
     lastSequence = sequence;
@@ -69,16 +69,6 @@ final class Netflow9Stream {
   }
 
   /**
-   * Returns whether the stream has only just changed its port, and skipped numbers. That is a proxy
-   * after a loss, or a second process whose numbers are ahead.
-   */
-  boolean isMoveUnconfirmed(Datagram datagram, int sequence) {
-    return isFirstMoveWithGap(datagram.sourcePort, sequence)
-        || (datagram.captureTimeUs < unconfirmedUntilUs
-            && computeScore(datagram.sourcePort, sequence) == 1);
-  }
-
-  /**
    * Returns the sequence increment of the message.
    *
    * @param hasNewestTemplates whether the message defined templates or used its port's
@@ -86,9 +76,6 @@ final class Netflow9Stream {
   int recordMessage(
       Datagram datagram, int sequence, int setCount, int recordCount, boolean hasNewestTemplates) {
     int port = datagram.sourcePort;
-    if (isFirstMoveWithGap(port, sequence)) {
-      unconfirmedUntilUs = datagram.captureTimeUs + CONFIRMATION_PERIOD_US;
-    }
     templatePort = hasNewestTemplates ? port : templatePort;
     score = computeScore(port, sequence);
     hasSteppedBack |= port != lastPort && sequence - lastSequence < 0;
@@ -98,10 +85,6 @@ final class Netflow9Stream {
     lastPort = port;
     lastIncrement = setNumbering.getIncrement(setCount);
     return lastIncrement;
-  }
-
-  private boolean isFirstMoveWithGap(int port, int sequence) {
-    return score == 0 && port != lastPort && sequence - lastSequence > lastIncrement;
   }
 
   private long countRepeats(int sequence) {
@@ -116,6 +99,10 @@ final class Netflow9Stream {
     if (gap > MAX_LOST_MESSAGES || gap < -MAX_REORDERED_MESSAGES) {
       // An established stream has restarted; any other is two processes.
       return score >= MIN_OVERRIDING_SCORE ? 1 : SEPARATE_PROCESSES_SCORE;
+    }
+    if (gap > lastIncrement && score < MIN_PROXY_SCORE) {
+      // A proxy after a loss, or a second process whose numbers are ahead.
+      return Math.min(0, score);
     }
     if (gap > 0) {
       return Math.min(MAX_SCORE, score + 1);

@@ -9,7 +9,6 @@ record Session(
     ExporterOptions options,
     Map<Integer, Replaced<Template>> replacedTemplates,
     @Nullable Replaced<ExporterOptions> replacedOptions) {
-  static final long NO_REDEFINITION = Long.MAX_VALUE;
   static final Session EMPTY = new Session(TemplateTable.EMPTY, ExporterOptions.EMPTY);
 
   Session(TemplateTable templates, ExporterOptions options) {
@@ -20,20 +19,8 @@ record Session(
     return !templates.isEmpty();
   }
 
-  /**
-   * Returns the time since the options or the template {@code templateId} were replaced, or {@link
-   * #NO_REDEFINITION} unless that is recent.
-   */
-  long getRedefinitionAgeUs(int templateId, long nowUs) {
-    Replaced<Template> template =
-        replacedTemplates.isEmpty() ? null : replacedTemplates.get(templateId);
-    return Math.min(getAgeUs(template, nowUs), getAgeUs(replacedOptions, nowUs));
-  }
-
-  private static long getAgeUs(@Nullable Replaced<?> replaced, long nowUs) {
-    return replaced == null || replaced.isExpired(nowUs)
-        ? NO_REDEFINITION
-        : Math.max(0, nowUs - replaced.captureTimeUs());
+  Session withOptions(ExporterOptions newOptions) {
+    return new Session(templates, newOptions, replacedTemplates, replacedOptions);
   }
 
   /**

@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
  * to one switch except its slot in the table.
  */
 public final class SessionTable {
-  private static final int FORMAT_VERSION = 4;
-  private static final int VERSION_WITHOUT_SOURCE_DEFECTS = 3;
-  private static final int VERSION_WITHOUT_DEFECTS = 2;
+  private static final int FORMAT_VERSION = 5;
+  private static final int VERSION_WITHOUT_POSITIONS = 4;
   private static final int VERSION_WITHOUT_COLLECTOR_PORTS = 1;
   static final int MAX_SESSIONS = 1 << 19;
   private static final int MAX_INTERNED_VALUES = 1 << 14;
@@ -55,8 +54,7 @@ public final class SessionTable {
   private long revision;
   private boolean hasSharedOptions;
   final CollectorPorts collectorPorts = new CollectorPorts();
-  final UsualDefects usualDefects = new UsualDefects();
-  final IntervalExpiry intervalExpiry = new IntervalExpiry();
+  final StreamPositions positions = new StreamPositions();
 
   SessionTable() {
     sessions.defaultReturnValue(Session.EMPTY);
@@ -65,6 +63,13 @@ public final class SessionTable {
   /** Returns a number that increases whenever a template or an option changes. */
   public long getRevision() {
     return revision;
+  }
+
+  /**
+   * Returns a number that increases whenever the result of {@link #encode} should be saved again.
+   */
+  public long getEncodingRevision() {
+    return revision + positions.getRevision();
   }
 
   /** Returns the key of a socket and domain. An IPFIX session adds its collector port to it. */
@@ -80,14 +85,6 @@ public final class SessionTable {
     }
   }
 
-  void learnDefects(
-      Datagram datagram, long domain, Template template, FlowLayout layout, DataSet set) {
-    long sourceKey = TemplateValidity.computeKey(datagram, domain, template);
-    if (usualDefects.learnDefects(sourceKey, template, layout, set)) {
-      revision++;
-    }
-  }
-
   /** Saves {@code session} for a NetFlow v9 stream that has moved away from its templates' port. */
   void putMovedSession(Datagram datagram, long domain, Session session) {
     long key = computeMovedKey(datagram, domain);
@@ -98,9 +95,11 @@ public final class SessionTable {
   }
 
   /** Returns what an earlier process passed to {@link #putMovedSession}, or an empty session. */
-  Session findMovedSession(Datagram datagram, long domain) {
+  Session findMovedSession(Datagram datagram, long domain, boolean hasExporterRestarted) {
     long key = computeMovedKey(datagram, domain);
-    return restoredKeys.contains(key) ? get(key) : Session.EMPTY;
+    return restoredKeys.contains(key)
+        ? getCurrent(key, datagram, hasExporterRestarted)
+        : Session.EMPTY;
   }
 
   private static long computeMovedKey(Datagram datagram, long domain) {
@@ -108,33 +107,18 @@ public final class SessionTable {
   }
 
   /** Returns the options that the domains of the exporter of {@code datagram} share. */
-  Session getSharedSession(Datagram datagram) {
-    return get(computeSharedKey(datagram));
+  Session getSharedSession(Datagram datagram, boolean hasExporterRestarted) {
+    return getCurrent(computeSharedKey(datagram), datagram, hasExporterRestarted);
   }
 
   void updateSharedOptions(Datagram datagram, long domain, Long2LongOpenHashMap updates) {
     long key = computeSharedKey(datagram);
-    ExporterOptions options =
-        intervalExpiry
-            .removeExpiredConflicts(key, get(key).options(), updates, datagram.captureTimeUs)
-            .withSharedUpdates(updates, domain);
-    options =
-        intervalExpiry.removeExpiredIntervals(
-            key, options, updates.keySet(), datagram.captureTimeUs);
-    if (options.equals(get(key).options())) {
+    ExporterOptions previous = getSharedSession(datagram, false).options();
+    ExporterOptions options = previous.withSharedUpdates(updates, domain, datagram.captureTimeUs);
+    if (options.equals(previous)) {
       markRefreshed(key);
     } else {
-      Session previous = get(key);
-      // Domains have no common sequence, so only the time of the replacement is used.
-      put(
-          key,
-          new Session(
-              TemplateTable.EMPTY,
-              options,
-              Map.of(),
-              options.overrides(previous.options())
-                  ? new Session.Replaced<>(previous.options(), 0, 0, datagram.captureTimeUs)
-                  : previous.replacedOptions()));
+      put(key, Session.EMPTY.withOptions(options));
     }
   }
 
@@ -154,6 +138,20 @@ public final class SessionTable {
 
   Session get(long key) {
     return sessions.get(key);
+  }
+
+  /**
+   * Returns the session after {@link ExporterOptions#expireValues} at the time of {@code datagram}.
+   */
+  Session getCurrent(long key, Datagram datagram, boolean hasExporterRestarted) {
+    Session session = get(key);
+    if (session.options().hasExpiredValues(datagram.captureTimeUs, hasExporterRestarted)) {
+      session =
+          session.withOptions(
+              session.options().expireValues(datagram.captureTimeUs, hasExporterRestarted));
+      put(key, session);
+    }
+    return session;
   }
 
   /** Stores {@code session}; a full table drops the one that has gone longest without a refresh. */
@@ -206,7 +204,8 @@ public final class SessionTable {
           writer.writeList(keys, (key, _) -> get(key).options().writeTo(writer.writeLong(key)));
         });
     collectorPorts.writeTo(writer);
-    usualDefects.writeTo(writer);
+    positions.writeTo(writer);
+    validity.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -230,13 +229,10 @@ public final class SessionTable {
     if (version > VERSION_WITHOUT_COLLECTOR_PORTS) {
       collectorPorts.readEntries(reader);
     }
-    if (version > VERSION_WITHOUT_DEFECTS) {
-      usualDefects.readEntries(reader);
-    } else {
-      usualDefects.markIncomplete();
-    }
-    if (version > VERSION_WITHOUT_SOURCE_DEFECTS) {
-      usualDefects.readSourceEntries(reader);
+    // Versions 3 and 4 end with statistics of records, which are not used.
+    if (version > VERSION_WITHOUT_POSITIONS) {
+      positions.readEntries(reader);
+      validity.readEntries(reader);
     }
     restored.forEach(this::put);
     validity.markAllRestored();

@@ -3,7 +3,6 @@ package io.waveline.flow.decoding;
 import io.waveline.flow.decoding.Session.Replaced;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +17,10 @@ final class SessionTransaction {
   private final SessionTable sessions;
   private final Int2ObjectLinkedOpenHashMap<Template> stagedTemplates =
       new Int2ObjectLinkedOpenHashMap<>();
-  private final LongOpenHashSet announcedKeys = new LongOpenHashSet();
   private long sessionKey;
   private Session session = Session.EMPTY;
   private @Nullable ExporterOptions stagedOptions;
   private boolean hasTemplateSet;
-  private boolean hidesSessionTemplates;
   private long exportTimeMs;
   private int sequence;
   private long captureTimeUs;
@@ -42,22 +39,12 @@ final class SessionTransaction {
     this.session = session;
     stagedTemplates.clear();
     stagedOptions = null;
-    announcedKeys.clear();
     hasTemplateSet = false;
-    hidesSessionTemplates = false;
-  }
-
-  /**
-   * Decodes only with the message's own templates. The session's are still inherited, but one that
-   * the message redefines applies to no earlier message.
-   */
-  void hideSessionTemplates() {
-    hidesSessionTemplates = true;
   }
 
   @Nullable Template findTemplate(int id) {
     Template template = stagedTemplates.isEmpty() ? null : stagedTemplates.get(id);
-    if (template != null || hidesSessionTemplates) {
+    if (template != null) {
       return template;
     }
     template = findReplacedTemplate(id);
@@ -77,19 +64,8 @@ final class SessionTransaction {
     return options != null ? options : session.options();
   }
 
-  /** See {@link Session#getRedefinitionAgeUs}. One that follows the message does not count. */
-  long getRedefinitionAgeUs(int templateId) {
-    long ageUs = session.getRedefinitionAgeUs(templateId, captureTimeUs);
-    return ageUs != Session.NO_REDEFINITION
-            && findReplacedTemplate(templateId) == null
-            && findApplicable(session.replacedOptions()) == null
-        ? ageUs
-        : Session.NO_REDEFINITION;
-  }
-
   void stageOptions(Long2LongOpenHashMap updates) {
-    stagedOptions = getOptions().withUpdates(updates);
-    announcedKeys.addAll(updates.keySet());
+    stagedOptions = getOptions().withUpdates(updates, captureTimeUs);
   }
 
   /** Returns true if the message has templates or options records, so that it needs a commit. */
@@ -97,17 +73,10 @@ final class SessionTransaction {
     return hasTemplateSet || stagedOptions != null;
   }
 
-  /**
-   * Applies the staged definitions that no later message has replaced; returns the templates.
-   *
-   * @param streamKey the same for sessions that inherit from each other
-   */
-  List<Template> commit(long streamKey) {
+  /** Applies the staged definitions that no later message has replaced; returns the templates. */
+  List<Template> commit() {
     ExporterOptions options =
-        findApplicable(session.replacedOptions()) == null
-            ? sessions.intervalExpiry.removeExpiredIntervals(
-                streamKey, getOptions(), announcedKeys, captureTimeUs)
-            : session.options();
+        findApplicable(session.replacedOptions()) == null ? getOptions() : session.options();
     if (stagedTemplates.isEmpty()
         && options.equals(session.options())
         && session.equals(sessions.get(sessionKey))) {
@@ -120,7 +89,7 @@ final class SessionTransaction {
     replacedTemplates.values().removeIf(entry -> entry.isExpired(captureTimeUs));
     for (Template template : additions) {
       Template previous = session.templates().find(template.id);
-      if (previous != null && !hidesSessionTemplates) {
+      if (previous != null) {
         replacedTemplates.put(template.id, markReplaced(previous));
       }
     }

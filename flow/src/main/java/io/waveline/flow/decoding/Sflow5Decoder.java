@@ -8,6 +8,8 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.PacketHeaders;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Decodes sFlow v5. Each flow sample becomes a record of one packet at the capture time, and each
@@ -31,14 +33,25 @@ final class Sflow5Decoder {
   private static final int SCTP = 132;
   private static final int FIELDS_LENGTH = 28;
   private static final int EXPANDED_FIELDS_LENGTH = 40;
+  private static final int DISCARDED_PACKET_FORMAT = 1;
+  private static final int ETHERNET_HEADER_LENGTH = 14;
+
+  /** ARP, flow control, LACP, EAPOL, LLDP, PTP and CFM, which carry no IP packet. */
+  private static final Set<Integer> CONTROL_ETHER_TYPES =
+      Set.of(0x0806, 0x8808, 0x8809, 0x888e, 0x88cc, 0x88f7, 0x8902);
 
   private final FlowMessageWriter writer;
+  private final BiConsumer<IpAddress, String> warnings;
   private final PacketHeaders headers = new PacketHeaders();
   private final FlowRecord record = new FlowRecord();
   private final SampleDrops sampleDrops = new SampleDrops();
   private Datagram datagram = new Datagram();
   private long subAgent;
   private long droppedSampleCount;
+  private boolean hasUnreadableSample;
+
+  /** Whether the sampled packet is a control frame or a later fragment, which have no ports. */
+  private boolean hasNoFlowKey;
 
   // The XDR cursor; limit is the end of the innermost structure.
   private byte[] data = {};
@@ -47,7 +60,8 @@ final class Sflow5Decoder {
   private int sampleOffset;
   private boolean isSamplePadded;
 
-  Sflow5Decoder(FlowMessageWriter writer) {
+  Sflow5Decoder(FlowMessageWriter writer, BiConsumer<IpAddress, String> warnings) {
+    this.warnings = warnings;
     this.writer = writer;
     record.packets = 1;
   }
@@ -68,6 +82,7 @@ final class Sflow5Decoder {
         });
     this.datagram = datagram;
     droppedSampleCount = 0;
+    hasUnreadableSample = false;
     subAgent = readUnsignedInt();
     long sequence = readUnsignedInt();
     writer.start(
@@ -95,6 +110,11 @@ final class Sflow5Decoder {
         readCounterSample(type == EXPANDED_COUNTER_SAMPLE);
       }
       leaveStructure(outerLimit);
+    }
+    if (hasUnreadableSample) {
+      warnings.accept(
+          datagram.getSourceAddress(),
+          "a sampled header is missing, truncated or of an unsupported protocol, so its load cannot be traced; sample at least 128 bytes of Ethernet frames");
     }
     return writer.finish(
         writer.hashPayload(data, datagram.offset, datagram.length),
@@ -124,7 +144,7 @@ final class Sflow5Decoder {
       if (type == SAMPLED_HEADER && !hasSampledHeader) {
         hasSampledHeader = true;
         readSampledHeader();
-      } else if ((type == SAMPLED_IPV4 || type == SAMPLED_IPV6) && record.sourceLow == 0) {
+      } else if (type == SAMPLED_IPV4 || type == SAMPLED_IPV6) {
         readSampledIp(type == SAMPLED_IPV4);
       } else if (type == SAMPLED_ETHERNET && !hasSampledHeader) {
         record.octets = readUnsignedInt();
@@ -132,6 +152,21 @@ final class Sflow5Decoder {
       leaveStructure(sampleLimit);
     }
     record.flags |= record.octets == 0 ? FlowRecord.MISSING_COUNTERS : 0;
+    hasUnreadableSample |= !hasNoFlowKey && (!hasAddresses() || (hasPortProtocol() && !hasPorts()));
+  }
+
+  private boolean hasAddresses() {
+    return (record.sourceLow | record.destinationHigh | record.destinationLow) != 0;
+  }
+
+  private boolean hasPorts() {
+    return (record.sourcePort | record.destinationPort) != 0;
+  }
+
+  private boolean hasPortProtocol() {
+    return record.protocol == PacketHeaders.TCP
+        || record.protocol == PacketHeaders.UDP
+        || record.protocol == SCTP;
   }
 
   /** Reads the source, rate, pool, drops, input and output of a flow sample. */
@@ -152,6 +187,10 @@ final class Sflow5Decoder {
     record.egressIfindex = output;
     if (sourceId != 0 && sourceId == Integer.toUnsignedLong(output) && output != input) {
       record.flags = FlowRecord.EGRESS;
+    }
+    if (BigEndian.getInt(data, rateOffset + 12 + width) >>> (isExpanded ? 0 : 30)
+        == DISCARDED_PACKET_FORMAT) {
+      record.flags |= FlowRecord.NOT_FORWARDED;
     }
   }
 
@@ -187,6 +226,7 @@ final class Sflow5Decoder {
     record.tcpSequence = 0;
     record.octets = 0;
     record.flags = 0;
+    hasNoFlowKey = false;
   }
 
   private void readSampledHeader() throws MalformedDatagramException {
@@ -203,7 +243,15 @@ final class Sflow5Decoder {
           default -> false;
         };
     if (!isIp) {
+      hasNoFlowKey =
+          headerProtocol == ETHERNET_HEADER
+              && position - start >= ETHERNET_HEADER_LENGTH
+              && isControlFrame();
       return;
+    }
+    hasNoFlowKey = headers.fragmentOffset != 0;
+    if (headers.ipOffset - start > ETHERNET_HEADER_LENGTH) {
+      record.flags |= FlowRecord.TAGGED_FRAMES;
     }
     record.sourceHigh = headers.sourceHigh;
     record.sourceLow = headers.sourceLow;
@@ -214,8 +262,7 @@ final class Sflow5Decoder {
     int transport = headers.payloadOffset;
     int capturedBytes = headers.fragmentOffset == 0 ? position - transport : 0;
     boolean isTcp = headers.protocol == PacketHeaders.TCP;
-    if (capturedBytes >= 4
-        && (isTcp || headers.protocol == PacketHeaders.UDP || headers.protocol == SCTP)) {
+    if (capturedBytes >= 4 && hasPortProtocol()) {
       record.sourcePort = BigEndian.getUnsignedShort(data, transport);
       record.destinationPort = BigEndian.getUnsignedShort(data, transport + 2);
     }
@@ -226,12 +273,30 @@ final class Sflow5Decoder {
     }
   }
 
+  private boolean isControlFrame() {
+    return headers.etherType < PacketHeaders.MIN_ETHER_TYPE
+        || CONTROL_ETHER_TYPES.contains(headers.etherType);
+  }
+
+  /**
+   * Adds what a sampled header lacks. A structure with other addresses is a tunnel's inner packet.
+   */
   private void readSampledIp(boolean isIpv4) throws MalformedDatagramException {
+    if ((record.flags & FlowRecord.HAS_TCP_SEQUENCE) != 0
+        || (hasPorts() && record.protocol != PacketHeaders.TCP)) {
+      return;
+    }
     long ipLength = readUnsignedInt();
+    int protocol = readInt();
+    long sourceHigh = isIpv4 ? 0 : readLong();
+    long sourceLow = isIpv4 ? IpAddress.IPV4_PREFIX | readUnsignedInt() : readLong();
+    if (hasAddresses() && (sourceHigh != record.sourceHigh || sourceLow != record.sourceLow)) {
+      return;
+    }
     record.octets = record.octets == 0 ? ipLength : record.octets;
-    record.protocol = readInt();
-    record.sourceHigh = isIpv4 ? 0 : readLong();
-    record.sourceLow = isIpv4 ? IpAddress.IPV4_PREFIX | readUnsignedInt() : readLong();
+    record.protocol = protocol;
+    record.sourceHigh = sourceHigh;
+    record.sourceLow = sourceLow;
     record.destinationHigh = isIpv4 ? 0 : readLong();
     record.destinationLow = isIpv4 ? IpAddress.IPV4_PREFIX | readUnsignedInt() : readLong();
     record.sourcePort = readInt();

@@ -8,6 +8,7 @@ import io.waveline.flow.InformationElement;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class Template {
   private static final int NETFLOW9_TEMPLATE_SCOPE = 5;
   private static final int SPECIALIZATION_RECORD_COUNT = 2_000;
 
+  /** Shorter padding is not zero at every exporter. */
+  private static final int MIN_CHECKED_PADDING_BYTES = 4;
+
   final int id;
 
   /** The id of the set that defined the template, which says how to parse {@link #definition}. */
@@ -38,6 +42,7 @@ final class Template {
 
   final RecordLayout layout;
   final int minRecordLength;
+  private final int hash;
 
   /** The lengths of the runs of fixed-length fields; a variable-length field lies between two. */
   private final int[] runLengths;
@@ -102,6 +107,7 @@ final class Template {
     runs.add(fixedLength - runStart);
     runLengths = runs.toIntArray();
     definition = Arrays.copyOfRange(data, offset, position);
+    hash = 31 * Arrays.hashCode(definition) + setId;
     layout = isOptions ? OptionsLayout.compile(fields) : FlowLayout.compile(fields);
   }
 
@@ -118,8 +124,13 @@ final class Template {
     }
   }
 
-  boolean isSpecialized() {
-    return specializedReader != null;
+  /**
+   * Returns whether the data set from {@code offset} to {@code limit} ends with more than padding.
+   */
+  boolean hasPartialRecord(byte[] data, int offset, int limit) {
+    int paddingBytes = hasVariableLength() ? 0 : (limit - offset) % minRecordLength;
+    return paddingBytes >= MIN_CHECKED_PADDING_BYTES
+        && IntStream.range(limit - paddingBytes, limit).anyMatch(index -> data[index] != 0);
   }
 
   /** Returns true if the template record at {@code offset} repeats this definition. */
@@ -173,6 +184,6 @@ final class Template {
 
   @Override
   public int hashCode() {
-    return 31 * Arrays.hashCode(definition) + setId;
+    return hash;
   }
 }

@@ -11,6 +11,7 @@ import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
+import io.waveline.flow.decoding.TemplateValidity.State;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.BiConsumer;
 
@@ -44,18 +45,19 @@ final class TemplateDecoder {
   private long sessionKey;
   private boolean usesOwnTemplates;
 
-  /** Whether the session's templates may be another process's, so that its data has to wait. */
-  private boolean defersInheritedTemplates;
+  /** The same for the sessions of a NetFlow v9 stream, which can inherit from each other. */
+  private long streamKey;
 
-  private DecodeAttempt attempt = DecodeAttempt.FIRST;
+  private boolean hasExporterRestarted;
+
+  /** A datagram that waits for templates is decoded several times. Only the first changes state. */
+  private boolean isFirstAttempt;
+
   private int setCount;
   private long domain;
   private boolean isIpfix;
   private int headerUptimeMs;
   private int optionsRecordCount;
-
-  /** The state of the template of the data set being decoded. */
-  private TemplateValidity.State templateState = TemplateValidity.State.CONFIRMED;
 
   TemplateDecoder(
       SessionTable sessions, FlowMessageWriter writer, BiConsumer<IpAddress, String> warnings) {
@@ -65,7 +67,7 @@ final class TemplateDecoder {
     this.warnings = warnings;
   }
 
-  FlowMessage decode(Datagram datagram, ExportProtocol protocol, DecodeAttempt attempt)
+  FlowMessage decode(Datagram datagram, ExportProtocol protocol, boolean isFirstAttempt)
       throws MalformedDatagramException {
     byte[] data = datagram.data;
     isIpfix = protocol == ExportProtocol.IPFIX;
@@ -79,11 +81,10 @@ final class TemplateDecoder {
     dataSet.exportTimeMs = exportTimeMs;
     int sequence = getInt(data, body - 8);
     this.datagram = datagram;
-    this.attempt = attempt;
+    this.isFirstAttempt = isFirstAttempt;
     domain = getUnsignedInt(data, body - 4);
     optionsRecordCount = 0;
     setCount = 0;
-    defersInheritedTemplates = false;
     sharedOptionUpdates.clear();
     sessionKey =
         SessionTable.computeKey(datagram, protocol, domain, datagram.sourcePort)
@@ -91,12 +92,15 @@ final class TemplateDecoder {
     sessions.prefetchSession(sessionKey);
     long payloadHash = writer.hashPayload(data, datagram.offset, datagram.length);
     Netflow9Stream stream = isIpfix ? null : sourcePorts.findStream(datagram, domain, sequence);
+    streamKey = isIpfix ? sessionKey : SourcePorts.computeKey(datagram, domain);
+    hasExporterRestarted =
+        sessions.positions.detectRestart(
+            streamKey,
+            sequence,
+            exportTimeMs / 1000,
+            isIpfix ? 0 : Integer.toUnsignedLong(headerUptimeMs));
     Session session = stream == null ? findIpfixSession() : findNetflow9Session(stream, sequence);
     transaction.begin(sessionKey, session, exportTimeMs, sequence, datagram.captureTimeUs);
-    if (defersInheritedTemplates) {
-      transaction.hideSessionTemplates();
-    }
-
     writer.start(
         protocol,
         datagram.sourceHigh,
@@ -106,14 +110,23 @@ final class TemplateDecoder {
         sequence,
         exportTimeMs);
     int undecodedBytes = readSets(data, body, datagram.offset + length);
-    if (attempt == DecodeAttempt.FIRST && transaction.hasDefinitions()) {
+    if (isFirstAttempt && transaction.hasDefinitions()) {
       commitDefinitions();
     }
     int recordCount = writer.getRecordCount() + optionsRecordCount;
+    if (isFirstAttempt) {
+      // Under every rule of numbering, a message with records advances the number.
+      sessions.positions.recordMessage(
+          streamKey,
+          sequence + Math.min(1, writer.getRecordCount()),
+          exportTimeMs / 1000,
+          datagram.captureTimeUs);
+    }
+    reportRecordWarnings();
     int increment;
     if (stream == null) {
       increment = recordCount;
-    } else if (attempt == DecodeAttempt.FIRST) {
+    } else if (isFirstAttempt) {
       increment =
           stream.recordMessage(
               datagram,
@@ -129,53 +142,51 @@ final class TemplateDecoder {
 
   /** Returns the session of {@link #sessionKey}, or the one that it inherits. */
   private Session findIpfixSession() {
-    Session session = sessions.get(sessionKey);
+    Session session = getSession(sessionKey);
     if (session.hasTemplates()) {
       return session;
     }
     var _ = sessions.collectorPorts.recordSession(sessionKey, datagram.collectorPort);
     // Saved templates of the first release have no collector port in their keys.
-    return sessions.get(sessionKey - datagram.collectorPort);
+    return getSession(sessionKey - datagram.collectorPort);
   }
 
   private Session findNetflow9Session(Netflow9Stream stream, int sequence) {
     int port = datagram.sourcePort;
-    Session ownSession = sessions.get(sessionKey);
+    Session ownSession = getSession(sessionKey);
     int templatePort =
-        stream.selectTemplatePort(
-            port, sequence, ownSession.hasTemplates(), attempt != DecodeAttempt.FIRST);
+        stream.selectTemplatePort(port, sequence, ownSession.hasTemplates(), !isFirstAttempt);
     usesOwnTemplates = ownSession.hasTemplates() && templatePort == port;
     if (usesOwnTemplates) {
       return ownSession;
     }
     Session session =
-        sessions.get(
+        getSession(
             SessionTable.computeKey(datagram, ExportProtocol.NETFLOW9, domain, templatePort));
     if (!session.hasTemplates()) {
-      return sessions.findMovedSession(datagram, domain);
+      return sessions.findMovedSession(datagram, domain, hasExporterRestarted);
     }
-    defersInheritedTemplates =
-        attempt != DecodeAttempt.LAST && stream.isMoveUnconfirmed(datagram, sequence);
-    if (!defersInheritedTemplates) {
-      sessions.putMovedSession(datagram, domain, session);
-    }
+    sessions.putMovedSession(datagram, domain, session);
     return session;
+  }
+
+  private Session getSession(long key) {
+    return sessions.getCurrent(key, datagram, hasExporterRestarted);
   }
 
   private void commitDefinitions() {
     if (isIpfix) {
       sessions.recordCollectorPort(sessionKey, datagram.collectorPort);
     }
-    long streamKey = isIpfix ? sessionKey : SourcePorts.computeKey(datagram, domain);
-    for (Template template : transaction.commit(streamKey)) {
+    for (Template template : transaction.commit()) {
       reportWarnings(template);
     }
-    if (!sharedOptionUpdates.isEmpty() || sessions.hasSharedOptions()) {
+    if (!sharedOptionUpdates.isEmpty()) {
       sessions.updateSharedOptions(datagram, domain, sharedOptionUpdates);
     }
   }
 
-  /** Returns the size of the data sets that have no template. */
+  /** Returns the size of the sets that have no valid template or a reserved id. */
   private int readSets(byte[] data, int offset, int limit) throws MalformedDatagramException {
     int undecodedBytes = 0;
     // A short tail, or a zero set header and everything after it, is padding.
@@ -198,6 +209,8 @@ final class TemplateDecoder {
           ? setId == Template.IPFIX_TEMPLATE_SET || setId == Template.IPFIX_OPTIONS_SET
           : setId <= Template.NETFLOW9_OPTIONS_SET) {
         readTemplateSet(setId, data, start, set);
+      } else {
+        undecodedBytes += set - start;
       }
     }
     return undecodedBytes;
@@ -206,25 +219,38 @@ final class TemplateDecoder {
   /** Returns whether {@code template} may decode the set, and flags the message if in doubt. */
   private boolean checkTemplate(Template template, int offset, int limit)
       throws MalformedDatagramException {
-    templateState = sessions.validity.checkDataSet(datagram, domain, template, offset, limit);
-    if (templateState != TemplateValidity.State.CONFIRMED) {
-      writer.markTemplateUnconfirmed();
+    long key = TemplateValidity.computeKey(streamKey, template);
+    State state = sessions.validity.getState(key);
+    if (state == State.STALE
+        || (!isIpfix && sessions.validity.isExpired(key, datagram.captureTimeUs))) {
+      return false;
     }
-    if (templateState == TemplateValidity.State.RESTORED
-        && template.layout instanceof FlowLayout layout) {
+    boolean hasPartialRecord = template.hasPartialRecord(datagram.data, offset, limit);
+    if (state == State.CONFIRMED && !hasPartialRecord) {
+      return true;
+    }
+    if (state == State.RESTORED && (hasExporterRestarted || hasPartialRecord)) {
+      state = State.STALE;
+    } else {
       prepareDataSet(template, datagram.data, offset, limit);
-      long key = TemplateValidity.computeKey(datagram, domain, template);
-      boolean isPlausible =
-          !sessions.usualDefects.hasUnusualDefects(key, template, layout, dataSet);
-      int recordCount = attempt == DecodeAttempt.FIRST ? dataSet.recordCount : 0;
-      // Impossible values may be a few odd flows, so they wait for the sets that follow.
-      return sessions.validity.addPlausibility(
-              key,
-              isPlausible ? recordCount : -recordCount,
-              sessions.usualDefects.getMaxExcess(key))
-          && (isPlausible || attempt == DecodeAttempt.LAST);
+      boolean isInspected =
+          state != State.RESTORED
+              || sessions.validity.selectForInspection(key, dataSet.recordCount);
+      // An exporter can have a few impossible records of its own.
+      int maxImpossibleCount = hasPartialRecord ? 0 : dataSet.recordCount / 2;
+      if (isInspected
+          && template.layout instanceof FlowLayout layout
+          && RecordDefects.countImpossibleRecords(layout, dataSet) > maxImpossibleCount) {
+        state = State.STALE;
+      } else if (hasPartialRecord) {
+        state = State.MISMATCHED;
+      }
     }
-    return templateState != TemplateValidity.State.STALE;
+    if (isFirstAttempt) {
+      sessions.validity.setState(key, state);
+    }
+    writer.markTemplateUnconfirmed();
+    return state != State.STALE;
   }
 
   private void readTemplateSet(int setId, byte[] data, int offset, int limit)
@@ -240,7 +266,8 @@ final class TemplateDecoder {
         template = sessions.compileTemplate(setId, data, position, limit);
       }
       transaction.stageTemplate(template);
-      sessions.validity.confirmTemplate(datagram, domain, template);
+      sessions.validity.confirmTemplate(
+          TemplateValidity.computeKey(streamKey, template), datagram.captureTimeUs);
       position += template.definition.length;
     }
   }
@@ -249,9 +276,6 @@ final class TemplateDecoder {
       throws MalformedDatagramException {
     prepareDataSet(template, data, offset, limit);
     if (template.layout instanceof FlowLayout layout) {
-      if (sessions.usualDefects.canLearnFrom(templateState)) {
-        sessions.learnDefects(datagram, domain, template, layout, dataSet);
-      }
       template.readFlowRecords(layout, dataSet, writer);
     } else if (template.layout instanceof OptionsLayout layout) {
       readOptionsRecords(layout);
@@ -301,17 +325,10 @@ final class TemplateDecoder {
   private void resolveOptions(int templateId, TimingFields timing) {
     ExporterOptions options = transaction.getOptions();
     Session shared =
-        options.domainInterval == 0 && sessions.hasSharedOptions()
-            ? sessions.getSharedSession(datagram)
+        options.domainInterval <= 0 && sessions.hasSharedOptions()
+            ? sessions.getSharedSession(datagram, hasExporterRestarted)
             : Session.EMPTY;
     ExporterOptions sharedOptions = shared.options();
-    long redefinitionAgeUs =
-        Math.min(
-            transaction.getRedefinitionAgeUs(templateId),
-            shared.getRedefinitionAgeUs(templateId, datagram.captureTimeUs));
-    if (redefinitionAgeUs != Session.NO_REDEFINITION) {
-      writer.markRecentRedefinition((int) (redefinitionAgeUs / 1000));
-    }
     if (options.hasRestoredValues(isIpfix && timing.needsUptimeOrigin())
         || sharedOptions.hasRestoredValues(false)) {
       writer.markTemplateUnconfirmed();
@@ -339,10 +356,20 @@ final class TemplateDecoder {
 
   private void reportWarnings(Template template) {
     if (template.layout instanceof FlowLayout layout) {
-      layout
-          .counters()
-          .warnings()
-          .forEach(warning -> warnings.accept(datagram.getSourceAddress(), warning));
+      layout.warnings().forEach(warning -> warnings.accept(datagram.getSourceAddress(), warning));
+    }
+  }
+
+  private void reportRecordWarnings() {
+    if ((writer.getRecordFlags() & FlowRecord.UNDECODED_COUNTERS) != 0) {
+      warnings.accept(
+          datagram.getSourceAddress(),
+          "records have further traffic in postOctetDeltaCount (23), responderOctets (232) or an unsupported reverse counter, so the load is unknown; export each direction in octetDeltaCount (1)");
+    }
+    if ((writer.getRecordFlags() & FlowRecord.UNKNOWN_SAMPLING) != 0) {
+      warnings.accept(
+          datagram.getSourceAddress(),
+          "the sampling interval is unknown: its parameters are unsupported or contradictory, or were not announced for an hour; set sampling_interval in devices.csv");
     }
   }
 }

@@ -16,7 +16,7 @@ record TimingFields(
     int durationUnitUs,
     int resolutionUs) {
 
-  static TimingFields select(FieldIndex fields) {
+  static TimingFields select(FieldIndex fields, Field bootTimeMs) {
     TimeField start = TimeField.select(fields, true);
     TimeField end = TimeField.select(fields, false);
     Field durationUs = fields.get(InformationElement.FLOW_DURATION_MICROSECONDS);
@@ -25,7 +25,7 @@ record TimingFields(
     return new TimingFields(
         start,
         end,
-        fields.get(InformationElement.SYSTEM_INIT_TIME_MILLISECONDS),
+        bootTimeMs,
         duration,
         durationUnitUs,
         duration.isPresent() && !(start.field().isPresent() && end.field().isPresent())

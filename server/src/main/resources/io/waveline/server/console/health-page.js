@@ -24,6 +24,10 @@ const EXPORTER_PROBLEMS = {
   outbound_flows: "exports none of the flows that leave its rack",
   sequence_numbers: "never changes its sequence number",
   irregular_sequence_numbers: "sends no consecutive sequence numbers",
+  undecoded_data: "some of its data cannot be decoded",
+  undecoded_counters: "its records have traffic in unsupported counters",
+  unknown_sampling: "its sampling interval is unknown",
+  missing_flow_keys: "much of its traffic has no readable addresses or ports",
   dropped_samples: "drops sFlow samples",
 };
 

@@ -20,7 +20,10 @@ public final class DeficitSampler {
   private static final int FOCUS_WEIGHT = 64;
   private static final int SYN_AND_FIN = 0x03;
   private static final int UNUSABLE_FLAGS =
-      FlowRecord.MISSING_COUNTERS | FlowRecord.HAS_TCP_SEQUENCE;
+      FlowRecord.MISSING_COUNTERS
+          | FlowRecord.HAS_TCP_SEQUENCE
+          | FlowRecord.NOT_FORWARDED
+          | FlowRecord.UNKNOWN_SAMPLING;
 
   private final Topology topology;
   private final FabricLayout layout;

@@ -30,6 +30,7 @@ final class ExporterModel {
 
   private static final double MIN_STILL_REPEATED_SHARE = 0.5;
   private static final double MIN_OUTBOUND_SHARE = 0.01;
+  private static final double MIN_OWN_RESPONSE_SHARE = 0.1;
   static final double MAX_INVALID_SHARE = 0.1;
   private static final double MIN_SCALED_SHARE = 0.05;
   private static final double MIN_MULTIPLIED_SHARE = 0.9;
@@ -52,6 +53,7 @@ final class ExporterModel {
   /** The decayed number of windows in {@link #sums}. */
   float windowCount;
 
+  /** See {@link ExporterCorrection#intervalFactor}. */
   float intervalFactor = 1;
 
   /** Whether the outbound load is impossible at the stated interval. */
@@ -84,6 +86,10 @@ final class ExporterModel {
     for (int columns = reader.readVarInt(); columns != 0; columns &= columns - 1) {
       sums[Integer.numberOfTrailingZeros(columns)] = reader.readFloat();
     }
+    if (version < 6) {
+      // The column had record sizes.
+      sums[ExporterCounts.OWN_RESPONSES] = 0;
+    }
   }
 
   void writeTo(BinaryWriter writer) {
@@ -108,7 +114,7 @@ final class ExporterModel {
       float retention =
           column >= ExporterCounts.LONG_RECORDS
                   && column != ExporterCounts.SHARED_END_RECORDS
-                  && column != ExporterCounts.OUTBOUND_SIZE_BUCKETS
+                  && column < ExporterCounts.OWN_RESPONSES
               ? LONG_RECORD_RETENTION
               : RETENTION;
       sums[column] =
@@ -192,13 +198,10 @@ final class ExporterModel {
         && sums[ExporterCounts.OUTBOUND_RECORDS] < MIN_OUTBOUND_SHARE * otherCount;
   }
 
-  /**
-   * Returns false in the first window after a checkpoint before version 5, whose {@link
-   * #intervalFactor} may have started without a limit on the octets.
-   */
-  boolean hasEarlierSizes() {
-    return sums[ExporterCounts.OUTBOUND_SIZE_BUCKETS]
-        > (float) counts[ExporterCounts.OUTBOUND_SIZE_BUCKETS];
+  /** Each biflow is then exported once, by the switch of its client. */
+  private boolean omitsResponses() {
+    return sums[ExporterCounts.OWN_RESPONSES]
+        < MIN_OWN_RESPONSE_SHARE * sums[ExporterCounts.REVERSE_RESPONSES];
   }
 
   boolean scalesCounters() {
@@ -276,6 +279,7 @@ final class ExporterModel {
   ExporterCorrection createCorrection(boolean hasHosts) {
     return new ExporterCorrection(
         flags
+            | (omitsResponses() ? ExporterCorrection.OMITS_RESPONSES : 0)
             | (scalesCounters() ? ExporterCorrection.SCALES_COUNTERS : 0)
             | (hasHosts && omitsOutboundFlows() ? ExporterCorrection.OMITS_OUTBOUND_FLOWS : 0),
         slices.getSliceSeconds(),

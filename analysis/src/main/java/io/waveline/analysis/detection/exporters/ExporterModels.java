@@ -24,6 +24,11 @@ import java.util.function.IntUnaryOperator;
 public final class ExporterModels {
   private static final double MIN_INBOUND_RACK_SHARE = 0.9;
 
+  /**
+   * Above this share of exporters with uninterpreted content, the load of every link is unknown.
+   */
+  private static final double MAX_UNINTERPRETED_SHARE = 0.25;
+
   /** Reports a switch if over {@code maxShare} of its records are in {@code column}. */
   private record RecordCheck(Kind kind, int column, double maxShare) {}
 
@@ -39,11 +44,15 @@ public final class ExporterModels {
               Kind.FLOW_TIMES, ExporterCounts.MISDATED_RECORDS, ExporterModel.MAX_INVALID_SHARE));
 
   private final TreeMap<Integer, ExporterModel> models = new TreeMap<>();
+  private final UnknownLoads unknownLoads = new UnknownLoads();
 
   public static ExporterModels readFrom(BinaryReader reader, int version) {
     ExporterModels exporters = new ExporterModels();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       exporters.models.put(reader.readVarInt(), new ExporterModel(reader, version));
+    }
+    if (version >= 6) {
+      exporters.unknownLoads.readEntries(reader);
     }
     return exporters;
   }
@@ -52,6 +61,7 @@ public final class ExporterModels {
     writer.writeList(
         models.entrySet(),
         (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
+    unknownLoads.writeTo(writer);
   }
 
   /** Renumbers the switches, and forgets those that {@code mapping} gives a negative index. */
@@ -60,8 +70,14 @@ public final class ExporterModels {
     models.clear();
     previous.forEach((device, model) -> models.put(mapping.applyAsInt(device), model));
     models.headMap(0).clear();
+    unknownLoads.renumberSwitches(mapping);
     // Ports may have other indexes too.
     models.values().forEach(model -> model.meteredSenders.clearSenders());
+  }
+
+  /** Unlike {@link #learnWindow}, this also takes incomplete windows. */
+  public void learnUnknownLoads(CounterMap statistics, Topology topology) {
+    unknownLoads.learnWindow(statistics, FabricLayout.of(topology));
   }
 
   public void learnWindow(CounterMap statistics, WindowContext context) {
@@ -131,13 +147,24 @@ public final class ExporterModels {
   /** Returns the switches for which the load from their hosts is unknown or inferred. */
   public BitSet findUnknownLoadSwitches(Topology topology) {
     BitSet switches = findUnexportedRacks(topology);
+    switches.or(unknownLoads.findExporters());
     models.forEach(
         (device, model) -> switches.set(device, switches.get(device) || !model.hasKnownLoad()));
     return switches;
   }
 
+  /** Returns the switches whose uplinks and host links can carry another switch's unknown load. */
+  public BitSet findTransitSwitches(Topology topology) {
+    BitSet switches = unknownLoads.findTransitSwitches(topology);
+    if (unknownLoads.findExporters().cardinality() > MAX_UNINTERPRETED_SHARE * models.size()) {
+      switches.set(0, topology.getSwitchCount());
+    }
+    return switches;
+  }
+
   /** Reports the causes behind {@link #findUnknownLoadSwitches}, and invalid records. */
   public void addProblems(Topology topology, InputProblem.Collector problems) {
+    unknownLoads.addProblems(topology, problems);
     BitSet unexportedRacks = findUnexportedRacks(topology);
     models.forEach(
         (device, model) -> {

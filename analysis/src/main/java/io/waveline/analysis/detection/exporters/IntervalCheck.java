@@ -1,20 +1,19 @@
 package io.waveline.analysis.detection.exporters;
 
 import io.waveline.analysis.detection.rounds.ExporterCounts;
-import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
 /**
  * Finds misstated sampling intervals by comparing the flows that leave each rack with its links'
  * speeds and with the median rack. Racks do differ in load, so an interval is overstated only if
- * the load is impossible too, and understated only if it is far below the median interval.
+ * the load is impossible too, and understated only if it is far below the median interval. A
+ * lightly loaded rack has the records of an understated one, so that is only a doubt.
  */
 final class IntervalCheck {
   private static final double MAX_UTILIZATION = 1.5;
@@ -31,25 +30,22 @@ final class IntervalCheck {
   /** A switch with an understated interval has at most this multiple of the median's records. */
   private static final double MAX_RECORD_RATIO = 8;
 
-  /** Its records have at most this multiple of the octets of a packet-sampling median rack's. */
-  private static final double MAX_RECORD_SIZE_RATIO = 4;
+  /** Beside packet sampling, a doubt begins only below this multiple of the median load. */
+  private static final double MAX_UNDERSTATED_OCTET_RATIO = 0.5;
 
   /** An existing correction is kept until the figures are this factor inside the limits. */
   private static final double HYSTERESIS_FACTOR = 2;
 
   private static final int MIN_PEER_COUNT = 3;
 
-  /**
-   * What a rack sends in a window at the stated interval, for each byte of its capacity.
-   *
-   * @param recordOctets the size of {@link RecordSizes#findTypicalBucket}, not scaled
-   */
-  private record Traffic(double flowRate, double utilization, double recordOctets) {}
+  /** What a rack sends in a window at the stated interval, for each byte of its capacity. */
+  private record Traffic(double flowRate, double utilization) {}
 
   /** With {@code samplesPackets}, a flow rate is between the rates of flows and of packets. */
   private record Rack(
       ExporterModel model,
       boolean samplesPackets,
+      boolean isVerified,
       double interval,
       Traffic present,
       Traffic usual) {
@@ -58,13 +54,10 @@ final class IntervalCheck {
     }
   }
 
-  /** A rack's interval and {@link Traffic}, each divided by the median of its peers. */
-  private record Ratios(
-      double interval,
-      double flows,
-      double octets,
-      double recordSize,
-      boolean peersSamplePackets) {}
+  /**
+   * A rack's interval, flow rate and usual utilization, each divided by the median of its peers.
+   */
+  private record Ratios(double interval, double flows, double octets, boolean peersSamplePackets) {}
 
   private IntervalCheck() {}
 
@@ -99,34 +92,35 @@ final class IntervalCheck {
     List<Rack> peers = samplingRacks.size() >= MIN_PEER_COUNT ? samplingRacks : racks;
     double interval = computeMedian(peers, Rack::interval);
     boolean samplesPackets = computeMedian(peers, rack -> rack.samplesPackets ? 1 : 0) == 1;
-    Traffic present = computeMedianTraffic(peers, Rack::present);
-    Traffic usual = computeMedianTraffic(peers, Rack::usual);
+    double presentFlowRate = computeMedian(peers, rack -> rack.present.flowRate);
+    double peerUtilization = computeMedian(peers, rack -> rack.usual.utilization);
+    double usualFlowRate = computeMedian(peers, rack -> rack.usual.flowRate);
     for (Rack rack : racks) {
       double intervalRatio = rack.interval / interval;
+      double octetRatio = rack.usual.utilization / peerUtilization;
       rack.model.intervalFactor =
           (float)
               selectFactor(
                   rack,
-                  computeRatios(intervalRatio, rack.present, present, samplesPackets),
-                  computeRatios(intervalRatio, rack.usual, usual, samplesPackets));
+                  new Ratios(
+                      intervalRatio,
+                      rack.present.flowRate / presentFlowRate,
+                      octetRatio,
+                      samplesPackets),
+                  new Ratios(
+                      intervalRatio,
+                      rack.usual.flowRate / usualFlowRate,
+                      octetRatio,
+                      samplesPackets));
     }
-  }
-
-  private static Ratios computeRatios(
-      double intervalRatio, Traffic traffic, Traffic median, boolean peersSamplePackets) {
-    return new Ratios(
-        intervalRatio,
-        traffic.flowRate / median.flowRate,
-        traffic.utilization / median.utilization,
-        traffic.recordOctets / median.recordOctets,
-        peersSamplePackets);
   }
 
   /** Divides the intervals by the power of ten that makes {@code medianUtilization} possible. */
   private static void correctCommonError(List<Rack> racks, double medianUtilization) {
     float factor = (float) StrictMath.pow(10, -Math.ceil(StrictMath.log10(medianUtilization)));
     for (Rack rack : racks) {
-      if (rack.usual.utilization <= MAX_UTILIZATION) {
+      if (rack.usual.utilization <= MAX_UTILIZATION
+          || (rack.isVerified && !rack.model.scalesCounters())) {
         rack.model.intervalFactor = 1;
       } else if (rack.model.intervalFactor >= 1) {
         rack.model.intervalFactor =
@@ -145,6 +139,7 @@ final class IntervalCheck {
     return new Rack(
         model,
         layout.testPacketSampling(device) == 1,
+        layout.isSamplingVerified(device),
         interval,
         measureTraffic(column -> (double) model.counts[column], scale, 1),
         measureTraffic(column -> model.sums[column], scale, model.windowCount));
@@ -155,9 +150,7 @@ final class IntervalCheck {
     double recordCount = getSum.applyAsDouble(ExporterCounts.OUTBOUND_RECORDS);
     return new Traffic(
         scale * recordCount / windowCount,
-        scale * getSum.applyAsDouble(ExporterCounts.OUTBOUND_OCTETS) / windowCount,
-        RecordSizes.convertToOctets(
-            getSum.applyAsDouble(ExporterCounts.OUTBOUND_SIZE_BUCKETS) / recordCount));
+        scale * getSum.applyAsDouble(ExporterCounts.OUTBOUND_OCTETS) / windowCount);
   }
 
   /**
@@ -167,6 +160,9 @@ final class IntervalCheck {
   private static double selectFactor(Rack rack, Ratios present, Ratios usual) {
     if (rack.model.scalesCounters() && rack.usual.utilization > MAX_UTILIZATION) {
       return 1 / rack.interval;
+    }
+    if (rack.isVerified) {
+      return 1;
     }
     double factor = rack.model.intervalFactor;
     if (factor < 1
@@ -195,52 +191,18 @@ final class IntervalCheck {
             MAX_RECORD_RATIO * ratios.interval);
     return ratios.interval <= MAX_UNDERSTATED_INTERVAL_RATIO
         && ratios.flows <= margin * maxFlowRatio
-        && (isExemptFromOctetLimit(rack, ratios)
-            || excludeElephants(rack, ratios) <= margin * computeMaxOctetRatio(rack, ratios));
+        && (!ratios.peersSamplePackets || isPossibleAtPacketInterval(rack, ratios, margin));
   }
 
   /**
-   * Congestion raises a rack's octets and not its flows, so octets do not end a correction. Beside
-   * peers that sample packets, the rack must sample packets too, at a possible corrected load.
+   * The records of peers that sample packets do not count their flows, so the octets must allow
+   * their interval too. A rack that samples flows is compared with them only if it states no
+   * sampling.
    */
-  private static boolean isExemptFromOctetLimit(Rack rack, Ratios ratios) {
-    double factor = rack.model.intervalFactor;
-    return factor > 1
-        && (!ratios.peersSamplePackets
-            || (rack.samplesPackets && factor * rack.usual.utilization <= MAX_UTILIZATION));
-  }
-
-  /**
-   * Returns the octet ratio without elephant flows for a rack that has a correction and a possible
-   * corrected load. A correct rack can have the same elephants, so this never starts a correction.
-   */
-  private static double excludeElephants(Rack rack, Ratios ratios) {
-    return rack.model.intervalFactor > 1
-            && rack.model.hasEarlierSizes()
-            && rack.usual.utilization / ratios.interval <= MAX_UTILIZATION
-        ? Math.min(ratios.octets, ratios.flows * ratios.recordSize)
-        : ratios.octets;
-  }
-
-  /**
-   * An understated interval lowers the octets too, so their ratio is nearer to the interval ratio
-   * than to 1. The flow rate of peers that sample packets is comparable only if the records have a
-   * similar size. Between switches that sample flows, the octets vary too much for a limit.
-   */
-  private static double computeMaxOctetRatio(Rack rack, Ratios ratios) {
-    double maxRatio = Math.sqrt(ratios.interval);
-    if (ratios.peersSamplePackets) {
-      return Math.min(maxRatio, MAX_RECORD_SIZE_RATIO * ratios.flows);
-    }
-    return rack.isSampled() ? Double.POSITIVE_INFINITY : maxRatio;
-  }
-
-  private static Traffic computeMedianTraffic(
-      List<Rack> racks, Function<Rack, Traffic> getTraffic) {
-    return new Traffic(
-        computeMedian(racks, rack -> getTraffic.apply(rack).flowRate),
-        computeMedian(racks, rack -> getTraffic.apply(rack).utilization),
-        computeMedian(racks, rack -> getTraffic.apply(rack).recordOctets));
+  private static boolean isPossibleAtPacketInterval(Rack rack, Ratios ratios, double margin) {
+    return (rack.samplesPackets || !rack.isSampled())
+        && (rack.model.intervalFactor > 1 || ratios.octets <= MAX_UNDERSTATED_OCTET_RATIO)
+        && rack.usual.utilization / ratios.interval <= margin * MAX_UTILIZATION;
   }
 
   private static double computeMedian(List<Rack> racks, ToDoubleFunction<Rack> getValue) {

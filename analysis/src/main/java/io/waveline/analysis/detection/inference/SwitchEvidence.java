@@ -138,17 +138,6 @@ public final class SwitchEvidence {
                     || hasPortFault(link, observation));
   }
 
-  /**
-   * Discards the evidence of the links whose congestion rests on a port speed that this window has
-   * refuted. Call it after the window's conclusions.
-   */
-  public void discardFalseCongestion(Watchlist watchlist, Capacities capacities) {
-    watchlist.candidates.values().stream()
-        .filter(candidate -> candidate.isCongested() && ports.isSpeedRefuted(candidate.link))
-        .filter(candidate -> capacities.isSpeedOverstated(candidate.link))
-        .forEach(Candidate::resetEvidence);
-  }
-
   private static boolean mayBeFull(int directedLink, Observation observation) {
     Capacities capacities = observation.capacities();
     return !capacities.isLoadTrusted(directedLink >> 1)

@@ -46,8 +46,11 @@ public final class Capacities {
   /** The switches whose records do not give the load from their hosts. */
   private final BitSet unknownLoadSwitches;
 
-  /** By link with an overstated speed: its ports' speed over the inventory's. */
-  private final Int2DoubleMap speedRatios = new Int2DoubleOpenHashMap();
+  /** The switches whose uplinks and host links can carry the unknown load of others. */
+  private final BitSet transitSwitches;
+
+  /** By link whose ports contradict the inventory: their lower speed. Either may be wrong. */
+  private final Int2DoubleMap contradictedSpeedsGbps = new Int2DoubleOpenHashMap();
 
   private final double hostMean;
   private final double coreMean;
@@ -56,17 +59,19 @@ public final class Capacities {
       Topology topology,
       LinkBaselines baselines,
       BitSet unknownLoadSwitches,
+      BitSet transitSwitches,
       Map<Integer, Float> portSpeedsGbps) {
     this.unknownLoadSwitches = unknownLoadSwitches;
+    this.transitSwitches = transitSwitches;
     this.topology = topology;
     this.baselines = baselines;
-    speedRatios.defaultReturnValue(1);
     portSpeedsGbps.forEach(
         (link, speedGbps) -> {
           double ratio = speedGbps / LinkSpeeds.getSpeedGbps(topology, link);
           // The counters of a bundle may state the speed of one member, which its load exceeds.
-          if (getStatedUtilization(link) < MAX_FABRIC_UTILIZATION * ratio) {
-            speedRatios.put((int) link, ratio);
+          if (!topology.isSpeedVerified(link)
+              && getStatedUtilization(link) < MAX_FABRIC_UTILIZATION * ratio) {
+            contradictedSpeedsGbps.put((int) link, (double) speedGbps);
           }
         });
     hostMean = computeMean(0, 2 * topology.getHostCount());
@@ -78,20 +83,22 @@ public final class Capacities {
     return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
   }
 
-  /** Returns the speed of {@code link}, corrected if the inventory misstates it. */
   public double getSpeedGbps(int link) {
-    return LinkSpeeds.getSpeedGbps(topology, link) * speedRatios.get(link);
+    return LinkSpeeds.getSpeedGbps(topology, link);
   }
 
   /** Returns false if the load of {@code link} can neither show nor refute congestion. */
   public boolean isLoadTrusted(int link) {
+    int lowerSwitch = topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0));
     return !isOverloaded(link)
+        && !isSpeedOverstated(link)
+        && !transitSwitches.get(lowerSwitch)
         && !unknownLoadSwitches.get(topology.getSourceDevice(2 * link))
         && !unknownLoadSwitches.get(topology.getTargetDevice(2 * link));
   }
 
   public boolean isSpeedOverstated(int link) {
-    return speedRatios.containsKey(link);
+    return contradictedSpeedsGbps.containsKey(link);
   }
 
   public BitSet copyUnknownLoadSwitches() {
@@ -114,7 +121,8 @@ public final class Capacities {
             Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
       }
       if (isSpeedOverstated(link)) {
-        problems.addSubject(Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), getSpeedGbps(link));
+        problems.addSubject(
+            Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), contradictedSpeedsGbps.get(link));
       }
       if (overloadedCount > 0 && getStatedUtilization(link) > maxUtilization) {
         problems.addSubject(
@@ -149,9 +157,7 @@ public final class Capacities {
     double utilization = getStatedUtilization(link);
     // In a misstated fabric, a full baseline is no sign of a full link either.
     double limit = scale > 1 ? scale * ORDINARY_LINK_UTILIZATION : MAX_LINK_UTILIZATION;
-    return utilization > limit
-        ? utilization / ORDINARY_LINK_UTILIZATION
-        : scale * speedRatios.get(link);
+    return utilization > limit ? utilization / ORDINARY_LINK_UTILIZATION : scale;
   }
 
   private double getMean(int link) {

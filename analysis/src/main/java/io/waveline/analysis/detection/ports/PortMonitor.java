@@ -188,11 +188,6 @@ public final class PortMonitor {
     return statedSpeeds.findOverstatedLinks(topology, this::isPolled);
   }
 
-  /** Returns whether a port of {@code link} has carried more than its stated speed. */
-  public boolean isSpeedRefuted(int link) {
-    return statedSpeeds.isRefuted(link);
-  }
-
   /** A port that never had the inventory's speed shows a mistake in the inventory, not a fault. */
   private boolean hasReducedSpeed(PortReading reading, Topology topology) {
     return reading.isUp()

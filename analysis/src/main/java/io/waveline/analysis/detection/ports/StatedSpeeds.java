@@ -37,10 +37,6 @@ final class StatedSpeeds {
     speedsGbps.replace(link, REFUTED_SPEED);
   }
 
-  boolean isRefuted(int link) {
-    return speedsGbps.getOrDefault(link, Float.NaN) == REFUTED_SPEED;
-  }
-
   /**
    * Returns the ports' speeds of the links whose speed in the inventory is contradicted by most
    * polled links that have it.

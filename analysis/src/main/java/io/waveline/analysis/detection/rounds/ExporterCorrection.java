@@ -13,7 +13,8 @@ import java.util.BitSet;
  * @param flags a combination of the constants of this class
  * @param sliceSeconds the active timeout of a switch that repeats a flow's first start time in
  *     every slice, and otherwise 0
- * @param intervalFactor multiplies a misstated sampling interval
+ * @param intervalFactor the plausible sampling interval over the stated one. Only a factor below 1
+ *     is applied, because the stated load is then impossible; one above 1 is a doubt
  * @param meteredSenders by the index of {@link #getSender}: those whose sFlow samples are redundant
  */
 public record ExporterCorrection(
@@ -38,6 +39,12 @@ public record ExporterCorrection(
 
   /** The delta elements have the totals since the flow's first start time. */
   public static final int HAS_TOTAL_COUNTERS = 64;
+
+  /**
+   * The responses of the switch's hosts are exported only in the biflows of their clients'
+   * switches.
+   */
+  public static final int OMITS_RESPONSES = 128;
 
   public static final ExporterCorrection NONE = new ExporterCorrection(0, 0, 1, new BitSet());
 

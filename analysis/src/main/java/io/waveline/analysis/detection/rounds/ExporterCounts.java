@@ -59,42 +59,45 @@ public final class ExporterCounts {
   /** Those of them that equal another one, also in their direction. */
   public static final int REPEATED_RECORDS = 22;
 
-  /** {@link #OUTBOUND_RECORDS} times their {@link RecordSizes#findTypicalBucket}. */
-  public static final int OUTBOUND_SIZE_BUCKETS = 23;
+  /** Those of {@link #OUTBOUND_RECORDS} that have data from a service port. */
+  public static final int OWN_RESPONSES = 23;
 
-  public static final int SUM_COUNT = 24;
+  /** The same traffic in the reverse direction of other switches' biflows. */
+  public static final int REVERSE_RESPONSES = 24;
+
+  public static final int SUM_COUNT = 25;
 
   /** The maximum of {@link SliceSample#encodeByDuration}. */
-  public static final int LONGEST_SLICE = 24;
+  public static final int LONGEST_SLICE = 25;
 
   /** The maximum of {@link SliceSample#encodeByIdentity}. */
-  public static final int RANDOM_SLICE = 25;
+  public static final int RANDOM_SLICE = 26;
 
   /** The bits of the {@link ExporterCorrection#intervalFactor} that was applied, or 0 for none. */
-  public static final int INTERVAL_FACTOR_BITS = 26;
+  public static final int INTERVAL_FACTOR_BITS = 27;
 
   /**
    * With {@link ExporterCorrection#MAY_REPEAT_OWN_FLOWS}: the ingress records of data from the
    * switch's hosts. Adding {@link #EGRESS} gives the column of the egress records.
    */
-  public static final int OWN_DATA_RECORDS = 27;
+  public static final int OWN_DATA_RECORDS = 28;
 
   /**
    * The maximum flow hash of those records, in two columns too. With packet sampling, of the large
    * ones.
    */
-  public static final int MAX_FLOW_HASH = 29;
+  public static final int MAX_FLOW_HASH = 30;
 
   /** The sFlow samples that did not count, because the switch's flow records have their traffic. */
-  public static final int REDUNDANT_SAMPLES = 31;
+  public static final int REDUNDANT_SAMPLES = 32;
 
   /** The octets of the record behind {@link #LONGEST_SLICE}, as exported. */
-  public static final int LONGEST_SLICE_OCTETS = 32;
+  public static final int LONGEST_SLICE_OCTETS = 33;
 
   /** A bit for the duration, modulo 64 s, of each record of {@link #RANDOM_SLICE}'s flow. */
-  public static final int RANDOM_SLICE_DURATIONS = 33;
+  public static final int RANDOM_SLICE_DURATIONS = 34;
 
-  public static final int COLUMN_COUNT = 34;
+  public static final int COLUMN_COUNT = 35;
 
   /** The required active timeout of 10 s, and the time that a cache scan may add. */
   public static final int MAX_CONFORMING_SECONDS = 13;

@@ -56,7 +56,9 @@ public enum Statistic {
   FOREIGN_HOST_PORT,
 
   /** Outliers that a rack switch off their path exported, by the link of each possible host. */
-  UNLISTED_HOST_SWITCH;
+  UNLISTED_HOST_SWITCH,
+  /** By {@link UnknownLoad#getCounterIndex}. */
+  UNKNOWN_LOAD_BYTES;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

@@ -1,5 +1,7 @@
 package io.waveline.analysis.detection.scoring;
 
+import io.waveline.common.Windows;
+import io.waveline.fabric.Device;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
@@ -17,7 +19,12 @@ public final class FabricLayout {
   // Flags below the interval in an element of samplings.
   private static final int PACKET_SAMPLING = 1;
   private static final int EXPORTING = 2;
-  private static final int INTERVAL_SHIFT = 2;
+  private static final int HAS_INTERVAL = 4;
+  private static final int VERIFIED = 8;
+  private static final int INTERVAL_SHIFT = 4;
+
+  /** A load below this share of a link's capacity does not decide whether the link is full. */
+  private static final double MIN_SIGNIFICANT_UTILIZATION = 0.1;
 
   /** By host link, without an offset. */
   private final long[] hostProfiles;
@@ -31,17 +38,24 @@ public final class FabricLayout {
   /** By switch index plus one, so that {@link Topology#NONE} has an element. */
   private final long[] samplings;
 
+  /** Indexed like {@link #samplings}: the speed of the slowest link. */
+  private final double[] minSpeedsGbps;
+
   private FabricLayout(Topology topology) {
     pods = new int[topology.getSwitchCount()];
     samplings = new long[pods.length + 1];
-    samplings[0] = 1 << INTERVAL_SHIFT;
+    samplings[0] = 1 << INTERVAL_SHIFT | HAS_INTERVAL;
+    minSpeedsGbps = new double[samplings.length];
     for (int device = 0; device < pods.length; device++) {
       pods[device] = findPod(topology, device);
       SamplingMode mode = topology.getDevice(device).samplingMode();
       samplings[device + 1] =
           (long) Math.max(1, topology.getDevice(device).samplingInterval()) << INTERVAL_SHIFT
               | (mode == SamplingMode.NONE ? 0 : EXPORTING)
-              | (mode == SamplingMode.PACKET ? PACKET_SAMPLING : 0);
+              | (mode == SamplingMode.PACKET ? PACKET_SAMPLING : 0)
+              | (topology.getDevice(device).samplingInterval() > 0 ? HAS_INTERVAL : 0)
+              | (topology.getDevice(device).isSamplingVerified() ? VERIFIED : 0);
+      minSpeedsGbps[device + 1] = findMinSpeedGbps(topology, device);
     }
     upperSwitches =
         IntStream.range(0, pods.length)
@@ -111,6 +125,24 @@ public final class FabricLayout {
     return (int) (samplings[device + 1] >> INTERVAL_SHIFT);
   }
 
+  /** Returns whether the inventory states the switch's interval; true for {@link Topology#NONE}. */
+  public boolean hasSamplingInterval(int device) {
+    return (samplings[device + 1] & HAS_INTERVAL) != 0;
+  }
+
+  /** See {@link Device#isSamplingVerified}. */
+  public boolean isSamplingVerified(int device) {
+    return (samplings[device + 1] & VERIFIED) != 0;
+  }
+
+  /**
+   * Returns whether {@code windowBytes} are a notable part of the capacity of a link of the switch.
+   */
+  public boolean isSignificantLoad(int device, double windowBytes) {
+    return windowBytes
+        > MIN_SIGNIFICANT_UTILIZATION * minSpeedsGbps[device + 1] * 1e6 / 8 * Windows.LENGTH_MS;
+  }
+
   /** Returns {@code statedInterval}, or the inventory's interval if it is 0. */
   public int resolveSamplingInterval(int device, int statedInterval) {
     return statedInterval != 0 ? statedInterval : getSamplingInterval(device);
@@ -142,6 +174,14 @@ public final class FabricLayout {
       sums[topology.isHostLink(link) ? 0 : 1] += LinkSpeeds.getSpeedGbps(topology, link);
     }
     return Math.min(sums[0], sums[1]);
+  }
+
+  private static double findMinSpeedGbps(Topology topology, int device) {
+    return IntStream.range(0, topology.getPortCount(device))
+        .mapToDouble(
+            port -> LinkSpeeds.getSpeedGbps(topology, topology.getEgressLink(device, port) >> 1))
+        .min()
+        .orElse(0);
   }
 
   private static int findPod(Topology topology, int device) {

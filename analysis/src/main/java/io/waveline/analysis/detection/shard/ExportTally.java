@@ -3,9 +3,10 @@ package io.waveline.analysis.detection.shard;
 import io.waveline.analysis.detection.rounds.CounterMap;
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.ExporterCounts;
-import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.rounds.SliceSample;
 import io.waveline.analysis.detection.rounds.Statistic;
+import io.waveline.analysis.detection.rounds.UnknownLoad;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.TraceStatus;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import org.jspecify.annotations.Nullable;
@@ -39,14 +40,11 @@ final class ExportTally {
   /** The columns of {@link ExporterCounts}, or null for a switch without records. */
   private final long[] @Nullable [] exporterRows;
 
-  private final @Nullable RecordSizes[] outboundSizes;
-
   ExportTally(int switchCount, Int2ObjectMap<ExporterCorrection> corrections) {
     this.corrections = corrections;
     checkedCounts = new int[switchCount + 1];
     contradictedCounts = new int[switchCount + 1];
     exporterRows = new long[switchCount + 1][];
-    outboundSizes = new RecordSizes[switchCount + 1];
   }
 
   void addStatus(TraceStatus status, int weight) {
@@ -119,14 +117,13 @@ final class ExportTally {
     return row;
   }
 
-  /** Returns the mutable histogram of the {@link ExporterCounts#OUTBOUND_RECORDS} of a switch. */
-  RecordSizes getOutboundSizes(int device) {
-    RecordSizes sizes = outboundSizes[device + 1];
-    if (sizes == null) {
-      sizes = new RecordSizes();
-      outboundSizes[device + 1] = sizes;
+  /** {@code maxBytes} may be infinite. */
+  void addUnknownLoad(int device, UnknownLoad cause, double maxBytes) {
+    if (device != Topology.NONE) {
+      statistics.add(
+          Statistic.UNKNOWN_LOAD_BYTES.getKey(cause.getCounterIndex(device)),
+          (long) Math.min(maxBytes, RecordTraits.MAX_LOAD_BYTES));
     }
-    return sizes;
   }
 
   void addMeteredSample(int sender) {
@@ -163,12 +160,8 @@ final class ExportTally {
     if (row == null) {
       return;
     }
-    if (row[ExporterCounts.OUTBOUND_RECORDS] > 0) {
-      row[ExporterCounts.OUTBOUND_SIZE_BUCKETS] =
-          row[ExporterCounts.OUTBOUND_RECORDS] * getOutboundSizes(device).findTypicalBucket();
-    }
     float factor = corrections.get(device).intervalFactor();
-    if (factor != 1 && row[ExporterCounts.OUTBOUND_RECORDS] > 0) {
+    if (factor < 1 && row[ExporterCounts.OUTBOUND_RECORDS] > 0) {
       row[ExporterCounts.INTERVAL_FACTOR_BITS] = Float.floatToRawIntBits(factor);
       if (corrections.get(device).rescalesCounters()) {
         // The columns are defined for a factor on the interval.

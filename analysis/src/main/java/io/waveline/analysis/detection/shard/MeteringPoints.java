@@ -7,7 +7,7 @@ import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.ExporterCounts;
-import io.waveline.analysis.detection.rounds.RecordSizes;
+import io.waveline.analysis.detection.rounds.UnknownLoad;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.analysis.detection.scoring.HostProfile;
 import io.waveline.fabric.Topology;
@@ -31,6 +31,7 @@ final class MeteringPoints {
   int laterRowCount;
 
   private final FabricLayout layout;
+  private final Int2ObjectMap<ExporterCorrection> corrections;
   private final RecordColumns columns;
   private final int[] exporters;
   private final RecordTraits traits;
@@ -51,6 +52,7 @@ final class MeteringPoints {
       RecordChunks chunks,
       RecordTraits traits,
       RecordScorer scorer) {
+    this.corrections = corrections;
     this.traits = traits;
     this.scorer = scorer;
     layout = FabricLayout.of(topology);
@@ -70,9 +72,8 @@ final class MeteringPoints {
     countLaterRows(tally);
     for (int firstRow = 0; firstRow < rowCount; ) {
       long[] counts = tally.getExporterRow(exporters[firstRow]);
-      int endRow =
-          countExporterRows(
-              firstRow, rowCount, counts, tally.getOutboundSizes(exporters[firstRow]));
+      int endRow = countExporterRows(firstRow, rowCount, counts);
+      countUnknownLongFlows(firstRow, endRow, tally);
       if ((exporterFlags[exporters[firstRow] + 1] & ExporterCorrection.MAY_REPEAT_OWN_FLOWS) != 0) {
         sketchOwnFlows(firstRow, endRow, counts);
       }
@@ -87,8 +88,10 @@ final class MeteringPoints {
   /** Returns whether the switch of the record's source exports the flows that leave it. */
   boolean isExportedAtSource(int row) {
     int device = sourceSwitches[row];
-    return layout.isExporting(device)
-        && (exporterFlags[device + 1] & ExporterCorrection.OMITS_OUTBOUND_FLOWS) == 0;
+    int omissionFlags =
+        ExporterCorrection.OMITS_OUTBOUND_FLOWS
+            | (columns.isReverseRow(row) ? ExporterCorrection.OMITS_RESPONSES : 0);
+    return layout.isExporting(device) && (exporterFlags[device + 1] & omissionFlags) == 0;
   }
 
   /** Returns whether the record is from the egress of a switch that meters it at ingress too. */
@@ -145,7 +148,10 @@ final class MeteringPoints {
       }
       if (!isSourceSwitch(row)) {
         column |= ExporterCounts.OTHER_SOURCE;
-        tally.getExporterRow(sourceSwitches[row])[ExporterCounts.LATER_RECORDS]++;
+        long[] sourceCounts = tally.getExporterRow(sourceSwitches[row]);
+        sourceCounts[ExporterCounts.LATER_RECORDS]++;
+        sourceCounts[ExporterCounts.REVERSE_RESPONSES] +=
+            columns.isReverseRow(row) ? testResponse(row) : 0;
       }
       counts[column | (isEgress(row) ? ExporterCounts.EGRESS : 0)]++;
       outboundCounts[row] &= isRepetition(row) ? 0 : 1;
@@ -153,9 +159,10 @@ final class MeteringPoints {
   }
 
   /** Counts the rows from {@code firstRow} on that have its exporter, and returns their end. */
-  private int countExporterRows(int firstRow, int rowCount, long[] counts, RecordSizes sizes) {
+  private int countExporterRows(int firstRow, int rowCount, long[] counts) {
     int descendingCount = 0;
     int recordCount = 0;
+    int responseCount = 0;
     long octets = 0;
     long intervals = 0;
     int row = firstRow;
@@ -163,15 +170,37 @@ final class MeteringPoints {
       descendingCount += testDescending(row);
       recordCount += outboundCounts[row];
       octets += columns.octets[row] & -outboundCounts[row] & MAX_OCTETS;
-      sizes.addRecords(columns.octets[row], outboundCounts[row]);
+      responseCount += outboundCounts[row] & testResponse(row);
       intervals += traits.samplingIntervals[row] & -outboundCounts[row];
     }
     counts[0] += row - firstRow - descendingCount;
     counts[ExporterCounts.DESCENDING_ADDRESSES] += descendingCount;
     counts[ExporterCounts.OUTBOUND_RECORDS] += recordCount;
+    counts[ExporterCounts.OWN_RESPONSES] += responseCount;
     counts[ExporterCounts.OUTBOUND_OCTETS] += octets;
     counts[ExporterCounts.OUTBOUND_INTERVALS] += intervals;
     return row;
+  }
+
+  /** Returns 1 for data from a service port, and otherwise 0. */
+  private int testResponse(int row) {
+    return scorer.serviceSides[row] & ~traits.testTrait(row, ACK_ONLY);
+  }
+
+  /** A long flow can fill any link between its racks, so doubt about its size extends to both. */
+  private void countUnknownLongFlows(int firstRow, int endRow, ExportTally tally) {
+    double missingShare = corrections.get(exporters[firstRow]).intervalFactor() - 1;
+    for (int row = firstRow; row < endRow; row++) {
+      boolean isUnbounded = (columns.flags[row] & UnknownLoadScan.UNKNOWN_SIZE_FLAGS) != 0;
+      if ((isUnbounded || missingShare > 0) && traits.hasTrait(row, RecordTraits.LONG)) {
+        double maxBytes =
+            isUnbounded ? Double.POSITIVE_INFINITY : missingShare * traits.loadBytes[row];
+        tally.addUnknownLoad(
+            HostProfile.getSwitch(scorer.senderProfiles[row]), UnknownLoad.LONG_FLOW, maxBytes);
+        tally.addUnknownLoad(
+            HostProfile.getSwitch(scorer.receiverProfiles[row]), UnknownLoad.LONG_FLOW, maxBytes);
+      }
+    }
   }
 
   private void sketchOwnFlows(int firstRow, int endRow, long[] counts) {

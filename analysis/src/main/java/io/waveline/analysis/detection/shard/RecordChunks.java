@@ -31,11 +31,11 @@ final class RecordChunks {
   }
 
   void addMessage(FlowMessage message, int exporter, boolean isSampled) {
-    int recordCount = message.getRecordCount();
-    if (columns.size + recordCount > CAPACITY) {
+    int rowCount = message.getRowCount();
+    if (columns.size + rowCount > CAPACITY) {
       flushChunk();
     }
-    if (recordCount <= CAPACITY) {
+    if (rowCount <= CAPACITY) {
       int firstRow = columns.size;
       message.appendRecords(columns);
       describeRows(firstRow, message, exporter, isSampled);
@@ -43,8 +43,8 @@ final class RecordChunks {
     }
     largeMessage.clear();
     message.appendRecords(largeMessage);
-    for (int firstRow = 0; firstRow < recordCount; firstRow += CAPACITY) {
-      columns.setRows(largeMessage, firstRow, Math.min(CAPACITY, recordCount - firstRow));
+    for (int firstRow = 0; firstRow < rowCount; firstRow += CAPACITY) {
+      columns.setRows(largeMessage, firstRow, Math.min(CAPACITY, rowCount - firstRow));
       describeRows(0, message, exporter, isSampled);
       flushChunk();
     }

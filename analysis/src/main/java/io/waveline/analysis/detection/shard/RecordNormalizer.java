@@ -3,7 +3,9 @@ package io.waveline.analysis.detection.shard;
 import io.waveline.analysis.detection.rounds.ExporterCorrection;
 import io.waveline.analysis.detection.rounds.ExporterCounts;
 import io.waveline.analysis.detection.rounds.SliceSample;
+import io.waveline.analysis.detection.rounds.UnknownLoad;
 import io.waveline.analysis.detection.scoring.FabricLayout;
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
@@ -63,6 +65,7 @@ final class RecordNormalizer {
   private final FabricLayout layout;
   private final Int2ObjectMap<ExporterCorrection> corrections;
   private final ExportTally tally;
+  private final UnknownLoadScan unknownLoads;
   private final double maxOctetsPerUs;
 
   /** A record with at most this many octets has a possible rate, whatever its duration. */
@@ -73,6 +76,7 @@ final class RecordNormalizer {
     this.corrections = corrections;
     this.tally = tally;
     layout = FabricLayout.of(topology);
+    unknownLoads = new UnknownLoadScan(layout, tally);
     maxOctetsPerUs =
         MAX_RATE_FACTOR * Math.max(MIN_SPEED_GBPS, layout.getMaxRackSpeedGbps()) * 1e3 / 8;
     maxUncheckedOctets = (long) (maxOctetsPerUs * DURATION_TOLERANCE_US);
@@ -80,6 +84,10 @@ final class RecordNormalizer {
 
   /** Normalizes the rows from {@code firstRow} on, which are one message of {@code exporter}. */
   void normalizeRows(RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
+    if (message.getUndecodedBytes() > 0) {
+      tally.addUnknownLoad(exporter, UnknownLoad.UNDECODED_DATA, Double.POSITIVE_INFINITY);
+    }
+    unknownLoads.scanRows(columns, firstRow, exporter);
     if (message.getProtocol() != ExportProtocol.SFLOW5) {
       markIncompleteRecords(columns, firstRow, exporter);
       countSharedEnds(columns, firstRow, message, exporter);
@@ -110,7 +118,7 @@ final class RecordNormalizer {
       }
       restoreSliceStart(columns, row, correction.sliceSeconds() * SECOND_US);
     }
-    for (int row = firstRow; correction.intervalFactor() != 1 && row < columns.size; row++) {
+    for (int row = firstRow; correction.intervalFactor() < 1 && row < columns.size; row++) {
       if (correction.rescalesCounters()) {
         scaleCounters(columns, row, correction.intervalFactor());
       } else {
@@ -161,15 +169,18 @@ final class RecordNormalizer {
   }
 
   private static boolean isIncomplete(RecordColumns columns, int row) {
-    return columns.octets[row] == 0
+    return (columns.octets[row] == 0 && !columns.isReverseRow(row + 1))
         || columns.timeResolutionUs[row] == 0
         || lacksFlowKey(columns, row);
   }
 
-  /** Without its protocol and ports, a record would be traced along a wrong path. */
+  /** Without its addresses, protocol and ports, a record would be traced along a wrong path. */
   private static boolean lacksFlowKey(RecordColumns columns, int row) {
     int protocol = columns.protocol[row];
     return protocol == 0
+        || (columns.sourceHigh[row] | columns.sourceLow[row] | columns.destinationLow[row]) == 0
+        || columns.sourceLow[row] == IpAddress.IPV4_PREFIX
+        || columns.destinationLow[row] == IpAddress.IPV4_PREFIX
         || ((columns.sourcePort[row] | columns.destinationPort[row]) == 0
             && (protocol == RecordTraits.TCP || protocol == UDP));
   }
@@ -180,6 +191,7 @@ final class RecordNormalizer {
         tally.addIncompleteRecord(exporter);
       }
       if (lacksFlowKey(columns, row)) {
+        unknownLoads.addKeylessRecord(columns, row, exporter);
         discardCounters(columns, row);
         columns.ingressIfindex[row] = 0;
         columns.egressIfindex[row] = 0;

@@ -37,6 +37,9 @@ final class RecordScorer {
   final int[] levels = new int[CAPACITY];
   final int[] servicePorts = new int[CAPACITY];
 
+  /** 1 if the source port is the service port, and otherwise 0. */
+  final int[] serviceSides = new int[CAPACITY];
+
   /** 1 for a record that had thresholds, and otherwise 0. */
   final int[] scoredCounts = new int[CAPACITY];
 
@@ -56,7 +59,6 @@ final class RecordScorer {
   private final byte[] portRanks = new byte[1 << 16];
 
   private final long[] keys = new long[CAPACITY];
-  private final int[] serviceSides = new int[CAPACITY];
   private final int[] protocolClasses = new int[CAPACITY];
   private final int[] pathClasses = new int[CAPACITY];
   private final int[] thresholds = new int[CAPACITY];

@@ -46,6 +46,14 @@ final class RecordTraits {
 
   private static final int IPV6_EXTRA_OCTETS = 20;
 
+  /** The Ethernet header, the frame check sequence and a VLAN tag. */
+  private static final int TAGGED_FRAME_OCTETS = 22;
+
+  private static final int UNTAGGED_FRAME_OCTETS = 18;
+
+  /** A SYN can have 40 octets of options, and any exporter's octets may include tags. */
+  private static final int MAX_SYN_OCTETS = 120;
+
   /** Without TCP flags, this few header-only packets this far apart are the retries of a SYN. */
   private static final int MAX_SYN_COUNT = 8;
 
@@ -55,7 +63,7 @@ final class RecordTraits {
   private static final long MIN_SYN_RETRY_US = 450_000;
 
   /** Bounds one record's load so that sums and squares cannot overflow. */
-  private static final float MAX_LOAD_BYTES = 0x1p38f;
+  static final float MAX_LOAD_BYTES = 0x1p38f;
 
   /** The time over which a record with cumulative counters is assumed to add to the load. */
   private static final float CUMULATIVE_SLICE_US = 10e6f;
@@ -106,14 +114,21 @@ final class RecordTraits {
     hashFlows(rowCount);
     readSamplings(rowCount);
     estimateLoads(rowCount);
-    if ((combineBits(columns.flags, rowCount) & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
+    int flags = combineBits(columns.flags, rowCount);
+    if ((flags & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
       scaleCumulativeLoads(rowCount);
     }
     testPacketSizes(rowCount);
+    if ((flags & FlowRecord.TAGGED_FRAMES) != 0) {
+      testTaggedFrameSizes(rowCount);
+    }
     testDurations(rowCount);
     classifyPackets(rowCount);
     if (testFlaglessPackets(rowCount) != 0) {
       classifyFlaglessPackets(rowCount);
+    }
+    if ((flags & FlowRecord.NOT_FORWARDED) != 0) {
+      excludeDroppedRecords(rowCount);
     }
     orientFlows(rowCount);
   }
@@ -183,14 +198,31 @@ final class RecordTraits {
     }
   }
 
-  /** Sets SMALL_PACKETS for any protocol. */
+  /** Sets SMALL_PACKETS for any protocol, and STALLED if the packets are no larger than a SYN. */
   private void testPacketSizes(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      long recordOctets = columns.octets[row];
-      long headerOctets = columns.packets[row] * (MAX_HEADER_OCTETS + getExtraOctets(row));
-      traits[row] |=
-          (int) ((-recordOctets & ~(headerOctets - recordOctets)) >>> 63) << SMALL_PACKETS;
+      traits[row] |= testMeanSize(row, MAX_HEADER_OCTETS) << SMALL_PACKETS;
     }
+    for (int row = 0; row < rowCount; row++) {
+      traits[row] |= testMeanSize(row, MAX_SYN_OCTETS) << STALLED;
+    }
+  }
+
+  private void testTaggedFrameSizes(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      traits[row] |= testMeanSize(row, MAX_HEADER_OCTETS + getFrameOctets(row)) << SMALL_PACKETS;
+    }
+  }
+
+  /** Returns 1 if the record has octets, and at most {@code maxIpv4Octets} for each packet. */
+  private int testMeanSize(int row, int maxIpv4Octets) {
+    long recordOctets = columns.octets[row];
+    long maxOctets = columns.packets[row] * (maxIpv4Octets + getExtraOctets(row));
+    return (int) ((-recordOctets & ~(maxOctets - recordOctets)) >>> 63);
+  }
+
+  private int getFrameOctets(int row) {
+    return (columns.flags[row] & FlowRecord.TAGGED_FRAMES) == 0 ? 0 : TAGGED_FRAME_OCTETS;
   }
 
   /** Sets LONG, and RANKED unless the record is empty or one packet without a duration. */
@@ -207,12 +239,18 @@ final class RecordTraits {
       int isOtherProtocol = -(columns.protocol[row] ^ TCP) >>> 31;
       int isUntimed = testZero(columns.timeResolutionUs[row]);
       int lacksCounters = -(columns.flags[row] & FlowRecord.MISSING_COUNTERS) >>> 31;
-      traits[row] &= ~(isOtherProtocol << SMALL_PACKETS | (isUntimed | lacksCounters) << RANKED);
+      traits[row] &=
+          ~(isOtherProtocol << SMALL_PACKETS
+              | isOtherProtocol << STALLED
+              | (isUntimed | lacksCounters) << RANKED);
     }
     for (int row = 0; row < rowCount; row++) {
       int isSyn = testZero((columns.tcpFlags[row] & (SYN | FlowRecord.TCP_ACK)) ^ SYN);
       int hasSmallPackets = testTrait(row, SMALL_PACKETS);
-      traits[row] = setStalled(traits[row] | hasSmallPackets << ACK_ONLY, hasSmallPackets & isSyn);
+      traits[row] =
+          setStalled(
+              (traits[row] & ~(1 << STALLED)) | hasSmallPackets << ACK_ONLY,
+              testTrait(row, STALLED) & isSyn);
     }
   }
 
@@ -239,10 +277,24 @@ final class RecordTraits {
       int isRetried =
           testFlagless(row)
               & ~testLess(MAX_SYN_COUNT, packets)
-              & ~testLess(columns.octets[row], packets * (getExtraOctets(row) + MIN_SYN_OCTETS))
+              & ~testLess(
+                  columns.octets[row],
+                  packets
+                      * (getExtraOctets(row)
+                          + MIN_SYN_OCTETS
+                          + Math.min(getFrameOctets(row), UNTAGGED_FRAME_OCTETS)))
               & ~testLess(durationUs, MIN_SYN_RETRY_US * (packets - 1));
       int isStalled = isLonePacketStalled ? isRetried : isRetried & ~isLonePacket;
       traits[row] = setStalled(traits[row] | isLonePacket << LONE_PACKET, isStalled);
+    }
+  }
+
+  /** A flow that a switch has dropped by its own decision shows nothing about any link. */
+  private void excludeDroppedRecords(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if ((columns.flags[row] & FlowRecord.NOT_FORWARDED) != 0) {
+        traits[row] &= ~(1 << STALLED | 1 << RANKED | 1 << LONE_PACKET);
+      }
     }
   }
 

@@ -42,7 +42,7 @@ public final class SampleJoiner {
       int protocol,
       int egressIfindex,
       int samplingInterval,
-      int egressFlag) {}
+      int flags) {}
 
   private SampleJoiner(
       MessageList messages, SamplePredicate predicate, ObjIntConsumer<FlowMessage> consumer) {
@@ -95,7 +95,7 @@ public final class SampleJoiner {
               columns.protocol[row],
               columns.egressIfindex[row],
               columns.samplingInterval[row],
-              columns.flags[row] & FlowRecord.EGRESS);
+              columns.flags[row] & (FlowRecord.EGRESS | FlowRecord.NOT_FORWARDED));
       FlowRecord flow = flows.get(id);
       if (flow == null) {
         flows.put(id, columns.readRecord(row, new FlowRecord()));

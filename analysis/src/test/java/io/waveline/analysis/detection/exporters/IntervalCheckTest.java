@@ -3,7 +3,6 @@ package io.waveline.analysis.detection.exporters;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.analysis.detection.rounds.ExporterCounts;
-import io.waveline.analysis.detection.rounds.RecordSizes;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.IpAddress;
 import io.waveline.common.testing.ExpectedFailure;
@@ -63,16 +62,13 @@ class IntervalCheckTest {
       counts[ExporterCounts.OUTBOUND_RECORDS] = recordCount;
       long octets = 1500L * flowCount * flowPackets / trueInterval;
       counts[ExporterCounts.OUTBOUND_OCTETS] = octets * octetFactor;
-      RecordSizes sizes = new RecordSizes();
-      sizes.addRecords(octets / recordCount, 99);
-      sizes.addRecords(octets / recordCount * (1 + 100L * (octetFactor - 1)), 1);
-      counts[ExporterCounts.OUTBOUND_SIZE_BUCKETS] = recordCount * sizes.findTypicalBucket();
       counts[ExporterCounts.OUTBOUND_INTERVALS] = recordCount * statedInterval;
       return counts;
     }
   }
 
   private final Map<Integer, ExporterModel> models = new TreeMap<>();
+  private boolean isSamplingVerified;
 
   @ParameterizedTest
   @CsvSource({"1", "3", "16", "29", "31"})
@@ -92,30 +88,32 @@ class IntervalCheckTest {
     }
   }
 
+  /** Each of these correct racks has the records of one whose interval is understated. */
   @ParameterizedTest
-  @CsvSource({"1, 1024, 200", "1, 64, 20", "100, 1024, 5"})
-  void acceptsLessLoadedRacksBesidePacketSampling(
-      int flowInterval, int packetInterval, int loadDivisor) {
-    Rack sampled = new Rack(SamplingMode.PACKET, packetInterval, packetInterval);
-    Rack other =
-        new Rack(
-            SamplingMode.FLOW, flowInterval, flowInterval, FLOW_COUNT / loadDivisor, FLOW_PACKETS);
-    assertThat(computeFactors(3, sampled, other)).containsOnly(1f);
+  @CsvSource({
+    "FLOW, 16, 16, 1",
+    "FLOW, 100, 50, 50",
+    "FLOW, 16, 16, 13",
+    "FLOW, 16, 16, 20",
+    "FLOW, 16, 16, 50",
+    "PACKET, 1024, 200, 1",
+    "PACKET, 64, 20, 1"
+  })
+  void doubtsARackWithFewFlowsUntilItIsVerified(
+      SamplingMode peerMode, int peerInterval, int flowDivisor, int octetFactor) {
+    Rack peer = new Rack(peerMode, peerInterval, peerInterval);
+    Rack unsampled =
+        new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / flowDivisor, FLOW_PACKETS, octetFactor);
+    assertThat(computeFactors(1, unsampled, peer).getFirst()).isEqualTo((float) peerInterval);
+
+    isSamplingVerified = true;
+    assertThat(computeFactors(1, unsampled, peer)).containsOnly(1f);
   }
 
   @Test
-  void acceptsUnsampledRacksWithFewerAndLargerFlows() {
-    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 50, FLOW_PACKETS * 50);
-    assertThat(computeFactors(3, new Rack(SamplingMode.FLOW, 100, 100), unsampled))
-        .containsOnly(1f);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "lightly-loaded-racks", message = "interval factors")
-  void acceptsLessLoadedRacksBesideFlowSampling() {
-    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS);
-    assertThat(computeFactors(3, new Rack(SamplingMode.FLOW, 16, 16), unsampled))
-        .as("interval factors")
+  void acceptsLessLoadedFlowSamplingRacksBesidePacketSampling() {
+    Rack other = new Rack(SamplingMode.FLOW, 100, 100, FLOW_COUNT / 5, FLOW_PACKETS);
+    assertThat(computeFactors(3, new Rack(SamplingMode.PACKET, 1024, 1024), other))
         .containsOnly(1f);
   }
 
@@ -124,7 +122,7 @@ class IntervalCheckTest {
     "FLOW, 100, 1, 1", "FLOW, 100, 10, 1", "FLOW, 100, 1, 29",
     "PACKET, 1024, 1, 1", "PACKET, 1024, 128, 1", "PACKET, 1024, 1, 29"
   })
-  void correctsAnUnderstatedInterval(
+  void doubtsAnUnderstatedInterval(
       SamplingMode mode, int trueInterval, int statedInterval, int misstatedCount) {
     List<Float> factors =
         computeFactors(
@@ -156,7 +154,7 @@ class IntervalCheckTest {
 
   @ParameterizedTest
   @CsvSource({"FLOW, 16, 1", "FLOW, 100, 10", "PACKET, 1000, 100", "PACKET, 1000, 1"})
-  void keepsACorrectionDuringCongestion(SamplingMode mode, int trueInterval, int statedInterval) {
+  void keepsADoubtDuringCongestion(SamplingMode mode, int trueInterval, int statedInterval) {
     Rack peer = new Rack(mode, trueInterval, trueInterval, FLOW_COUNT / 10, 6_000);
     computeFactors(1, new Rack(mode, trueInterval, statedInterval, FLOW_COUNT / 10, 6_000), peer);
     Rack congested = new Rack(mode, trueInterval, statedInterval, FLOW_COUNT / 10, 80_000);
@@ -167,14 +165,12 @@ class IntervalCheckTest {
   }
 
   @Test
-  void correctsASampledRackBesideFlowSamplingThatIsCongestedFromTheFirstWindow() {
-    assertElephantsAllowCorrection(SamplingMode.FLOW, 100, 10);
+  void doubtsASampledRackBesideFlowSamplingThatIsCongestedFromTheFirstWindow() {
+    assertElephantsAllowDoubt(SamplingMode.FLOW, 100, 10);
   }
 
-  /** Its records equal those of {@link #acceptsAnUnsampledRackWhoseFlowsAreAllLarger}. */
   @Test
-  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
-  void correctsARackThatIsCongestedFromTheFirstWindow() {
+  void doubtsARackThatIsCongestedFromTheFirstWindow() {
     Rack congested = new Rack(SamplingMode.FLOW, 16, 1, FLOW_COUNT, FLOW_PACKETS * 13);
     assertThat(computeFactors(1, congested, new Rack(SamplingMode.FLOW, 16, 16)).getFirst())
         .as("interval factor")
@@ -182,58 +178,27 @@ class IntervalCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"FLOW, 16, 1", "PACKET, 1000, 100", "PACKET, 1000, 1"})
-  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
-  void correctsARackWithElephantsFromTheFirstWindow(
+  @CsvSource({"FLOW, 16, 1", "PACKET, 1000, 1"})
+  void doubtsARackWithElephantsFromTheFirstWindow(
       SamplingMode mode, int trueInterval, int statedInterval) {
-    assertElephantsAllowCorrection(mode, trueInterval, statedInterval);
+    assertElephantsAllowDoubt(mode, trueInterval, statedInterval);
   }
 
-  private void assertElephantsAllowCorrection(
-      SamplingMode mode, int trueInterval, int statedInterval) {
+  @Test
+  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
+  void doubtsAPacketSamplingRackWhoseElephantsOffsetItsUnderstatedInterval() {
+    assertElephantsAllowDoubt(SamplingMode.PACKET, 1000, 100);
+  }
+
+  private void assertElephantsAllowDoubt(SamplingMode mode, int trueInterval, int statedInterval) {
     Rack congested = new Rack(mode, trueInterval, statedInterval).addElephants(13);
     assertThat(computeFactors(1, congested, new Rack(mode, trueInterval, trueInterval)).getFirst())
         .as("interval factor")
         .isEqualTo((float) trueInterval / statedInterval);
   }
 
-  /** The rack has as many records and octets as a congested one that states 1 instead of 16. */
   @Test
-  void acceptsAnUnsampledRackWhoseFlowsAreAllLarger() {
-    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS * 13);
-    assertThat(computeFactors(1, unsampled, new Rack(SamplingMode.FLOW, 16, 16))).containsOnly(1f);
-  }
-
-  /** A factor of 16 would make its load of 9% seem to be 144%, which explains any fault. */
-  @Test
-  void acceptsAnUnsampledRackWithFewerFlowsAndElephants() {
-    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS);
-    for (int window = 0; window < 30; window++) {
-      assertThat(computeFactors(1, unsampled.addElephants(20), new Rack(SamplingMode.FLOW, 16, 16)))
-          .containsOnly(1f);
-    }
-  }
-
-  @Test
-  void acceptsALessLoadedPacketSamplingRackWithAHeavierTail() {
-    Rack rack = new Rack(SamplingMode.PACKET, 100, 100, FLOW_COUNT / 12, FLOW_PACKETS / 3);
-    assertThat(
-            computeFactors(
-                1,
-                rack.addElephants(3),
-                new Rack(SamplingMode.PACKET, 1000, 1000, FLOW_COUNT / 8, 1_000)))
-        .containsOnly(1f);
-  }
-
-  @Test
-  void acceptsElephantsWhoseCorrectedLoadIsImpossible() {
-    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 16, FLOW_PACKETS);
-    assertThat(computeFactors(1, unsampled.addElephants(50), new Rack(SamplingMode.FLOW, 16, 16)))
-        .containsOnly(1f);
-  }
-
-  @Test
-  void keepsTheCorrectionOfAFlowSamplingRackBesidePacketSamplingDuringCongestion() {
+  void keepsTheDoubtOnAFlowSamplingRackBesidePacketSamplingDuringCongestion() {
     Rack peer = new Rack(SamplingMode.PACKET, 1000, 1000);
     computeFactors(1, SMALL_FLOW_RACK, peer);
     for (int window = 0; window < 30; window++) {
@@ -243,27 +208,7 @@ class IntervalCheckTest {
   }
 
   @Test
-  void revertsAWrongFactorOfALessLoadedRackBesidePacketSampling() {
-    Rack sampled = new Rack(SamplingMode.PACKET, 1024, 1024);
-    Rack unsampled = new Rack(SamplingMode.FLOW, 1, 1, FLOW_COUNT / 200, FLOW_PACKETS);
-    computeFactors(3, sampled, unsampled);
-    models.values().stream().skip(3).forEach(model -> model.intervalFactor = 1024);
-    assertThat(computeFactors(3, sampled, unsampled)).containsOnly(1f);
-  }
-
-  @Test
-  void revertsAFactorBesidePacketSamplingFromACheckpointWithoutRecordSizes() {
-    Rack peer = new Rack(SamplingMode.PACKET, 1000, 1000);
-    Rack heavyTailed = new Rack(SamplingMode.FLOW, 1, 1, 6_000, 2).addElephants(13);
-    computeFactors(3, peer, heavyTailed);
-    models.values().stream().skip(3).forEach(model -> model.intervalFactor = 1000);
-    models.values().forEach(model -> model.sums[ExporterCounts.OUTBOUND_SIZE_BUCKETS] = 0);
-    assertThat(computeFactors(3, peer, heavyTailed)).containsOnly(1f);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
-  void correctsAFlowSamplingRackBesidePacketSamplingThatIsCongestedFromTheFirstWindow() {
+  void doubtsAFlowSamplingRackBesidePacketSamplingThatIsCongestedFromTheFirstWindow() {
     Rack peer = new Rack(SamplingMode.PACKET, 1000, 1000);
     assertThat(computeFactors(1, SMALL_FLOW_RACK.addElephants(13), peer).getFirst())
         .as("interval factor")
@@ -289,7 +234,7 @@ class IntervalCheckTest {
     return rackModels.stream().map(model -> model.intervalFactor).toList();
   }
 
-  private static Topology createTopology(List<Rack> racks) {
+  private Topology createTopology(List<Rack> racks) {
     TopologyBuilder builder = new TopologyBuilder();
     builder.addDevice(
         new Device("spine", "spine", "", null, EcmpHash.MURMUR3, 0, SamplingMode.NONE, 0));
@@ -305,7 +250,9 @@ class IntervalCheckTest {
               EcmpHash.MURMUR3,
               index,
               racks.get(index).mode,
-              racks.get(index).statedInterval));
+              racks.get(index).statedInterval,
+              false,
+              isSamplingVerified));
       builder.addDevice(Device.ofHost(host, "", IpAddress.ofIpv4((10 << 24) + index)));
       builder.addLink(new Link(host, host, 1, name, 1, 400));
       builder.addLink(new Link(name, name, 2, "spine", index + 1, 400));

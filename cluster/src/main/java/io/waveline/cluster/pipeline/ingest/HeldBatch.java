@@ -33,8 +33,6 @@ public final class HeldBatch {
   /** The sum of the sender's id and the messages' index keys. */
   private long contentHash;
 
-  private boolean hasRejectableMessages;
-
   /** Answers go to all: a repeat on an abandoned connection can arrive after one on the newest. */
   private final List<Connection> connections = new ArrayList<>(1);
 
@@ -52,20 +50,11 @@ public final class HeldBatch {
     this.messages = messages;
     this.messageCount = messageCount;
     contentHash = batch.senderId();
-    FlowMessage.forEach(
-        messages,
-        message -> {
-          contentHash += MessageIndex.computeKey(message);
-          hasRejectableMessages |= RejectedMessages.isRejectable(message);
-        });
+    FlowMessage.forEach(messages, message -> contentHash += MessageIndex.computeKey(message));
   }
 
   long getContentHash() {
     return contentHash;
-  }
-
-  boolean hasRejectableMessages() {
-    return hasRejectableMessages;
   }
 
   /**

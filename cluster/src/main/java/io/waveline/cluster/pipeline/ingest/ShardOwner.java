@@ -261,8 +261,7 @@ public final class ShardOwner {
   }
 
   private void loadRejectedMessages(OpenWindow window, @Nullable CommittedWindow commit) {
-    if (commit == null
-        || window.listCountedBatches().stream().noneMatch(HeldBatch::hasRejectableMessages)) {
+    if (commit == null || window.listCountedBatches().isEmpty()) {
       window.rejected = new RejectedMessages();
       return;
     }

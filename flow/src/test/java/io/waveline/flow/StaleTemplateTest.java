@@ -1,0 +1,165 @@
+package io.waveline.flow;
+
+import static io.waveline.flow.Wire.NOW_SECONDS;
+import static io.waveline.flow.Wire.NOW_US;
+import static io.waveline.flow.Wire.buildIpfix;
+import static io.waveline.flow.Wire.buildIpfixOptionsTemplate;
+import static io.waveline.flow.Wire.buildIpfixTemplate;
+import static io.waveline.flow.Wire.buildNetflow9Template;
+import static io.waveline.flow.Wire.buildSet;
+import static io.waveline.flow.Wire.concat;
+import static io.waveline.flow.Wire.createDatagram;
+import static io.waveline.flow.Wire.encode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.waveline.common.IpAddress;
+import io.waveline.flow.admission.Admission;
+import io.waveline.flow.admission.AdmissionSettings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A relay that may have missed a template decodes nothing that contradicts the one it has. */
+class StaleTemplateTest {
+  private static final long[] FIELDS = {8, 4, 12, 4, 1, 4, 2, 4};
+  private static final byte[] TEMPLATE = buildIpfixTemplate(256, FIELDS);
+  private static final byte[] RECORD = encode(4, 0x0a000001, 0x0a000002, 1000, 7);
+  private static final byte[] IMPOSSIBLE_RECORD = encode(4, 0x0a000001, 0x0a000002, 7, 1000);
+  private static final byte[] DATA = buildSet(256, RECORD);
+
+  private RecordingSink sink = new RecordingSink();
+  private Admission admission = new Admission(AdmissionSettings.DEFAULTS, sink);
+
+  @ParameterizedTest
+  @CsvSource({"5000, 5001, 2", "5000, 900000, 2", "5000, 3, 0", "4000000000, 3, 0", "0, 0, 0"})
+  void savedTemplateAppliesOnlyIfTheSequenceContinues(
+      long savedSequence, long sequence, int recordCount) {
+    sendIpfix(0, savedSequence, TEMPLATE, DATA);
+    restartRelay();
+    sendIpfix(30, sequence, DATA);
+    sendIpfix(31, 2 * savedSequence + sequence, DATA);
+    admission.finish();
+    assertThat(sink.records).hasSize(recordCount);
+    assertThat(sink.messages).filteredOn("undecodedBytes", RECORD.length).hasSize(2 - recordCount);
+  }
+
+  @Test
+  void exchangedAddressesOfARestartedExporterAreDecodedOnlyWithItsNewTemplate() {
+    sendIpfix(0, 5000, TEMPLATE, DATA);
+    restartRelay();
+    sendIpfix(30, 0, DATA);
+    sendIpfix(31, 1, buildIpfixTemplate(256, 12, 4, 8, 4, 1, 4, 2, 4), DATA);
+    admission.finish();
+    assertThat(sink.records)
+        .extracting("sourceAddress")
+        .containsExactly(IpAddress.parse("10.0.0.2"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9600000, 1", "200000, 0"})
+  void netflow9UptimeShowsARestartAfterWhichTheSequenceHasCaughtUp(long uptimeMs, int recordCount) {
+    sendNetflow9(0, 9_000_000, 50, concat(buildNetflow9Template(256, FIELDS), DATA));
+    restartRelay();
+    sendNetflow9(600, uptimeMs, 80, DATA);
+    assertThat(sink.records).hasSize(recordCount);
+  }
+
+  @Test
+  void delayedCopyIsNoRestart() {
+    sendIpfix(0, 5000, TEMPLATE, DATA);
+    restartRelay();
+    sendIpfix(0, 4999, DATA);
+    sendIpfix(1, 5001, DATA);
+    assertThat(sink.records).hasSize(2);
+  }
+
+  @Test
+  void secondRestartOfTheRelayDoesNotReviveAStaleTemplate() {
+    sendIpfix(0, 5000, TEMPLATE, DATA);
+    restartRelay();
+    sendIpfix(30, 0, DATA);
+    restartRelay();
+    sendIpfix(40, 1, DATA);
+    assertThat(sink.records).isEmpty();
+  }
+
+  @Test
+  void restartOfTheExporterMakesItsSavedIntervalUnknown() {
+    sendIpfix(
+        0, 5000, buildIpfixOptionsTemplate(300, 149, 4, 34, 4), buildSet(300, encode(4, 0, 64)));
+    restartRelay();
+    sendIpfix(30, 0, TEMPLATE, DATA);
+    assertThat(sink.records).extracting("flags").containsExactly(FlowRecord.UNKNOWN_SAMPLING);
+  }
+
+  @Test
+  void sequenceNumbersAreSavedPeriodically() {
+    sendIpfix(0, 5000, TEMPLATE, DATA);
+    long revision = admission.getTemplateRevision();
+    sendIpfix(5, 5001, DATA);
+    assertThat(admission.getTemplateRevision()).isEqualTo(revision);
+    sendIpfix(11, 5002, DATA);
+    assertThat(admission.getTemplateRevision()).isGreaterThan(revision);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 20, 300})
+  void impossibleRecordsEndASavedTemplateWhateverTheExporterSentBefore(int earlierImpossibleCount) {
+    sendIpfix(0, 0, TEMPLATE, DATA);
+    for (int index = 0; index < earlierImpossibleCount; index++) {
+      sendIpfix(0, 1 + index, buildSet(256, IMPOSSIBLE_RECORD));
+    }
+    restartRelay();
+    sendIpfix(30, 1000, buildSet(256, IMPOSSIBLE_RECORD));
+    sendIpfix(30, 1001, DATA);
+    sendIpfix(60, 1002, TEMPLATE, buildSet(256, IMPOSSIBLE_RECORD));
+    assertThat(sink.messages)
+        .extracting("recordCount", "undecodedBytes")
+        .containsExactly(tuple(0, 16), tuple(0, 16), tuple(1, 0));
+  }
+
+  @Test
+  void savedTemplateOutlastsAMinorityOfImpossibleRecords() {
+    sendIpfix(0, 0, TEMPLATE, DATA);
+    restartRelay();
+    sendIpfix(30, 1, buildSet(256, RECORD, IMPOSSIBLE_RECORD, RECORD));
+    assertThat(sink.records).hasSize(3);
+  }
+
+  @Test
+  void runningRelayDecodesNothingAfterItMissedALongerTemplate() {
+    sendIpfix(0, 0, TEMPLATE);
+    byte[] record = concat(RECORD, encode(4, 49));
+    sendIpfix(1, 0, buildSet(256, record, record));
+    sendIpfix(2, 2, buildSet(256, record, record, record, record));
+    admission.finish();
+    assertThat(sink.records).isEmpty();
+  }
+
+  @Test
+  void longNonzeroPaddingAfterPossibleRecordsIsIgnored() {
+    sendIpfix(0, 0, TEMPLATE);
+    sendIpfix(1, 0, buildSet(256, RECORD, RECORD, encode(4, -1, -1)));
+    assertThat(sink.getOctets()).containsExactly(1000L, 1000L);
+  }
+
+  private void restartRelay() {
+    byte[] saved = admission.saveTemplates();
+    sink = new RecordingSink();
+    admission = new Admission(AdmissionSettings.DEFAULTS, sink);
+    admission.restoreTemplates(saved);
+  }
+
+  private void sendIpfix(long second, long sequence, byte[]... sets) {
+    admission.accept(
+        createDatagram(
+            NOW_US + second * 1_000_000, buildIpfix(NOW_SECONDS + second, sequence, 0, sets)));
+  }
+
+  private void sendNetflow9(long second, long uptimeMs, long sequence, byte[] sets) {
+    byte[] header = concat(encode(2, 9, 1), encode(4, uptimeMs, NOW_SECONDS + second, sequence, 0));
+    admission.accept(createDatagram(NOW_US + second * 1_000_000, concat(header, sets)));
+  }
+}
