@@ -96,7 +96,7 @@ class PolicyReplayTest {
                     new EvidenceLine(
                         "", "L1", "host", timeS, null, List.of(), null, first.evidence()))
             .toList();
-    AlarmPolicy eagerPolicy = (_, state) -> new Decision(true, Signature.values()[0], "", state);
+    AlarmPolicy eagerPolicy = (_, state) -> new Decision(true, Signature.SWITCH_COUNTS, "", state);
 
     RunResult result = new PolicyReplay(eagerPolicy).replayRun(recorded, lines);
 
