@@ -124,6 +124,11 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d switches number their uplinks in another order than most switches with the same neighbors",
               "%s",
               "Compare their ifindexes in links.csv with their LLDP tables. If two are exchanged, a fault on one of those links can raise an alarm on the other.");
+      case UNKNOWN_ROUTES ->
+          new InputAdvice(
+              "%,d switches have unknown routes, so flows through them are not traced",
+              "%s",
+              "Restore their route feed and have it send a snapshot of each, as 'waveline routes send' does at its start. If they are down, put them into maintenance.");
       case SEQUENCE_NUMBERS ->
           new InputAdvice(
               "%,d exporters never change their sequence number, so coverage may omit their lost datagrams",

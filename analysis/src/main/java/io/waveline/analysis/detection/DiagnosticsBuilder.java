@@ -64,6 +64,15 @@ final class DiagnosticsBuilder {
     List<LongTimeout> longTimeouts = exporters.listLongTimeouts(topology);
     InputProblem.Collector problems = new InputProblem.Collector();
     exporters.addProblems(topology, problems);
+    IntStream.range(0, topology.getSwitchCount())
+        .filter(
+            device ->
+                context.routing().hasUnknownRoute(device)
+                    && !context.getMaintainedLinks().containsDevice(device))
+        .forEach(
+            device ->
+                problems.addSubject(
+                    InputProblem.Kind.UNKNOWN_ROUTES, topology.getDeviceName(device), 0));
     new Capacities(
             topology,
             state.baselines(),

@@ -47,6 +47,7 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     CONTRADICTED_HOSTS,
     UNCONFIRMED_ECMP_ORDER,
     IRREGULAR_UPLINKS,
+    UNKNOWN_ROUTES,
     SEQUENCE_NUMBERS,
     IRREGULAR_SEQUENCE_NUMBERS,
     /** The value is the window's share of samples. */
