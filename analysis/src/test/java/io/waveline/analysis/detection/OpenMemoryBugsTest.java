@@ -83,7 +83,6 @@ class OpenMemoryBugsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "W63", message = STALE_ALARM)
   void endsTheAlarmOfARepairedLinkWhoseHostPausesEveryMinute() {
     raiseAlarm(SlowHostTest.createLoss());
     fabric.runWindows(4, HEALTHY);

@@ -163,9 +163,12 @@ final class TestFabric {
     }
 
     boolean crosses(String link) {
-      return sendsDataOver(link)
-          || listLinks(/* source= */ destination, /* destination= */ source, key.reverse())
-              .contains(link);
+      return sendsDataOver(link) || sendsAcksOver(link);
+    }
+
+    boolean sendsAcksOver(String link) {
+      return listLinks(/* source= */ destination, /* destination= */ source, key.reverse())
+          .contains(link);
     }
   }
 

@@ -290,7 +290,14 @@ public record Attribution(
     return findFirst(other -> other.cause instanceof CountCause && !other.isRuledOut()).isEmpty();
   }
 
-  private boolean isWaitingForLoad() {
+  /** Returns whether the link fault has beaten every cause but a load that records do not show. */
+  public boolean isFaultOrUnknownLoad() {
+    return alternatives.stream()
+        .allMatch(other -> other.isRuledOut() || other.cause instanceof UnexportedLoad);
+  }
+
+  /** Returns whether a load that the records do not show can explain the slow flows. */
+  public boolean isWaitingForLoad() {
     return findFirst(other -> other.cause instanceof UnexportedLoad && !other.isRuledOut())
         .isPresent();
   }

@@ -135,6 +135,14 @@ record Assessment(
         });
   }
 
+  /** Returns whether only a load that the records do not show keeps the link fault from winning. */
+  boolean isFaultOrUnknownLoad() {
+    return isCovered
+        && revision.isEmpty()
+        && getCandidate().episode.objectionCount == 0
+        && attribution.filter(Attribution::isFaultOrUnknownLoad).isPresent();
+  }
+
   private boolean isDisputed() {
     return findObjection().isEmpty() && getCandidate().episode.objectionCount > 0;
   }
@@ -213,6 +221,7 @@ record Assessment(
       return "another cause explained the slow flows until a moment ago";
     }
     return findObjection()
+        .filter(_ -> decision.isEmpty())
         .map(other -> "could be " + other.cause().getName() + ": " + other.comparison().detail())
         .orElseGet(attribution.get().fault()::describeHarm);
   }

@@ -2,16 +2,19 @@ package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.attribution.Attribution;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
+import io.waveline.analysis.detection.attribution.causes.QueueLoss;
 import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Parameter;
-import io.waveline.analysis.detection.attribution.model.Scope;
+import io.waveline.analysis.detection.attribution.sample.HostActivity;
 import io.waveline.analysis.detection.lifecycle.Conclusion;
 import io.waveline.analysis.detection.lifecycle.LocatedConclusion;
 import io.waveline.analysis.detection.lifecycle.Measurement;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.policy.FaultEvidence;
+import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
 import io.waveline.analysis.detection.policy.FaultEvidence.Source;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
+import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import java.util.Collections;
@@ -33,16 +36,22 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         located.canAlarm(),
         topology.isHostLink(candidate.link),
         conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
+        conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
         conclusion.symptom(),
         describeLoad(assessment, conclusion.onsetMs()),
-        assessment.attribution().map(FaultEvidenceFactory::describeFlows).orElse(null));
+        assessment
+            .attribution()
+            .map(result -> describeFlows(candidate.link, conclusion.onsetMs(), result))
+            .orElse(null));
   }
 
   private FaultEvidence.Load describeLoad(Assessment assessment, long onsetMs) {
     int link = assessment.getCandidate().link;
+    PortState portState = PortLoad.create(link, onsetMs, watchlist, observation).findState();
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
         Suspects.isLoadKnown(assessment.getCandidate(), observation),
+        assessment.attribution().filter(Attribution::isWaitingForLoad).isPresent(),
         assessment.evidence().members.stream()
             .map(member -> member.flow.record)
             .mapToInt(
@@ -50,28 +59,39 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
                     record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? 1 : record.samplingInterval())
             .max()
             .orElse(Integer.MAX_VALUE),
-        new PortLoad(
-                watchlist.switches.describePorts(link, observation.getTopology()),
-                observation.capacities(),
-                onsetMs)
-            .findState());
+        (portState == PortState.UNKNOWN && watchlist.switches.ports.isPolled(link))
+            ? PortState.PENDING
+            : portState);
   }
 
-  private static FaultEvidence.Flows describeFlows(Attribution attribution) {
+  private FaultEvidence.Flows describeFlows(int link, long onsetMs, Attribution attribution) {
     LinkFault fault = attribution.fault();
     Harm harm = fault.fit().harm();
     Map<String, Double> margins = new TreeMap<>();
     attribution
         .alternatives()
         .forEach(other -> margins.put(other.cause().getName(), other.comparison().evidence()));
+    boolean isHostLink = observation.getTopology().isHostLink(link);
+    double delayMs = harm.getValue(Parameter.DELAY_MS);
     return new FaultEvidence.Flows(
         fault.flows().indexes().length,
         fault.flows().isPacketSampled(),
-        harm.scope() == Scope.BOTH_DIRECTIONS,
-        harm.getValue(Parameter.SHARE),
-        harm.getValue(Parameter.DELAY_MS),
-        harm.getCeilingMsPerMegabyte(),
-        harm.getValue(Parameter.TIMEOUT_RATE),
+        new FaultEvidence.Impairment(
+            fault.fit().computeLogPosterior(),
+            harm.getValue(Parameter.SHARE),
+            delayMs,
+            harm.getValue(Parameter.MS_PER_MEGABYTE),
+            harm.getValue(Parameter.TIMEOUT_RATE),
+            fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0),
+        BreadthMeasurement.measureBreadth(fault, isHostLink),
+        RoundTripMeasurement.measureRoundTrips(fault, onsetMs, observation.peers()),
+        new FaultEvidence.Queues(
+            watchlist.queueDepths.sumOtherWeights(link),
+            watchlist.queueDepths.sumSimilarWeights(
+                link, delayMs, observation.capacities().getSpeedGbps(link))),
+        (isHostLink && fault.blocksFlows())
+            ? new HostActivity(fault.flows().model().getFlows()).computeEvidence()
+            : 0,
         Collections.unmodifiableMap(margins));
   }
 }

@@ -21,6 +21,7 @@ import io.waveline.analysis.detection.observation.Incasts;
 import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.policy.AlarmPolicy;
 import io.waveline.analysis.detection.policy.Decision;
+import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
 import io.waveline.analysis.detection.rounds.EvidenceQuery;
 import io.waveline.analysis.detection.rounds.EvidenceSummary;
 import io.waveline.analysis.detection.rounds.OutlierFlow;
@@ -268,9 +269,25 @@ public final class Inference {
     return decided;
   }
 
+  /** No later record can show the load of a link whose sampling interval or speed is in doubt. */
+  private Conclusion concludeWithUnknownLoad(Assessment assessment) {
+    Candidate candidate = assessment.getCandidate();
+    Conclusion conclusion = assessment.createConclusion();
+    boolean isSuspected =
+        conclusion.kind() == Conclusion.Kind.UNDECIDED
+            && !observation.capacities().isLoadTrusted(candidate.link)
+            && assessment.isFaultOrUnknownLoad()
+            && observation.context().getEndMs() - conclusion.onsetMs()
+                >= 2 * observation.getSliceLatencyMs(candidate.link)
+            && PortLoad.create(candidate.link, conclusion.onsetMs(), watchlist, observation)
+                    .findState()
+                != PortState.FULL;
+    return isSuspected ? conclusion.withKind(Conclusion.Kind.LINK_FAULT) : conclusion;
+  }
+
   /** An advisory needs all flows of a host to be slow, and then stays while most of them are. */
   private Conclusion concludeWithAdvisory(Assessment assessment) {
-    Conclusion conclusion = assessment.createConclusion();
+    Conclusion conclusion = concludeWithUnknownLoad(assessment);
     return conclusion.kind() == Conclusion.Kind.OTHER_CAUSE
             && assessment.revision().isEmpty()
             && watchlist.advisories.hasHostAdvisory(

@@ -1,6 +1,7 @@
 package io.waveline.analysis.detection.inference;
 
 import io.waveline.analysis.detection.observation.Capacities;
+import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
@@ -13,6 +14,13 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
 
   /** A port at 90% is full whatever its usual load. */
   private static final double MAX_USUAL_UTILIZATION = 0.9 - SwitchEvidence.BUSY_RISE;
+
+  static PortLoad create(int link, long onsetMs, Watchlist watchlist, Observation observation) {
+    return new PortLoad(
+        watchlist.switches.describePorts(link, observation.getTopology()),
+        observation.capacities(),
+        onsetMs);
+  }
 
   /** Returns the intervals that show the load after the onset. */
   List<PortTraffic> listIntervals() {

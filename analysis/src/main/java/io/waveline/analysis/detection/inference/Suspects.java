@@ -90,11 +90,7 @@ final class Suspects {
   private Suspect.Load describeLoad(WindowEvidence evidence, Watchlist watchlist) {
     boolean hasSpareCapacity =
         episode.onsetMs != Episode.NO_TIME
-            && new PortLoad(
-                    watchlist.switches.describePorts(link, topology),
-                    observation.capacities(),
-                    episode.onsetMs)
-                .hasSpareCapacity();
+            && PortLoad.create(link, episode.onsetMs, watchlist, observation).hasSpareCapacity();
     long sliceLatencyMs = observation.getSliceLatencyMs(link);
     return new Suspect.Load(
         List.of(describeDirection(0), describeDirection(1)),

@@ -210,7 +210,8 @@ final class SwitchAttribution {
                 location,
                 !hasExportersAtBothEnds,
                 loss.directedLink() & 1,
-                loss.counts())));
+                loss.counts(),
+                loss.lossRate())));
   }
 
   /** Settles a silent host by its port being down, and slow flows by the link being full. */

@@ -1,34 +1,255 @@
 package io.waveline.analysis.detection.policy;
 
 import io.waveline.analysis.detection.policy.FaultEvidence.Flows;
+import io.waveline.analysis.detection.policy.FaultEvidence.Load;
+import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
+import io.waveline.analysis.detection.policy.FaultEvidence.RoundTrips;
 import io.waveline.analysis.detection.policy.FaultEvidence.Source;
 import io.waveline.analysis.verdict.Symptom;
+import io.waveline.common.Windows;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
-/** The default {@link AlarmPolicy}. */
-final class SignaturePolicy {
-  private SignaturePolicy() {}
+/**
+ * The default {@link AlarmPolicy}. Each {@link Signature} has the events that can imitate it, and
+ * an alarm needs an observation that each of them cannot produce. Evidence is in nats.
+ */
+record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
+  private static final double MIN_DIRECTION_EVIDENCE = 10;
+  private static final double MIN_HEAVY_LOSS_EVIDENCE = 5;
+  private static final double MIN_HOST_ACTIVITY_EVIDENCE = 8;
 
-  static Decision decide(FaultEvidence evidence, PolicyState previous) {
-    return new Decision(
-        evidence.canAlarm(),
-        findSignature(evidence),
-        "a link fault explains this better than any other known cause",
-        previous.addWin(evidence));
+  private static final double OVERWHELMING_EVIDENCE = 40;
+
+  /** TCP's window is then 12 packets, with which a few flows cannot keep a link full. */
+  private static final double HEAVY_LOSS_RATE = 0.01;
+
+  /** About 80 packets. A shaper that queues all flows of a host leaves each of them less. */
+  private static final double MIN_WINDOW_MEGABYTES = 0.12;
+
+  /** A standing queue delays all flows that span a round trip, and heavy loss about half. */
+  private static final double MIN_UNDELAYED_SHARE = 0.15;
+
+  private static final int MIN_UNDELAYED_COUNT = 4;
+
+  /** The fault must also show on the services beyond this many, if they have the second share. */
+  private static final int MAX_TENANT_SERVICE_COUNT = 3;
+
+  private static final double MIN_OTHER_SERVICE_SHARE = 0.03;
+  private static final double MIN_OTHER_SERVICE_EVIDENCE = 8;
+
+  /** One of a NIC's receive queues has at most half of the flows. */
+  private static final double MAX_RECEIVE_QUEUE_SHARE = 0.5;
+
+  /** The fabric's queues are known from this weight on, and at most the second share may match. */
+  private static final double MIN_QUEUE_WEIGHT = 5;
+
+  private static final double MAX_SIMILAR_QUEUE_SHARE = 0.1;
+
+  /** Sampling misses the flows that fill a link with a probability of e to minus their records. */
+  private static final double MIN_EXPECTED_BULK_RECORD_COUNT = 20;
+
+  /** Without large flows, a fitted ceiling can be too low by this factor. */
+  private static final double CEILING_ERROR_FACTOR = 10;
+
+  /** Consecutive wins: for a fit to be stable, and in place of an observation that is missing. */
+  private static final int STABLE_WIN_COUNT = 3;
+
+  private static final int LASTING_WIN_COUNT = 10;
+
+  /** A fault needs about this many windows for its first win. */
+  private static final int USUAL_UNDECIDED_WINDOWS = 6;
+
+  /** What can still have caused the records instead of a fault. */
+  private enum Doubt {
+    FULL_LINK("the port's counters show a full link"),
+    UNKNOWN_LOAD("the link may be full, since the records that would show its load are unreliable"),
+    UNSEEN_LOAD("bulk transfers that the records do not show could fill the link"),
+    HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
+    TENANT_LIMIT("a limit on some of the host's services could do the same"),
+    RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
+    PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
+    UNSTABLE_FIT("that has not lasted long enough for an alarm");
+
+    private final String description;
+
+    Doubt(String description) {
+      this.description = description;
+    }
+
+    Optional<Doubt> keepUnless(boolean isRuledOut) {
+      return isRuledOut ? Optional.empty() : Optional.of(this);
+    }
   }
 
-  private static Signature findSignature(FaultEvidence evidence) {
+  static Decision decide(FaultEvidence evidence, PolicyState previous) {
+    PolicyState state = previous.addWin(evidence);
     Flows flows = evidence.flows();
-    if (evidence.source() != Source.FLOW_DURATIONS || flows == null) {
-      return Signature.SWITCH_COUNTS;
+    if (evidence.source() == Source.PORT_COUNTERS
+        || evidence.source() == Source.MISSING_TRAFFIC
+        || flows == null) {
+      return new Decision(
+          evidence.canAlarm(), Signature.SWITCH_COUNTS, "no host or service causes that", state);
     }
+    SignaturePolicy policy = new SignaturePolicy(evidence, flows, state);
+    Signature signature = policy.findSignature();
+    Optional<Doubt> doubt = policy.checkUnknownLoad().or(() -> policy.findDoubt(signature));
+    return new Decision(
+        evidence.canAlarm() && doubt.isEmpty(),
+        signature,
+        "a link fault is the most probable cause"
+            + doubt.map(open -> ", but " + open.description).orElse(""),
+        state);
+  }
+
+  private Signature findSignature() {
+    return evidence.isHostLink() ? findHostSignature() : findCoreSignature();
+  }
+
+  private Signature findHostSignature() {
+    if (evidence.source() == Source.PACKET_DEFICIT) {
+      return Signature.PACKET_DEFICIT;
+    }
+    return switch (evidence.symptom()) {
+      case BLACKHOLE -> Signature.HOST_BLACKHOLE;
+      case FLAPPING -> Signature.HOST_FLAPPING;
+      case LOSS -> Signature.HOST_LOSS;
+      case LATENCY, REDUCED_RATE, UNKNOWN -> Signature.HOST_SLOWDOWN;
+    };
+  }
+
+  private Signature findCoreSignature() {
     if (evidence.symptom() == Symptom.BLACKHOLE || evidence.symptom() == Symptom.FLAPPING) {
-      return evidence.isHostLink() ? Signature.HOST_BLOCKING : Signature.CORE_BLOCKING;
+      return Signature.CORE_BLOCKING;
     }
-    if (evidence.isHostLink()) {
-      return evidence.symptom() == Symptom.LOSS ? Signature.HOST_LOSS : Signature.HOST_SLOWDOWN;
+    if (flows.breadth().directionEvidence() >= MIN_DIRECTION_EVIDENCE) {
+      return Signature.CORE_BOTH_DIRECTIONS;
     }
-    return flows.affectsBothDirections()
-        ? Signature.CORE_BOTH_DIRECTIONS
-        : Signature.CORE_ONE_DIRECTION;
+    if (evidence.source() == Source.PACKET_DEFICIT) {
+      return Signature.PACKET_DEFICIT;
+    }
+    return hasHeavyLoss() ? Signature.CORE_HEAVY_LOSS : Signature.CORE_ONE_DIRECTION;
+  }
+
+  private Optional<Doubt> findDoubt(Signature signature) {
+    return switch (signature) {
+      case SWITCH_COUNTS, CORE_BLOCKING, CORE_BOTH_DIRECTIONS -> Optional.empty();
+      case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION -> checkBulkFlows();
+      case HOST_BLACKHOLE -> isHostActive() ? Optional.empty() : checkStability();
+      case HOST_FLAPPING ->
+          Doubt.PAUSED_HOST.keepUnless(
+              isHostActive() || evidence.load().portState() == PortState.DOWN);
+      case HOST_LOSS ->
+          checkBulkFlows()
+              .or(this::checkUndelayedFlows)
+              .or(this::checkBreadth)
+              .or(() -> hasOverwhelmingLoss() ? Optional.empty() : checkStability());
+      case HOST_SLOWDOWN ->
+          checkBulkFlows().or(this::checkWindow).or(this::checkBreadth).or(this::checkStability);
+    };
+  }
+
+  private boolean hasHeavyLoss() {
+    return flows.impairment().heavyLossEvidence() >= MIN_HEAVY_LOSS_EVIDENCE
+        || evidence.measuredLossRate() >= HEAVY_LOSS_RATE;
+  }
+
+  private boolean hasOverwhelmingLoss() {
+    return flows.impairment().heavyLossEvidence() >= OVERWHELMING_EVIDENCE
+        && affectsOtherServices(OVERWHELMING_EVIDENCE);
+  }
+
+  private boolean isHostActive() {
+    return flows.hostActivityEvidence() >= MIN_HOST_ACTIVITY_EVIDENCE;
+  }
+
+  private Optional<Doubt> checkUnknownLoad() {
+    Load load = evidence.load();
+    return Doubt.UNKNOWN_LOAD.keepUnless(
+        !load.mayBeUnexported() || load.isKnown() || load.portState() == PortState.SPARE_CAPACITY);
+  }
+
+  /** Bulk flows fill a queue to its size, which the fabric's other congested links show. */
+  private Optional<Doubt> checkBulkFlows() {
+    Load load = evidence.load();
+    if (load.portState() == PortState.FULL) {
+      return Optional.of(Doubt.FULL_LINK);
+    }
+    if (load.portState() == PortState.SPARE_CAPACITY || hasHeavyLoss()) {
+      return Optional.empty();
+    }
+    double bulkFlowCount =
+        flows.impairment().msPerMegabyte() * load.speedGbps() / Byte.SIZE / CEILING_ERROR_FACTOR;
+    boolean wouldBeExported =
+        load.flowSamplingInterval() == 1
+            || bulkFlowCount / load.flowSamplingInterval() >= MIN_EXPECTED_BULK_RECORD_COUNT;
+    boolean isUnlikeQueues =
+        flows.queues().similarWeight() <= MAX_SIMILAR_QUEUE_SHARE * flows.queues().weight()
+            && state.winCount()
+                >= ((flows.queues().weight() >= MIN_QUEUE_WEIGHT
+                        && load.portState() != PortState.PENDING)
+                    ? STABLE_WIN_COUNT
+                    : LASTING_WIN_COUNT);
+    return Doubt.UNSEEN_LOAD.keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues));
+  }
+
+  private Optional<Doubt> checkUndelayedFlows() {
+    RoundTrips roundTrips = flows.roundTrips();
+    return Doubt.HOST_QUEUE.keepUnless(
+        (roundTrips.undelayedShare() >= MIN_UNDELAYED_SHARE
+                && roundTrips.undelayedCount() >= MIN_UNDELAYED_COUNT)
+            || hasLastedWithoutSmallFlows());
+  }
+
+  private Optional<Doubt> checkWindow() {
+    return Doubt.HOST_QUEUE.keepUnless(
+        flows.roundTrips().windowMegabytes() >= MIN_WINDOW_MEGABYTES
+            || hasLastedWithoutSmallFlows());
+  }
+
+  /**
+   * Packet sampling, whole seconds and bulk traffic show no round trips, however long one waits.
+   */
+  private boolean hasLastedWithoutSmallFlows() {
+    return flows.roundTrips().smallFlowCount() == 0 && state.winCount() >= LASTING_WIN_COUNT;
+  }
+
+  private Optional<Doubt> checkBreadth() {
+    return Doubt.TENANT_LIMIT
+        .keepUnless(affectsOtherServices(MIN_OTHER_SERVICE_EVIDENCE))
+        .or(
+            () ->
+                Doubt.RECEIVE_QUEUE.keepUnless(
+                    flows.impairment().affectedShare() > MAX_RECEIVE_QUEUE_SHARE));
+  }
+
+  /** Returns whether the fault also shows without any tenant's services, as far as others exist. */
+  private boolean affectsOtherServices(double minEvidence) {
+    return IntStream.rangeClosed(1, MAX_TENANT_SERVICE_COUNT)
+        .allMatch(
+            count ->
+                sumFromIndex(flows.breadth().serviceEvidences(), count)
+                    >= (sumFromIndex(flows.breadth().serviceShares(), count)
+                            >= MIN_OTHER_SERVICE_SHARE
+                        ? minEvidence
+                        : 0));
+  }
+
+  private static double sumFromIndex(List<Double> values, int index) {
+    return values.stream().skip(index).reduce(0.0, Double::sum);
+  }
+
+  /**
+   * The causes are compared anew in each window, so a long event gets many chances to pass for a
+   * fault. The fault must therefore win for as long as it has lost.
+   */
+  private Optional<Doubt> checkStability() {
+    long startMs = Math.max(evidence.episodeStartMs(), evidence.onsetMs());
+    long lostCount =
+        (evidence.windowEndMs() - startMs) / Windows.LENGTH_MS
+            - state.winCount()
+            - USUAL_UNDECIDED_WINDOWS;
+    return Doubt.UNSTABLE_FIT.keepUnless(state.winCount() > lostCount);
   }
 }

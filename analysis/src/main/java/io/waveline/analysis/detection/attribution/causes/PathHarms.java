@@ -37,7 +37,7 @@ final class PathHarms {
   private static final double MAX_QUEUE_TIMEOUT_RATE = 0.35;
 
   /** A shorter timeout cannot be told from the varying delay of a queue. */
-  private static final double MIN_DISTINCT_TIMEOUT_MS = 100;
+  static final double MIN_DISTINCT_TIMEOUT_MS = 100;
 
   /** Shorter timeouts that grow with a flow's packets only fit the spread of a ceiling. */
   private static final double MIN_GROWING_TIMEOUT_MS = 15;

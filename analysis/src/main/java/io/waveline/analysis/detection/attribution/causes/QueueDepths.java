@@ -7,6 +7,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /**
  * The sizes of the fabric's full queues, learned from the delay of links that certainly had one.
@@ -22,6 +23,11 @@ public final class QueueDepths {
   private static final double USUAL_ERROR_FACTOR = 1.3;
 
   private static final double MAX_ERROR_FACTOR = 1.65;
+
+  /** Delays are of different queues if they differ by this factor after adding the second value. */
+  private static final double DISTINCT_FACTOR = 2;
+
+  private static final double DELAY_RESOLUTION_MS = 0.25;
 
   /** The fit of a shorter delay can be too low to be known. */
   private static final double MAX_SHALLOW_DELAY_MS =
@@ -130,6 +136,29 @@ public final class QueueDepths {
     return shallowWeight > minShare * totalWeight
         && computeMegabytes(delayMs - PathHarms.MIN_NOTABLE_DELAY_MS, speedGbps)
             <= MAX_ERROR_FACTOR * weightedMegabytes / shallowWeight;
+  }
+
+  /** Returns the weight of the queues of all links but {@code link}; a full link has up to 1. */
+  public double sumOtherWeights(int link) {
+    return sumOtherWeights(link, _ -> true);
+  }
+
+  /** Returns the part of that weight whose delay a fit could give as {@code delayMs}. */
+  public double sumSimilarWeights(int link, double delayMs, double speedGbps) {
+    double resolution = computeMegabytes(DELAY_RESOLUTION_MS, speedGbps);
+    double megabytes = computeMegabytes(delayMs, speedGbps);
+    return sumOtherWeights(
+        link,
+        queue ->
+            Math.max(megabytes, queue.megabytes) + resolution
+                <= DISTINCT_FACTOR * (Math.min(megabytes, queue.megabytes) + resolution));
+  }
+
+  private double sumOtherWeights(int link, Predicate<Queue> isIncluded) {
+    return queuesByLink.entrySet().stream()
+        .filter(entry -> entry.getKey() != link && isIncluded.test(entry.getValue()))
+        .mapToDouble(entry -> entry.getValue().weight)
+        .reduce(0, Double::sum);
   }
 
   private static double computeMegabytes(double delayMs, double speedGbps) {

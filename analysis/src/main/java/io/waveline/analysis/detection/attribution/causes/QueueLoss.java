@@ -7,6 +7,7 @@ import static io.waveline.analysis.detection.attribution.model.Parameter.TIMEOUT
 
 import io.waveline.analysis.detection.attribution.model.Fit;
 import io.waveline.analysis.detection.attribution.model.FlowSelection;
+import io.waveline.analysis.detection.attribution.model.Harm;
 import io.waveline.analysis.detection.attribution.model.Mechanism;
 import io.waveline.analysis.detection.attribution.model.Parameter;
 import io.waveline.analysis.detection.attribution.model.RemoteLoss;
@@ -17,12 +18,14 @@ import io.waveline.analysis.verdict.Symptom;
  * Compares a link's loss with that of a queue that long flows keep full. Every such queue drops
  * packets, so only the rate of the loss tells it from a fault.
  */
-final class QueueLoss {
+public final class QueueLoss {
   /** At this loss TCP's window is 46 packets, with which few flows cannot fill a core link. */
   private static final double USUAL_LOSS_RATE = 0.0007;
 
   /** The timeouts of a loss that even senders that tolerate loss rarely cause. */
   static final double MAX_TIMEOUT_RATE = 0.01;
+
+  private static final double HEAVY_TIMEOUT_RATE = 0.02;
 
   /** A flow that another cause has stalled gives at most this many nats. */
   private static final double STRAY_FLOW_EVIDENCE = 2;
@@ -59,6 +62,17 @@ final class QueueLoss {
     return fault.getSymptom() == Symptom.LOSS
         && fault.pathFit().harm().getValue(TIMEOUT_RATE) > MAX_TIMEOUT_RATE
         && computeEvidence(fault, MAX_LOSS) > DECISIVE_EVIDENCE;
+  }
+
+  /** Returns the evidence in nats for more timeouts than a loss of about 1% causes. */
+  public static double computeHeavyLossEvidence(LinkFault fault) {
+    Harm harm = fault.pathFit().harm();
+    boolean hasGrowingTimeouts =
+        harm.getValue(Parameter.TIMEOUT_MS) > PathHarms.MIN_DISTINCT_TIMEOUT_MS
+            && (harm.hasTimeoutCeiling() || harm.getValue(TIMEOUT_GROWTH) >= 0.5);
+    return (harm.getValue(TIMEOUT_RATE) > HEAVY_TIMEOUT_RATE || hasGrowingTimeouts)
+        ? computeEvidence(fault, MAX_LOSS.withRange(TIMEOUT_RATE, 0, HEAVY_TIMEOUT_RATE))
+        : 0;
   }
 
   private static FlowSelection selectSlowDirection(LinkFault fault) {
