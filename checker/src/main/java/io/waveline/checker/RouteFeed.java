@@ -57,25 +57,29 @@ final class RouteFeed {
           if (requestId != watermarkMs) {
             continue;
           }
-          if (frame.type() == Connection.ACKNOWLEDGEMENT) {
-            if (sequence == 1) {
-              frame.connection().sendFrame(createFencedRequest(epoch - 1, watermarkMs));
+          switch (frame.type()) {
+            case Connection.ACKNOWLEDGEMENT -> {
+              if (sequence == 1) {
+                frame.connection().sendFrame(createFencedRequest(epoch - 1, watermarkMs));
+              }
+              epoch += sequence / REQUESTS_PER_WRITER;
+              sequence = sequence % REQUESTS_PER_WRITER + 1;
+              acknowledgedMs = sequence == 1 ? Connection.NO_TIME : watermarkMs;
+              watermarkMs = Math.max(watermarkMs + 1000, System.currentTimeMillis());
+              sendAtMs = watermarkMs;
             }
-            epoch += sequence / REQUESTS_PER_WRITER;
-            sequence = sequence % REQUESTS_PER_WRITER + 1;
-            acknowledgedMs = sequence == 1 ? Connection.NO_TIME : watermarkMs;
-            watermarkMs = Math.max(watermarkMs + 1000, System.currentTimeMillis());
-            sendAtMs = watermarkMs;
-          } else if (frame.type() == Connection.STANDBY) {
-            // The cluster has had other writers.
-            epoch = frame.body().getLong() + 1;
-            sequence = 1;
-            acknowledgedMs = Connection.NO_TIME;
-            sendAtMs = ++watermarkMs;
-          } else if (frame.type() == Connection.RETRY) {
-            sendAtMs = System.currentTimeMillis() + 250;
-          } else if (frame.type() == Connection.REFUSAL) {
-            eventLog.recordViolation("protocol", "routes refused: " + UTF_8.decode(frame.body()));
+            case Connection.STANDBY -> {
+              // The cluster has had other writers.
+              epoch = frame.body().getLong() + 1;
+              sequence = 1;
+              acknowledgedMs = Connection.NO_TIME;
+              sendAtMs = ++watermarkMs;
+            }
+            case Connection.RETRY -> sendAtMs = System.currentTimeMillis() + 250;
+            case Connection.REFUSAL ->
+                eventLog.recordViolation(
+                    "protocol", "routes refused: " + UTF_8.decode(frame.body()));
+            default -> {}
           }
         }
         Connection connection = pool.selectServingConnection();

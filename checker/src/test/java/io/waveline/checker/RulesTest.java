@@ -161,6 +161,7 @@ class RulesTest {
     alarmRules.checkEvents(true);
     alarmRules.checkFaults(nowMs, true);
     AdvisoryRules.checkEvents(history, true);
+    MaintenanceRules.checkEvents(history);
     return history.eventLog.getViolations();
   }
 
@@ -174,6 +175,17 @@ class RulesTest {
 
   static Stream<Arguments> listDefects() {
     return Stream.of(
+        createCase(
+            "an alarm for a link in maintenance",
+            "maintenance: raised during a maintenance.*",
+            test ->
+                test.history.maintenance.add(
+                    new MaintenanceRules.Period(
+                        "M1",
+                        test.workload.faults.getFirst().getLinkId(),
+                        "repair",
+                        getStartMs(5),
+                        getStartMs(6)))),
         createCase(
             "a skipped window with records",
             "P1: a skipped window counts records.*",

@@ -121,6 +121,10 @@ class MaintenanceTest {
     assertThat(fabric.verdicts.getLast().exporters().silentCount()).isZero();
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
 
+    assertThat(fabric.verdicts)
+        .flatExtracting(Verdict::alarmChanges)
+        .allMatch(alarm -> alarm.drainReason().contains("load is not known"));
+
     fabric.runWindows(1, HEALTHY);
     assertThat(fabric.verdicts.getLast().window().coverage()).isBetween(0.78, 0.88);
   }

@@ -4,6 +4,7 @@ import static io.waveline.analysis.detection.TestFabric.HEALTHY;
 import static io.waveline.analysis.detection.TestFabric.slowLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.analysis.verdict.Verdict;
 import java.util.List;
@@ -28,6 +29,12 @@ class UnknownRoutesTest {
     assertThat(fabric.verdicts)
         .flatExtracting(Verdict::advisoryChanges)
         .allMatch(change -> change.links().equals(List.of(UPLINK)));
+    assertThat(fabric.verdicts.getLast().details().diagnostics().inputProblems())
+        .contains(
+            new InputProblem(
+                InputProblem.Kind.UNKNOWN_ROUTES,
+                1,
+                List.of(new InputProblem.Subject("spine0", 0))));
     assertThat(fabric.verdicts.getLast().details().diagnostics().unmonitored().groups())
         .singleElement()
         .satisfies(
