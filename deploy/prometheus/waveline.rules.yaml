@@ -89,7 +89,7 @@ groups:
       - alert: WavelineWindowsSkipped
         expr: >-
           max by (job, reason) (waveline_skipped_windows_total)
-          > max by (job, reason) (max_over_time(waveline_skipped_windows_total[1d] offset 5m))
+          > max by (job, reason) (last_over_time(waveline_skipped_windows_total[1d] offset 5m))
         labels: {severity: warning}
         annotations:
           summary: The cluster skips windows to keep up ({{ $labels.reason }}).

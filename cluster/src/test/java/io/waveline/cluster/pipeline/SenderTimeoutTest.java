@@ -3,6 +3,7 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.client.protocol.Frame;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -98,6 +99,34 @@ class SenderTimeoutTest {
     }
 
     assertThat(live.getOutcomeCounts()).isEqualTo(Map.of(Frame.Outcome.ACKED, 3 * 32));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 3000", "false, 12000"})
+  void publishesAfterAllSendersRestart(boolean knowsPreviousId, long limitMs) {
+    PipelineCluster cluster = new PipelineCluster(3);
+    List<TestSender> previous =
+        List.of(cluster.startSender("relay0", 0, 32), cluster.startSender("relay1", 32, 64));
+    previous.forEach(sender -> sender.sendWindows(0, 1));
+    cluster.waitUntil(() -> previous.stream().allMatch(TestSender::isResolved));
+
+    List<TestSender> restarted = new ArrayList<>();
+    for (int index = 0; index < previous.size(); index++) {
+      cluster.simulation.getMachine("relay" + index).kill();
+      TestSender sender = cluster.startSender("relay" + index, 32 * index, 32 * (index + 1));
+      if (knowsPreviousId) {
+        sender.sender.replaceSender(previous.get(index).sender.getSenderId());
+      }
+      sender.sendWindows(1, 3);
+      restarted.add(sender);
+    }
+    cluster.simulation.runFor(limitMs);
+
+    assertThat(restarted)
+        .allSatisfy(
+            sender ->
+                assertThat(sender.getOutcomeCounts())
+                    .isEqualTo(Map.of(Frame.Outcome.ACKED, 2 * 32)));
   }
 
   @Test
