@@ -390,8 +390,8 @@ public final class ClusterState {
       case Command.CommitGap gap -> commitGap(gap);
       case Command.SkipWindows skip ->
           firstWindowStartMs != NO_WINDOW
-              && canCommit(skip.attempt(), skip.span().startMs())
-              && skippedWindows.addSpan(skip.span(), skip.reason());
+              && canCommit(skip.attempt(), skip.decision().span().startMs())
+              && skippedWindows.addDecision(skip.decision());
       case Command.Fragment fragment -> fragments.addFragment(fragment, this::apply);
       case Command.SupersedeAlarm supersede -> supersedeAlarm(supersede);
       case Command.StartMaintenance start ->

@@ -4,9 +4,7 @@ import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.routes.WriterStamp;
 import java.util.List;
@@ -147,10 +145,10 @@ public sealed interface Command {
   record CommitGap(long attempt, long startMs, long endMs, long publishedMs) implements Command {}
 
   /**
-   * Decides that the windows of {@code span} are published without messages. Refused unless the
-   * attempt is current and the span starts at the next window.
+   * Decides that the windows of a span are published without messages. Refused unless the attempt
+   * is current and the span starts at the next window.
    */
-  record SkipWindows(long attempt, SkippedSpan span, SkipReason reason) implements Command {}
+  record SkipWindows(long attempt, SkippedWindows.Decision decision) implements Command {}
 
   /** A part of a command that is too large for one entry. The last part applies the command. */
   record Fragment(ContentHash commandHash, int index, boolean isLast, byte[] content)

@@ -4,9 +4,7 @@ import io.waveline.analysis.AnalysisSettings;
 import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -134,10 +132,8 @@ final class CommandCodec {
               .writeLong(gap.startMs())
               .writeLong(gap.endMs())
               .writeLong(gap.publishedMs());
-      case Command.SkipWindows skip -> {
-        skip.span().writeTo(writer.writeByte(SKIP_WINDOWS).writeVarLong(skip.attempt()));
-        writer.writeString(skip.reason().name());
-      }
+      case Command.SkipWindows skip ->
+          skip.decision().writeTo(writer.writeByte(SKIP_WINDOWS).writeVarLong(skip.attempt()));
       case Command.Fragment fragment -> {
         fragment.commandHash().writeTo(writer.writeByte(FRAGMENT));
         writer
@@ -234,10 +230,7 @@ final class CommandCodec {
           new Command.CommitGap(
               reader.readVarLong(), reader.readLong(), reader.readLong(), reader.readLong());
       case SKIP_WINDOWS ->
-          new Command.SkipWindows(
-              reader.readVarLong(),
-              SkippedSpan.readFrom(reader),
-              SkipReason.valueOf(reader.readString()));
+          new Command.SkipWindows(reader.readVarLong(), SkippedWindows.Decision.readFrom(reader));
       case FRAGMENT ->
           new Command.Fragment(
               ContentHash.readFrom(reader),

@@ -22,8 +22,21 @@ public final class SkippedWindows implements SnapshotPart {
    */
   private static final int RUN_WINDOW_COUNT = 4;
 
-  /** One decision. */
-  public record Decision(SkippedSpan span, SkipReason reason) {}
+  /** One decision, with the time that a window took when it was made. */
+  public record Decision(SkippedSpan span, long serviceTimeMs) {
+    public SkipReason getReason() {
+      return serviceTimeMs > Windows.LENGTH_MS ? SkipReason.OVERLOAD : SkipReason.BACKLOG;
+    }
+
+    void writeTo(BinaryWriter writer) {
+      span.writeTo(writer);
+      writer.writeVarLong(serviceTimeMs);
+    }
+
+    static Decision readFrom(BinaryReader reader) {
+      return new Decision(SkippedSpan.readFrom(reader), reader.readVarLong());
+    }
+  }
 
   private final NavigableMap<Long, Decision> decisionsByStartMs = new TreeMap<>();
   private final Map<SkipReason, Long> windowCounts = new EnumMap<>(SkipReason.class);
@@ -52,7 +65,7 @@ public final class SkippedWindows implements SnapshotPart {
   public boolean isInOverloadRun(long windowStartMs) {
     Decision latest = getLatestDecision();
     return latest != null
-        && latest.reason() == SkipReason.OVERLOAD
+        && latest.getReason() == SkipReason.OVERLOAD
         && windowStartMs >= latest.span().endMs()
         && windowStartMs < getRunEndMs();
   }
@@ -84,18 +97,20 @@ public final class SkippedWindows implements SnapshotPart {
   /** Returns {@code line} with its reason if its window is skipped, and otherwise unchanged. */
   WindowLine markLine(WindowLine line) {
     Decision decision = findDecision(line.startMs());
-    return decision == null ? line : line.withSkipReason(decision.reason());
+    return decision == null ? line : line.withSkipReason(decision.getReason());
   }
 
-  /** Returns false unless {@code span} follows all earlier spans. */
-  boolean addSpan(SkippedSpan span, SkipReason reason) {
+  /** Returns false unless its span follows all earlier spans. */
+  boolean addDecision(Decision decision) {
+    SkippedSpan span = decision.span();
     Decision latest = getLatestDecision();
     if (span.endMs() <= span.startMs()
         || (latest != null && span.startMs() < latest.span().endMs())) {
       return false;
     }
-    decisionsByStartMs.put(span.startMs(), new Decision(span, reason));
-    windowCounts.merge(reason, (span.endMs() - span.startMs()) / Windows.LENGTH_MS, Long::sum);
+    decisionsByStartMs.put(span.startMs(), decision);
+    windowCounts.merge(
+        decision.getReason(), (span.endMs() - span.startMs()) / Windows.LENGTH_MS, Long::sum);
     return true;
   }
 
@@ -117,12 +132,7 @@ public final class SkippedWindows implements SnapshotPart {
 
   @Override
   public void writeTo(BinaryWriter writer) {
-    writer.writeList(
-        decisionsByStartMs.values(),
-        (decision, _) -> {
-          decision.span().writeTo(writer);
-          writer.writeString(decision.reason().name());
-        });
+    writer.writeList(decisionsByStartMs.values(), Decision::writeTo);
     writer.writeList(
         windowCounts.entrySet(),
         (count, _) -> writer.writeString(count.getKey().name()).writeVarLong(count.getValue()));
@@ -137,9 +147,8 @@ public final class SkippedWindows implements SnapshotPart {
   @Override
   public void restoreFrom(BinaryReader reader) {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      SkippedSpan span = SkippedSpan.readFrom(reader);
-      decisionsByStartMs.put(
-          span.startMs(), new Decision(span, SkipReason.valueOf(reader.readString())));
+      Decision decision = Decision.readFrom(reader);
+      decisionsByStartMs.put(decision.span().startMs(), decision);
     }
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       windowCounts.put(SkipReason.valueOf(reader.readString()), reader.readVarLong());

@@ -96,7 +96,7 @@ public record ClusterStatus(
         lastWindow == null ? null : lastWindow.line(),
         lastSkip == null
             ? null
-            : new Skip(lastSkip.span().startMs(), lastSkip.span().endMs(), lastSkip.reason()),
+            : new Skip(lastSkip.span().startMs(), lastSkip.span().endMs(), lastSkip.getReason()),
         state.getOpenAlarms().size(),
         state.getLastAlarmOffset(),
         state.getAlarmOffsets().getEventCount(),

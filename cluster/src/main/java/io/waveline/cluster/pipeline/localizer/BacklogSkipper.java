@@ -39,6 +39,10 @@ final class BacklogSkipper {
     this.attempt = attempt;
     this.onDecided = onDecided;
     policy.recordNewAttempt(attempt);
+    SkippedWindows.Decision latest = state.getSkippedWindows().getLatestDecision();
+    if (latest != null && state.getNextWindowStartMs() <= state.getSkippedWindows().getRunEndMs()) {
+      policy.setLoggedServiceTimeMs(latest.serviceTimeMs());
+    }
   }
 
   /** Accounts for the time since the previous call. Call it after every event. */
@@ -79,19 +83,19 @@ final class BacklogSkipper {
       return;
     }
     long windowCount = policy.countWindowsToSkip(countBacklogWindows());
+    SkippedWindows.Decision decision =
+        new SkippedWindows.Decision(
+            new SkippedSpan(startMs, startMs + windowCount * Windows.LENGTH_MS),
+            policy.estimateServiceTimeMs());
     LOG.warn(
         "skipping {} of {} waiting windows from {} ms on ({}), because a window takes {} ms",
         windowCount,
         countBacklogWindows(),
         startMs,
-        policy.selectReason().getLabel(),
-        policy.estimateServiceTimeMs());
+        decision.getReason().getLabel(),
+        decision.serviceTimeMs());
     isProposing = true;
-    proposeSkip(
-        new Command.SkipWindows(
-            attempt,
-            new SkippedSpan(startMs, startMs + windowCount * Windows.LENGTH_MS),
-            policy.selectReason()));
+    proposeSkip(new Command.SkipWindows(attempt, decision));
   }
 
   private boolean isSkipDue(long windowStartMs) {

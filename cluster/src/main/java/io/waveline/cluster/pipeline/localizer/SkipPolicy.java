@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.analysis.verdict.SkipReason;
 import io.waveline.common.Windows;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -40,6 +39,7 @@ public final class SkipPolicy {
   private long measuredMs;
   private long pendingSampleMs;
   private long lastAttempt;
+  private long loggedServiceTimeMs;
 
   /** Records {@code elapsedMs} in which the next window waited only for the cluster's work. */
   void addServiceTime(long elapsedMs) {
@@ -76,6 +76,7 @@ public final class SkipPolicy {
   /** Without a backlog, windows do not overlap, so their samples would overstate the time. */
   void clearSamples() {
     samplesMs.clear();
+    loggedServiceTimeMs = 0;
     measuredMs = 0;
   }
 
@@ -101,14 +102,15 @@ public final class SkipPolicy {
     return backlogWindowCount * Windows.LENGTH_MS + estimateServiceTimeMs() > DEADLINE_MS;
   }
 
-  SkipReason selectReason() {
-    return estimateServiceTimeMs() > Windows.LENGTH_MS ? SkipReason.OVERLOAD : SkipReason.BACKLOG;
+  /** Lets one sample confirm the measurement of the skip that started the present run. */
+  void setLoggedServiceTimeMs(long serviceTimeMs) {
+    loggedServiceTimeMs = serviceTimeMs;
   }
 
   /** Returns the mean of the samples without the longest, which may be a pause; 0 if unknown. */
   long estimateServiceTimeMs() {
     return samplesMs.size() < MIN_SAMPLE_COUNT || measuredMs < MIN_MEASURED_MS
-        ? 0
+        ? Math.min(loggedServiceTimeMs, samplesMs.isEmpty() ? 0 : Collections.min(samplesMs))
         : (measuredMs - Collections.max(samplesMs)) / (samplesMs.size() - 1);
   }
 }

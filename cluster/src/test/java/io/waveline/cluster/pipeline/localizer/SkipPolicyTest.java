@@ -2,7 +2,6 @@ package io.waveline.cluster.pipeline.localizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.verdict.SkipReason;
 import org.junit.jupiter.api.Test;
 
 class SkipPolicyTest {
@@ -16,7 +15,6 @@ class SkipPolicyTest {
 
     assertThat(policy.countWindowsToSkip(36)).isZero();
     assertThat(policy.countWindowsToSkip(120)).isEqualTo(108);
-    assertThat(policy.selectReason()).isEqualTo(SkipReason.BACKLOG);
   }
 
   @Test
@@ -36,9 +34,19 @@ class SkipPolicyTest {
     commitWindows(85_000, 1_000, 1_000, 1_000, 1_000, 1_000, 85_000);
 
     assertThat(policy.countWindowsToSkip(20)).isEqualTo(19);
-    assertThat(policy.selectReason()).isEqualTo(SkipReason.OVERLOAD);
+
     assertThat(policy.allowsFreeze(0)).isTrue();
     assertThat(policy.allowsFreeze(1)).isFalse();
+  }
+
+  @Test
+  void newLocalizerNeedsOneSampleToConfirmTheLoggedServiceTime() {
+    policy.setLoggedServiceTimeMs(15_000);
+    assertThat(policy.countWindowsToSkip(20)).isZero();
+    commitWindows(16_000);
+    assertThat(policy.countWindowsToSkip(20)).isEqualTo(19);
+    commitWindows(500);
+    assertThat(policy.countWindowsToSkip(20)).isZero();
   }
 
   private void commitWindows(long... serviceTimesMs) {
