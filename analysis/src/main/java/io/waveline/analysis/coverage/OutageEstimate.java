@@ -52,9 +52,12 @@ final class OutageEstimate {
     double laterLevel = laterRecords / laterProfile;
     double byGap = sumMissingRecords(_ -> gapVolume);
     double byLaterLevel = sumMissingRecords(second -> laterLevel * observation.profile[second]);
-    return Math.max(
-        Math.clamp(byForecast, Math.min(byGap, byLaterLevel), Math.max(byGap, byLaterLevel)),
-        sumMissingRecords(_ -> Math.min(gapVolume, laterVolume)));
+    double records =
+        Math.max(
+            Math.clamp(byForecast, Math.min(byGap, byLaterLevel), Math.max(byGap, byLaterLevel)),
+            sumMissingRecords(_ -> Math.min(gapVolume, laterVolume)));
+    // A surge may have ended during the outage, which neither the forecast nor the gap shows.
+    return resumeSecond == 0 ? Math.min(records, getMaxRecords()) : records;
   }
 
   /**
