@@ -37,7 +37,7 @@ public final class UnknownRoutes {
     boolean hasRecentSpan = false;
     for (int device = 0; device < topology.getSwitchCount(); device++) {
       long untilMs = context.routing().getUnknownUntilMs(device);
-      hasRecentSpan |= untilMs != Long.MIN_VALUE;
+      hasRecentSpan |= untilMs != Long.MIN_VALUE || context.routing().hasUnknownRoute(device);
       if (untilMs > context.startMs()) {
         topology.listLinks(device).forEach(links::set);
       }
