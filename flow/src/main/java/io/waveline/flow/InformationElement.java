@@ -53,6 +53,7 @@ public final class InformationElement {
   public static final int FIREWALL_EVENT = 233;
   public static final int INGRESS_PHYSICAL_INTERFACE = 252;
   public static final int EGRESS_PHYSICAL_INTERFACE = 253;
+  public static final int ETHERNET_TYPE = 256;
   public static final int SELECTOR_ID = 302;
   public static final int SELECTOR_ALGORITHM = 304;
   public static final int SAMPLING_PACKET_INTERVAL = 305;

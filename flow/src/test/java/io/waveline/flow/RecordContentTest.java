@@ -99,6 +99,12 @@ class RecordContentTest {
   }
 
   @Test
+  void doesNotReportATemplateForFramesWithoutIp() {
+    sendSets(buildRecord(256, "256=0x0806 1=60 2=1"));
+    assertThat(sink.warnings).isEmpty();
+  }
+
+  @Test
   void countsASetWithAReservedIdAsUndecoded() {
     sendSets(buildSet(17, new byte[96]));
     admission.finish();

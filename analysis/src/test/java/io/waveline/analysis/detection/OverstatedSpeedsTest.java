@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.analysis.verdict.InputProblem;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.InterfaceCounters;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -61,15 +61,18 @@ class OverstatedSpeedsTest {
         .hasSize(TestFabric.SPINE_COUNT);
   }
 
-  /** The ports are wrong and the link is faulty, but the inputs are those of a full link. */
-  @Test
-  @ExpectedFailure(bug = "understated-port-speed", message = "alarms of a faulty link")
-  void namesAFaultAtALoadCloseToAnUnderstatedSpeed() {
+  /** Without the override, the inputs are those of a full link whose inventory is wrong. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void alarmsAFaultAtALoadCloseToAnUnderstatedSpeedOnlyIfTheInventoryIsVerified(
+      boolean isVerified) {
     statedSpeedBps = 32_000_000_000L;
+    fabric.isVerified = isVerified;
     runBusyUplink(true);
     assertThat(fabric.listAlarmChanges())
-        .as("alarms of a faulty link")
-        .containsExactly(UPLINK + " raised");
+        .isEqualTo(isVerified ? List.of(UPLINK + " raised") : List.of());
+    assertThat(fabric.listProblemSubjects(InputProblem.Kind.OVERSTATED_SPEEDS))
+        .hasSize(isVerified ? 0 : TestFabric.SPINE_COUNT);
   }
 
   @Test

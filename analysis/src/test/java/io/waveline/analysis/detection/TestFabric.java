@@ -59,11 +59,19 @@ final class TestFabric {
   int statedSeedOffset;
   String spineRegion = "";
   int[] destinationPorts = SERVICE_PORTS;
+
+  /** Makes each flow a response, from one of {@link #destinationPorts}. */
+  boolean hasServiceSourcePorts;
+
   Predicate<Flow> isGenerated = _ -> true;
   boolean reportsInterfaces = true;
   boolean spinesExport;
   SamplingMode samplingMode = SamplingMode.FLOW;
   int samplingInterval = 1;
+
+  /** Whether the inventory marks the racks' intervals and the uplinks' speeds as verified. */
+  boolean isVerified;
+
   int workerCount = 1;
   AnalysisSettings settings = AnalysisSettings.DEFAULT;
 
@@ -137,12 +145,14 @@ final class TestFabric {
     Flow(int source, int destination) {
       this.source = source;
       this.destination = destination;
+      int clientPort = 1024 + random.nextInt(30_000);
+      int servicePort = destinationPorts[random.nextInt(destinationPorts.length)];
       key =
           new FlowKey(
               getHostAddress(source),
               getHostAddress(destination),
-              1024 + random.nextInt(30_000),
-              destinationPorts[random.nextInt(destinationPorts.length)],
+              hasServiceSourcePorts ? servicePort : clientPort,
+              hasServiceSourcePorts ? clientPort : servicePort,
               6);
     }
 
@@ -470,7 +480,7 @@ final class TestFabric {
               rack == unexportedRack ? SamplingMode.NONE : samplingMode,
               rack == unexportedRack ? 0 : samplingInterval,
               isEcmpVerified,
-              /* isSamplingVerified= */ false));
+              isVerified));
       for (int spine = 0; spine < SPINE_COUNT; spine++) {
         if (!getUplinkId(rack, spine).equals(removedLink)) {
           builder.addLink(
@@ -480,7 +490,10 @@ final class TestFabric {
                   FIRST_UPLINK_IFINDEX + spine,
                   "spine" + spine,
                   rack + 1,
-                  40 * speedFactor / (getUplinkId(rack, spine).equals(understatedLink) ? 900 : 1)));
+                  40 * speedFactor / (getUplinkId(rack, spine).equals(understatedLink) ? 900 : 1),
+                  "",
+                  "",
+                  isVerified));
         }
       }
     }

@@ -32,7 +32,9 @@ record FlowLayout(
     AddressFields addresses = AddressFields.select(fields);
     CounterFields counters = CounterFields.select(fields);
     List<String> warnings = new ArrayList<>();
-    if (!addresses.hasBothAddresses()) {
+    // Switches describe ARP and other frames without IP by their EtherType.
+    if (!addresses.hasBothAddresses()
+        && !fields.get(InformationElement.ETHERNET_TYPE).isPresent()) {
       warnings.add(
           "a template lacks IP addresses, so its load cannot be traced; export elements 8 and 12, or 27 and 28");
     }
