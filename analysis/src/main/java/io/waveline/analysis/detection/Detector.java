@@ -146,6 +146,7 @@ public final class Detector {
     Round round = Round.readFrom(summaries);
     if (coverage.recordCount() == 0 || (!coverage.isComplete() && isWarmingUp())) {
       // Such a window feeds neither evidence, baselines nor recovery.
+      state.watchlist().lastEmptyWindowEndMs = context.getEndMs();
       detection =
           new Detection(
               List.of(),

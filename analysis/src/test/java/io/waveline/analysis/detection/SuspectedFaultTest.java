@@ -69,11 +69,23 @@ class SuspectedFaultTest {
   }
 
   @Test
-  void raisesTheAlarmForADelayInBothDirectionsWithoutAnAdvisory() {
-    fabric.runWindows(4, TestFabric.delayFlows(flow -> flow.crosses(UPLINK)));
+  void raisesTheAlarmForABlackholeWithoutAnAdvisory() {
+    fabric.runWindows(4, flow -> flow.isStalled = flow.crosses(UPLINK));
 
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     assertThat(listAdvisoryChanges(fabric)).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmWhileTheRecordsOfTheLoadMayBeInSkippedWindows() {
+    TestFabric unsampled = createFabric(1);
+    unsampled.isDelivered = false;
+    unsampled.runWindows(8, UPWARD_DELAY).isDelivered = true;
+
+    assertThat(unsampled.runWindows(5, UPWARD_DELAY).listAlarmChanges()).isEmpty();
+    assertThat(listAdvisoryChanges(unsampled)).containsExactly(ADVISORY + " raised");
+    assertThat(unsampled.runWindows(3, UPWARD_DELAY).listAlarmChanges())
+        .containsExactly(UPLINK + " raised");
   }
 
   private static TestFabric createFabric(int samplingInterval) {

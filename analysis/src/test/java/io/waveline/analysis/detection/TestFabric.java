@@ -89,6 +89,9 @@ final class TestFabric {
   /** The ingress interface that every record of a flow reports, or 0. */
   ToIntFunction<Flow> ingressIfindex = _ -> 0;
 
+  /** Whether any message reaches the analysis. */
+  boolean isDelivered = true;
+
   /** A rack whose records are not delivered, or -1. */
   int silentRack = -1;
 
@@ -347,7 +350,7 @@ final class TestFabric {
       messages.addAll(extraMessages);
       extraMessages.clear();
       Collections.shuffle(messages, workerCount == 1 ? new Random(0) : deliveryRandom);
-      if (exporter != silentRack) {
+      if (isDelivered && exporter != silentRack) {
         batches.get(deliveryRandom.nextInt(workerCount)).addAll(messages);
       }
     }

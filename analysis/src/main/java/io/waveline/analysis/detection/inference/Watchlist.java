@@ -91,6 +91,9 @@ public final class Watchlist {
 
   final QueueDepths queueDepths = new QueueDepths();
 
+  /** The end of the latest window without records, such as one that was skipped in an overload. */
+  public long lastEmptyWindowEndMs;
+
   /** Returns the links whose alarm or congestion accounts for the slow flows that cross them. */
   public BitSet findEstablishedCauses() {
     BitSet links = new BitSet();
@@ -391,6 +394,7 @@ public final class Watchlist {
     ports.writeTo(writer);
     writer.writeList(candidates.values(), Candidate::writeTo);
     queueDepths.writeTo(writer);
+    writer.writeVarLong(lastEmptyWindowEndMs);
   }
 
   /** Decodes a checkpoint section of {@code version}. */
@@ -402,6 +406,7 @@ public final class Watchlist {
         .readList(_ -> Candidate.readFrom(reader, version))
         .forEach(candidate -> watchlist.candidates.put(candidate.link, candidate));
     watchlist.queueDepths.readFrom(reader);
+    watchlist.lastEmptyWindowEndMs = version > 4 ? reader.readVarLong() : 0;
     return watchlist;
   }
 

@@ -1,5 +1,7 @@
 package io.waveline.analysis.detection.policy;
 
+import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
+import io.waveline.analysis.detection.policy.FaultEvidence.Breadth;
 import io.waveline.analysis.detection.policy.FaultEvidence.Flows;
 import io.waveline.analysis.detection.policy.FaultEvidence.Load;
 import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
@@ -9,7 +11,6 @@ import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.Windows;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * The default {@link AlarmPolicy}. Each {@link Signature} has the events that can imitate it, and
@@ -20,6 +21,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private static final double MIN_HEAVY_LOSS_EVIDENCE = 5;
   private static final double MIN_HOST_ACTIVITY_EVIDENCE = 8;
 
+  private static final double MIN_CONNECTION_WAIT_MARGIN = 35;
   private static final double OVERWHELMING_EVIDENCE = 40;
 
   /** TCP's window is then 12 packets, with which a few flows cannot keep a link full. */
@@ -29,7 +31,9 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private static final double MIN_WINDOW_MEGABYTES = 0.12;
 
   /** A standing queue delays all flows that span a round trip, and heavy loss about half. */
-  private static final double MIN_UNDELAYED_SHARE = 0.15;
+  private static final double MIN_HEAVY_LOSS_UNDELAYED_SHARE = 0.15;
+
+  private static final double MIN_UNDELAYED_SHARE = 0.45;
 
   private static final int MIN_UNDELAYED_COUNT = 4;
 
@@ -38,6 +42,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private static final double MIN_OTHER_SERVICE_SHARE = 0.03;
   private static final double MIN_OTHER_SERVICE_EVIDENCE = 8;
+  private static final double SPARED_SERVICE_EVIDENCE = -20;
 
   /** One of a NIC's receive queues has at most half of the flows. */
   private static final double MAX_RECEIVE_QUEUE_SHARE = 0.5;
@@ -54,7 +59,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private static final double CEILING_ERROR_FACTOR = 10;
 
   /** Consecutive wins: for a fit to be stable, and in place of an observation that is missing. */
-  private static final int STABLE_WIN_COUNT = 3;
+  private static final int STABLE_WIN_COUNT = 5;
 
   private static final int LASTING_WIN_COUNT = 10;
 
@@ -67,6 +72,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     UNKNOWN_LOAD("the link may be full, since the records that would show its load are unreliable"),
     UNSEEN_LOAD("bulk transfers that the records do not show could fill the link"),
     HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
+    CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
     TENANT_LIMIT("a limit on some of the host's services could do the same"),
     RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
     PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
@@ -134,8 +140,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private Optional<Doubt> findDoubt(Signature signature) {
     return switch (signature) {
-      case SWITCH_COUNTS, CORE_BLOCKING, CORE_BOTH_DIRECTIONS -> Optional.empty();
-      case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION -> checkBulkFlows();
+      case SWITCH_COUNTS, CORE_BLOCKING -> Optional.empty();
+      case CORE_BOTH_DIRECTIONS -> checkOppositeQueues().or(this::checkMildImpairment);
+      case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION ->
+          checkBulkFlows().or(this::checkMildImpairment);
       case HOST_BLACKHOLE -> isHostActive() ? Optional.empty() : checkStability();
       case HOST_FLAPPING ->
           Doubt.PAUSED_HOST.keepUnless(
@@ -143,6 +151,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
       case HOST_LOSS ->
           checkBulkFlows()
               .or(this::checkUndelayedFlows)
+              .or(this::checkConnectionWait)
               .or(this::checkBreadth)
               .or(() -> hasOverwhelmingLoss() ? Optional.empty() : checkStability());
       case HOST_SLOWDOWN ->
@@ -157,7 +166,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private boolean hasOverwhelmingLoss() {
     return flows.impairment().heavyLossEvidence() >= OVERWHELMING_EVIDENCE
-        && affectsOtherServices(OVERWHELMING_EVIDENCE);
+        && exceedsTenantLimit(OVERWHELMING_EVIDENCE);
   }
 
   private boolean isHostActive() {
@@ -194,10 +203,26 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return Doubt.UNSEEN_LOAD.keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues));
   }
 
+  /** Many flows can fill both directions, but their load shows within two active timeouts. */
+  private Optional<Doubt> checkOppositeQueues() {
+    return checkBulkFlows().filter(_ -> !hasHeavyLoss() && state.winCount() < STABLE_WIN_COUNT);
+  }
+
+  private Optional<Doubt> checkMildImpairment() {
+    return hasHeavyLoss() ? Optional.empty() : checkStability();
+  }
+
+  private Optional<Doubt> checkConnectionWait() {
+    return Doubt.CONNECTION_WAIT.keepUnless(
+        flows.margins().getOrDefault(ConnectionOverhead.NAME, MIN_CONNECTION_WAIT_MARGIN)
+            >= MIN_CONNECTION_WAIT_MARGIN);
+  }
+
   private Optional<Doubt> checkUndelayedFlows() {
     RoundTrips roundTrips = flows.roundTrips();
     return Doubt.HOST_QUEUE.keepUnless(
-        (roundTrips.undelayedShare() >= MIN_UNDELAYED_SHARE
+        (roundTrips.undelayedShare()
+                    >= (hasHeavyLoss() ? MIN_HEAVY_LOSS_UNDELAYED_SHARE : MIN_UNDELAYED_SHARE)
                 && roundTrips.undelayedCount() >= MIN_UNDELAYED_COUNT)
             || hasLastedWithoutSmallFlows());
   }
@@ -217,23 +242,27 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private Optional<Doubt> checkBreadth() {
     return Doubt.TENANT_LIMIT
-        .keepUnless(affectsOtherServices(MIN_OTHER_SERVICE_EVIDENCE))
+        .keepUnless(
+            exceedsTenantLimit(MIN_OTHER_SERVICE_EVIDENCE)
+                && flows.breadth().serviceEvidences().stream()
+                    .allMatch(service -> service > SPARED_SERVICE_EVIDENCE))
         .or(
             () ->
                 Doubt.RECEIVE_QUEUE.keepUnless(
                     flows.impairment().affectedShare() > MAX_RECEIVE_QUEUE_SHARE));
   }
 
-  /** Returns whether the fault also shows without any tenant's services, as far as others exist. */
-  private boolean affectsOtherServices(double minEvidence) {
-    return IntStream.rangeClosed(1, MAX_TENANT_SERVICE_COUNT)
-        .allMatch(
-            count ->
-                sumFromIndex(flows.breadth().serviceEvidences(), count)
-                    >= (sumFromIndex(flows.breadth().serviceShares(), count)
-                            >= MIN_OTHER_SERVICE_SHARE
-                        ? minEvidence
-                        : 0));
+  /**
+   * Returns whether the fault also shows outside any tenant's services. On a host without further
+   * services it must show in both directions, of which a policer has one.
+   */
+  private boolean exceedsTenantLimit(double minEvidence) {
+    Breadth breadth = flows.breadth();
+    double otherEvidence = sumFromIndex(breadth.serviceEvidences(), MAX_TENANT_SERVICE_COUNT);
+    return sumFromIndex(breadth.serviceShares(), MAX_TENANT_SERVICE_COUNT)
+            >= MIN_OTHER_SERVICE_SHARE
+        ? otherEvidence >= minEvidence
+        : otherEvidence >= 0 && breadth.directionEvidence() >= minEvidence;
   }
 
   private static double sumFromIndex(List<Double> values, int index) {

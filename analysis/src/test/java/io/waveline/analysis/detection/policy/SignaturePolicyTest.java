@@ -52,7 +52,7 @@ class SignaturePolicyTest {
   @Test
   void waitsLongerForAnUnusualDelayIfFewQueuesAreKnownOrCountersAreDue() {
     similarQueueWeight = 0;
-    assertThat(findAlarmWindow()).hasValue(3);
+    assertThat(findAlarmWindow()).hasValue(5);
     portState = PortState.PENDING;
     assertThat(findAlarmWindow()).hasValue(10);
     portState = PortState.UNKNOWN;
@@ -96,7 +96,7 @@ class SignaturePolicyTest {
   @Test
   void raisesTheAlarmForBothDirectionsOnceTheLinkIsLocalized() {
     directionEvidence = 30;
-    assertThat(findAlarmWindow()).hasValue(1);
+    assertThat(findAlarmWindow()).hasValue(5);
     canAlarm = false;
     assertThat(findAlarmWindow()).isEmpty();
   }
@@ -143,6 +143,22 @@ class SignaturePolicyTest {
     heavyLossEvidence = 100;
     serviceEvidences = Collections.nCopies(5, 50.0);
     assertThat(findAlarmWindow()).hasValue(21);
+  }
+
+  @Test
+  void raisesNoAlarmForALateWinOnceCountersShowThatTheLoadHasEnded() {
+    portState = PortState.SPARE_CAPACITY;
+    isWin = window -> window == 18 || window == 19;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsBothDirectionsForLossOnAHostWithOneService() {
+    setHostLoss();
+    serviceEvidences = List.of(900.0);
+    assertThat(findAlarmWindow()).isEmpty();
+    directionEvidence = 300;
+    assertThat(findAlarmWindow()).hasValue(1);
   }
 
   private void setHostLoss() {

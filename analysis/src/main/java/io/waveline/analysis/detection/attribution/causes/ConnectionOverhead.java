@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * connections stay fast.
  */
 public final class ConnectionOverhead implements Cause {
+  public static final String NAME = "a wait in each new connection";
+
   /**
    * Idle timeouts are longer than this. A shorter constant wait, which latency mimics on small
    * flows, has these log odds against it.
@@ -53,7 +55,7 @@ public final class ConnectionOverhead implements Cause {
 
   @Override
   public String getName() {
-    return "a wait in each new connection";
+    return NAME;
   }
 
   @Override
