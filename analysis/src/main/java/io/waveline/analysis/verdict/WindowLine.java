@@ -76,20 +76,14 @@ public record WindowLine(
 
   /** Marks a window that was analyzed without its messages. */
   public WindowLine withFailure(String reason) {
-    return new WindowLine(
-        startMs,
-        endMs,
-        Status.INCOMPLETE,
-        0,
-        recordCount,
-        digest,
-        findings,
-        reason,
-        skipped,
-        publishedMs);
+    return withoutCoverage(reason, skipped);
   }
 
   public WindowLine withSkipReason(SkipReason reason) {
+    return withoutCoverage(failure, reason);
+  }
+
+  private WindowLine withoutCoverage(@Nullable String newFailure, @Nullable SkipReason newSkipped) {
     return new WindowLine(
         startMs,
         endMs,
@@ -98,8 +92,8 @@ public record WindowLine(
         recordCount,
         digest,
         findings,
-        failure,
-        reason,
+        newFailure,
+        newSkipped,
         publishedMs);
   }
 }

@@ -30,6 +30,12 @@ public final class SkipPolicy {
 
   private static final long MIN_MEASURED_MS = 15_000;
 
+  /**
+   * Restarted processes are about half as fast until their code is compiled. So for this long into
+   * a backlog, only twice the deadline causes a skip.
+   */
+  private static final long WARM_UP_MS = 40_000;
+
   /** More than can be frozen, since frozen windows may commit in a burst. */
   private static final int MIN_RETAINED_SAMPLE_COUNT = 8;
 
@@ -37,6 +43,7 @@ public final class SkipPolicy {
   private final Deque<Long> samplesMs = new ArrayDeque<>();
 
   private long measuredMs;
+  private long backlogAgeMs;
   private long pendingSampleMs;
   private long lastAttempt;
   private long loggedServiceTimeMs;
@@ -66,6 +73,7 @@ public final class SkipPolicy {
   void recordCommit() {
     samplesMs.add(pendingSampleMs);
     measuredMs += pendingSampleMs;
+    backlogAgeMs += pendingSampleMs;
     pendingSampleMs = 0;
     while (samplesMs.size() > MIN_RETAINED_SAMPLE_COUNT
         && measuredMs - samplesMs.getFirst() >= MIN_MEASURED_MS) {
@@ -76,6 +84,7 @@ public final class SkipPolicy {
   /** Without a backlog, windows do not overlap, so their samples would overstate the time. */
   void clearSamples() {
     samplesMs.clear();
+    backlogAgeMs = 0;
     loggedServiceTimeMs = 0;
     measuredMs = 0;
   }
@@ -89,7 +98,8 @@ public final class SkipPolicy {
   long countWindowsToSkip(long backlogWindowCount) {
     long serviceTimeMs = estimateServiceTimeMs();
     return backlogWindowCount < MIN_BACKLOG_WINDOW_COUNT
-            || (backlogWindowCount + EVIDENCE_WINDOW_COUNT) * serviceTimeMs <= DEADLINE_MS
+            || (backlogWindowCount + EVIDENCE_WINDOW_COUNT) * serviceTimeMs
+                <= (backlogAgeMs < WARM_UP_MS ? 2 : 1) * DEADLINE_MS
         ? 0
         : backlogWindowCount - Math.max(1, RETAINED_WORK_MS / serviceTimeMs);
   }

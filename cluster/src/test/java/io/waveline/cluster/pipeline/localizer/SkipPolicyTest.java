@@ -49,6 +49,15 @@ class SkipPolicyTest {
     assertThat(policy.countWindowsToSkip(20)).isZero();
   }
 
+  @Test
+  void waitsForTheWarmUpBeforeSkippingABacklogThatBarelyMissesTheDeadline() {
+    commitWindows(5_000, 5_000, 5_000, 5_000);
+    assertThat(policy.countWindowsToSkip(16)).isZero();
+    commitWindows(5_000, 5_000, 5_000, 5_000);
+    assertThat(policy.countWindowsToSkip(12)).isZero();
+    assertThat(policy.countWindowsToSkip(16)).isEqualTo(11);
+  }
+
   private void commitWindows(long... serviceTimesMs) {
     for (long serviceTimeMs : serviceTimesMs) {
       policy.addServiceTime(serviceTimeMs);
