@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Sends sFlow and IPFIX through two relays, across a pause, an idle gap and a restore. Relays
- * report only totals, so each round exports in one window and waits for all its outcomes.
+ * Sends sFlow and IPFIX through two relays, across a pause, a restart of the agents, an idle gap
+ * and a restore. Relays report only totals, so each round exports in one window and waits for all
+ * its outcomes.
  */
 final class RelayPairCheck implements AutoCloseable {
   private static final long PAUSE_MS = 20_000;
@@ -39,7 +40,8 @@ final class RelayPairCheck implements AutoCloseable {
   private final TreeMap<Long, Long> acknowledgedByWindow = new TreeMap<>();
   private final TreeMap<Long, Long> countedByWindow = new TreeMap<>();
   private @Nullable Process routeFeed;
-  private int roundCount;
+  private int sflowSequence;
+  private long bootMs;
   private long roundWindowMs;
   private long roundRecordCount;
 
@@ -50,6 +52,7 @@ final class RelayPairCheck implements AutoCloseable {
     this.eventLog = eventLog;
     waveline = new WavelineCommand(options.wavelineCommand);
     workload = options.workload.createWorkload();
+    bootMs = workload.startMs;
     directory = options.outputDirectory;
     exporter = new UdpExporter(workload, 0, List.of());
   }
@@ -68,6 +71,16 @@ final class RelayPairCheck implements AutoCloseable {
     Thread.sleep(PAUSE_MS);
     relays.getLast().sendSignal("CONT");
     checkRound("a paused relay");
+
+    sflowSequence = 0;
+    bootMs = System.currentTimeMillis();
+    exportWindow(relays.subList(1, 2));
+    checkRound("restarted agents that only the second relay hears");
+    relays.getLast().sendSignal("STOP");
+    exportWindow(relays);
+    Thread.sleep(PAUSE_MS);
+    relays.getLast().sendSignal("CONT");
+    checkRound("a handover to the first relay");
 
     stopRouteFeed();
     Thread.sleep(IDLE_MS);
@@ -106,7 +119,7 @@ final class RelayPairCheck implements AutoCloseable {
     long nowMs = System.currentTimeMillis();
     roundWindowMs = Math.ceilDiv(nowMs, Workload.WINDOW_MS) * Workload.WINDOW_MS;
     roundRecordCount = 0;
-    roundCount++;
+    sflowSequence++;
     Thread.sleep(roundWindowMs + 200 - nowMs);
     for (int index = 0; index < workload.getMessagesPerSecond(); index++) {
       if (index == 0 || workload.getRack(index) != workload.getRack(index - 1)) {
@@ -121,7 +134,7 @@ final class RelayPairCheck implements AutoCloseable {
       byte[] datagram =
           isSflow
               ? ExportEncoder.encodeSflowDatagram(
-                  export, roundCount, (int) (export.timeMs() - workload.startMs))
+                  export, sflowSequence, (int) (export.timeMs() - bootMs))
               : ExportEncoder.encodeDatagram(export, relay.equals(relays.getFirst()));
       exporter.sendDatagram(export.rack(), datagram, List.of(relay.address));
       sentCounts.merge(relay, 1L, Long::sum);

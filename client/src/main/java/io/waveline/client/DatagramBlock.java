@@ -44,6 +44,11 @@ public final class DatagramBlock {
         ByteBuffer.wrap(source.data, source.offset, source.length));
   }
 
+  /** Gives {@code token} to all datagrams of the block. */
+  public void setLeaseToken(long token) {
+    datagram.leaseToken = token;
+  }
+
   /** Records that later blocks have no datagram from before {@code timeUs}. */
   public void seal(long timeUs) {
     endUs = timeUs;

@@ -13,6 +13,9 @@ public final class Datagram {
   /** The UDP destination port, or 0 if it is unknown or ephemeral. */
   public int collectorPort;
 
+  /** What its receiver knew before it arrived; see {@link LeaseToken}. */
+  public long leaseToken;
+
   public byte[] data = {};
   public int offset;
   public int length;
@@ -41,6 +44,7 @@ public final class Datagram {
     sourceLow = other.sourceLow;
     sourcePort = other.sourcePort;
     collectorPort = other.collectorPort;
+    leaseToken = other.leaseToken;
     missingBytes = other.missingBytes;
     return this;
   }

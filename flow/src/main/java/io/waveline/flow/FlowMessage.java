@@ -200,6 +200,22 @@ public final class FlowMessage {
         : Integer.toUnsignedLong(LittleEndian.getInt(data, getUptimeOffset()));
   }
 
+  /** Returns the {@link LeaseToken} of an sFlow message, or {@link LeaseToken#NONE}. */
+  public long getLeaseToken() {
+    return hasLeaseToken() ? LittleEndian.getLong(data, getLeaseTokenOffset()) : LeaseToken.NONE;
+  }
+
+  /**
+   * Returns what tells the sequence counters of a stream apart if it has several: the source port
+   * of sFlow, otherwise the template of the first data set, or 0 if that is unknown.
+   */
+  public int getCounterId() {
+    if (getProtocol() == ExportProtocol.SFLOW5) {
+      return getSourcePort();
+    }
+    return hasRedefinitionAge() ? 0 : (int) getUptimeMs() & 0xffff;
+  }
+
   public long getPayloadHash() {
     return LittleEndian.getLong(data, offset + PAYLOAD_HASH_OFFSET);
   }
@@ -269,7 +285,8 @@ public final class FlowMessage {
 
   /** Hashes all that a verdict depends on: not the format version or the sender's state. */
   public ContentHash hashContent() {
-    int senderStateFlags = UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT | RECENT_REDEFINITION;
+    int senderStateFlags =
+        UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT | (hasLeaseToken() ? 0 : RECENT_REDEFINITION);
     if ((getFlags() & senderStateFlags) == 0) {
       return ContentHash.of(data, offset + 1, getLength() - 1);
     }
@@ -464,9 +481,19 @@ public final class FlowMessage {
     return offset + EXPORTER_OFFSET + getAddressLength(getFlags(), IPV6_EXPORTER);
   }
 
+  private boolean hasLeaseToken() {
+    return (getFlags() & MessageLayout.HAS_LEASE_TOKEN) != 0
+        && data[offset] >= VERSION
+        && getProtocol() == ExportProtocol.SFLOW5;
+  }
+
+  private int getLeaseTokenOffset() {
+    return getUptimeOffset() + ((getFlags() & HAS_UPTIME) == 0 ? 0 : Integer.BYTES);
+  }
+
   private int getHeaderEnd() {
-    return getUptimeOffset()
-        + ((getFlags() & HAS_UPTIME) == 0 ? 0 : Integer.BYTES)
+    return getLeaseTokenOffset()
+        + (hasLeaseToken() ? Long.BYTES : 0)
         + ((getFlags() & HAS_REVERSE_ROWS) == 0 ? 0 : Short.BYTES);
   }
 

@@ -11,7 +11,7 @@ import java.util.zip.CRC32C;
  * method. Each field gets the smallest width that holds it in every record of the message.
  */
 public final class FlowMessageWriter {
-  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 54;
+  private static final int MAX_HEADER_LENGTH = MessageLayout.EXPORTER_OFFSET + 62;
 
   private final FlowMessage message = new FlowMessage();
   private final CRC32C crc = new CRC32C();
@@ -26,7 +26,8 @@ public final class FlowMessageWriter {
   private int domain;
   private int sequence;
   private long exportTimeMs;
-  private int uptimeMs;
+  private int uptimeOrTemplateId;
+  private long leaseToken;
   private int version4Flags;
 
   /** Starts an IPFIX message from source port 0. */
@@ -54,6 +55,7 @@ public final class FlowMessageWriter {
     rows.start(this.exportTimeMs);
     counters.clear();
     version4Flags = 0;
+    leaseToken = LeaseToken.NONE;
     return this;
   }
 
@@ -86,8 +88,23 @@ public final class FlowMessageWriter {
 
   /** See {@link FlowMessage#getUptimeMs}. */
   public FlowMessageWriter setUptimeMs(long uptimeMs) {
-    this.uptimeMs = (int) uptimeMs;
+    uptimeOrTemplateId = (int) uptimeMs;
     version4Flags |= MessageLayout.HAS_UPTIME;
+    return this;
+  }
+
+  /** Sets the {@link LeaseToken} of an sFlow message. */
+  public FlowMessageWriter setLeaseToken(long token) {
+    leaseToken = token;
+    return this;
+  }
+
+  /** States the template of a data set. See {@link FlowMessage#getCounterId}. */
+  public FlowMessageWriter addTemplateId(int templateId) {
+    if ((version4Flags & MessageLayout.HAS_UPTIME) == 0) {
+      uptimeOrTemplateId = templateId;
+      version4Flags |= MessageLayout.HAS_UPTIME;
+    }
     return this;
   }
 
@@ -133,8 +150,13 @@ public final class FlowMessageWriter {
     int flags = IpAddress.isIpv4(exporterHigh, exporterLow) ? 0 : MessageLayout.IPV6_EXPORTER;
     int length = writeAddress(MessageLayout.EXPORTER_OFFSET, exporterHigh, exporterLow);
     if ((version4Flags & MessageLayout.HAS_UPTIME) != 0) {
-      LittleEndian.putInt(buffer, length, uptimeMs);
+      LittleEndian.putInt(buffer, length, uptimeOrTemplateId);
       length += Integer.BYTES;
+    }
+    if (leaseToken != LeaseToken.NONE) {
+      flags |= MessageLayout.HAS_LEASE_TOKEN;
+      LittleEndian.putLong(buffer, length, leaseToken);
+      length += Long.BYTES;
     }
     if (rows.getReverseRowCount() > 0) {
       flags |= MessageLayout.HAS_REVERSE_ROWS;
@@ -164,7 +186,7 @@ public final class FlowMessageWriter {
   private void writeHeader(int length, int flags, long payloadHash) {
     byte[] buffer = this.buffer;
     int version =
-        (getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0
+        (getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0 || leaseToken != LeaseToken.NONE
             ? MessageLayout.VERSION
             : version4Flags != 0
                 ? MessageLayout.SENDER_STATE_VERSION

@@ -12,7 +12,8 @@ import io.waveline.common.LittleEndian;
  * 24 export time in ms u48 | record count u16
  * 32 sequence increment u16 | undecoded bytes u16
  * 36 exporter address (4 or 16)
- *    if flagged: sFlow uptime, or age of a redefinition, in ms u32
+ *    if flagged: sFlow uptime in ms, or template id, u32
+ *    if flagged: sFlow lease token u64
  *    if flagged: reverse row count u16
  *    if flagged: counter sample count u16 | counter samples
  *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
@@ -52,6 +53,9 @@ final class MessageLayout {
 
   /** Only in messages of earlier releases, and ignored. */
   static final int RECENT_REDEFINITION = 64;
+
+  /** The meaning of {@link #RECENT_REDEFINITION} in an sFlow message of version 5. */
+  static final int HAS_LEASE_TOKEN = 64;
 
   static final int HAS_REVERSE_ROWS = 128;
   static final long EXPORT_TIME_MASK = (1L << 48) - 1;

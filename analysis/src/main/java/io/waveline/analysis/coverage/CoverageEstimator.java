@@ -32,13 +32,14 @@ public final class CoverageEstimator {
   /**
    * It has the sequence numbers that must not be counted again, so a new version must migrate it.
    */
-  private static final Section STREAMS = new Section("streams", 4);
+  private static final Section STREAMS = new Section("streams", 5);
 
   private static final Section ACTIVITY = new Section("exporter_activity", 2);
 
   private final List<StreamModel> streams = new ArrayList<>();
   private final Map<Source, ActivityModel> models = new LinkedHashMap<>();
   private final IdleRacks idleRacks = new IdleRacks();
+  private final CounterLoss counterLoss = new CounterLoss();
 
   /** Creates the state before the first window. */
   public CoverageEstimator() {}
@@ -49,6 +50,7 @@ public final class CoverageEstimator {
     readAnyVersion(checkpoint, ACTIVITY, ActivityModel::readFrom)
         .forEach(model -> estimator.models.put(model.source, model));
     estimator.idleRacks.readFrom(checkpoint);
+    estimator.counterLoss.readFrom(checkpoint);
     return estimator;
   }
 
@@ -70,6 +72,7 @@ public final class CoverageEstimator {
     checkpoint.writeSection(
         ACTIVITY, writer -> writer.writeList(models.values(), ActivityModel::writeTo));
     idleRacks.writeTo(checkpoint);
+    counterLoss.writeTo(checkpoint);
   }
 
   public CountedSequences getCountedSequences() {
@@ -94,6 +97,7 @@ public final class CoverageEstimator {
         IdleRacks.groupSources(exporters, observations);
     idleRacks.updateModels(context.topology(), windowSecond, sourcesByAddress, remoteRecords);
     correctForLoss(observations);
+    counterLoss.addTrailingLoss(observations);
     VolumeForecast forecast = new VolumeForecast(context.topology(), exporters, observations);
     LastSecondLoss.estimateAll(exporters, observations, forecast);
     TruncatedFlushes.estimateAll(exporters, observations, windowSecond);

@@ -95,8 +95,8 @@ final class ExporterObservation {
   /** Records missing before the exporter's last message, other than {@link #outageRecords}. */
   double missingRecords;
 
-  /** The records of one message for each of the {@link ParallelCounters} that sent any. */
-  double otherCounterRecords;
+  /** The records of one message for each of the {@link SeparateCounters} that sent any. */
+  double counterRecords;
 
   /** Messages missing in short gaps. */
   double lostMessages;
@@ -151,6 +151,14 @@ final class ExporterObservation {
   /** Returns the records emitted in an active second. */
   double getVolume() {
     return messageRate * recordCount / messageCount;
+  }
+
+  /** Records a long gap of a stream that began in an earlier window and ended in {@code second}. */
+  void addOutage(double records, long laterRecordCount, int second) {
+    hasLongGap = true;
+    outageRecords += records;
+    resumedRecordCount += laterRecordCount;
+    resumeSecond = Math.max(resumeSecond, second);
   }
 
   /** Assumes an outage up to the first message, of a size that no sequence gap bounds. */

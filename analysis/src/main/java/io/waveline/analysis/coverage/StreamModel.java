@@ -2,14 +2,11 @@ package io.waveline.analysis.coverage;
 
 import static io.waveline.analysis.coverage.ActivityModel.WINDOW_SECONDS;
 
-import io.waveline.analysis.coverage.ParallelCounters.Position;
 import io.waveline.analysis.coverage.StreamTally.SequenceUnit;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** What the checkpoint remembers of one stream, and the loss that its sequence gaps prove. */
 final class StreamModel {
@@ -38,6 +35,13 @@ final class StreamModel {
   /** A source port or a domain that appears in fewer windows may be a proxy's or a transient. */
   private static final int ESTABLISHED_WINDOW_COUNT = 3;
 
+  /**
+   * The sequence numbers that a window lacks.
+   *
+   * @param random the part in short gaps
+   */
+  private record MissingUnits(double total, double random) {}
+
   StreamKey key;
 
   /** See {@link SourceAssignment}. */
@@ -52,7 +56,7 @@ final class StreamModel {
   /** The recent {@link StreamTally#matchCounts}, with the pairs that span two windows. */
   private final int[] matchCounts = new int[SequenceRule.COUNT];
 
-  private final ParallelCounters counters = new ParallelCounters();
+  private final SeparateCounters counters = new SeparateCounters();
   private int irregularity;
   private int lastSequence;
   private int lastSize;
@@ -100,35 +104,125 @@ final class StreamModel {
    */
   void observe(StreamTally tally, boolean representsSource, ExporterObservation observation) {
     SequenceRule rule = learnRule(tally);
-    List<SequenceRun> runs = new ArrayList<>(tally.runs.size());
-    tally.runs.forEach(run -> runs.add(run.applyRule(rule)));
-    long receivedUnits = 0;
-    for (SequenceRun run : runs) {
-      receivedUnits += Integer.toUnsignedLong(run.endSequence() - run.startSequence());
+    SequenceRule standardRule = tally.unit.standardRule;
+    SeparateCounters.Gaps gaps =
+        counters.advanceCounters(tally.counters.values(), computeMaxRate(tally, standardRule));
+    boolean hasSeparateCounters = learnNumbering(tally, gaps);
+    rule = hasSeparateCounters ? standardRule : rule;
+    MissingUnits missing =
+        hasSeparateCounters
+            ? observeCounters(tally, gaps, representsSource, observation)
+            : observeRuns(tally, rule, representsSource, observation);
+    float windowRate =
+        (float) Math.max(0.01, (double) countReceivedUnits(tally, rule) / WINDOW_SECONDS);
+    unitsPerSecond = Math.max(windowRate, 0.75f * unitsPerSecond + 0.25f * windowRate);
+
+    if (tally.activeMessageCount > 0) {
+      lastRecordSecond = tally.getLastActiveSecond();
+      observation.mayBeTruncated |= !tally.hasWholeLastSecond;
+      observation.endsWithFullMessage |=
+          lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
+      recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
     }
-    boolean isIrregular = irregularity >= MIN_REPORTED_IRREGULARITY;
-    boolean countsRecords = rule != SequenceRule.MESSAGES;
+
+    observation.isReporting = true;
+    observation.messageCount += tally.activeMessageCount;
+    observation.droppedSampleCount += tally.droppedSampleCount;
+    observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
+    observation.hasIrregularSequence |= isIrregular() && !hasSeparateCounters;
+    observation.recordCount += tally.recordCount;
+    observation.activeSeconds |= tally.activeSeconds;
+    for (int second = 0; second < WINDOW_SECONDS; second++) {
+      observation.recordsBySecond[second] += tally.recordsBySecond[second];
+    }
+    observation.lostMessages +=
+        Math.max(0, missing.random)
+            / tally.estimateUnitsPerMessage(rule)
+            * tally.activeMessageCount
+            / tally.messageCount;
     double undecodedRecords = tally.estimateUndecodedRecords();
-    double recordsPerMessage = tally.estimateRecordsPerMessage();
-    double recordsPerUnit = countsRecords ? 1 : recordsPerMessage;
+    // Where numbers count records, undecoded ones also leave a gap.
+    observation.missingRecords +=
+        rule != SequenceRule.MESSAGES
+            ? Math.max(missing.total, undecodedRecords)
+            : Math.max(0, missing.total) * tally.estimateRecordsPerMessage() + undecodedRecords;
+    if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
+      latestRuns = tally.listRuns(rule);
+    }
+  }
+
+  /** Returns whether each counter id has its own numbers in this window. */
+  private boolean learnNumbering(StreamTally tally, SeparateCounters.Gaps gaps) {
+    SequenceRule rule = tally.unit.standardRule;
+    int leadingGap = unitsPerSecond > 0 ? measureGap(tally, rule) : 0;
+    long sharedUnits = Math.max(0, leadingGap);
+    List<SequenceRun> runs = tally.listRuns(rule);
+    for (int index = 1; index < runs.size(); index++) {
+      sharedUnits +=
+          Math.max(0, runs.get(index).startSequence() - runs.get(index - 1).endSequence());
+    }
+    return counters.learnNumbering(
+        gaps, sharedUnits, leadingGap >= 0 && tally.sumOrderedGaps(rule, false) >= 0);
+  }
+
+  /**
+   * Much of a counter's loss follows its last message in a window. The part of its leading gap that
+   * lies in the window before stands for that, and {@link CounterLoss} adds any rise.
+   */
+  private MissingUnits observeCounters(
+      StreamTally tally,
+      SeparateCounters.Gaps gaps,
+      boolean representsSource,
+      ExporterObservation observation) {
+    double unitsPerMessage = tally.estimateUnitsPerMessage(tally.unit.standardRule);
+    double recordsPerUnit = tally.estimateRecordsPerUnit(tally.unit.standardRule);
+    int firstSecond =
+        tally.runs.stream()
+            .mapToInt(run -> Math.min(run.firstSecond(), run.lastSecond()))
+            .min()
+            .orElseThrow();
+    firstSecond = Math.min(firstSecond, Integer.numberOfTrailingZeros(tally.activeSeconds));
+    observation.isContinuous |= gaps.continuedCount() > 0;
+    observation.hasGaplessStart |= gaps.gaplessCount() > 0 && representsSource;
+    observation.leadingGapRecords += (double) gaps.leadingUnits() * recordsPerUnit;
+    double missingUnits = (double) gaps.innerUnits();
+    if (firstSecond - lastSecond > 1
+        && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
+      observation.addOutage(
+          (double) gaps.leadingUnits() * recordsPerUnit, tally.recordCount, firstSecond);
+    } else {
+      missingUnits += (double) gaps.leadingUnits();
+    }
+    lastSecond =
+        tally.counters.values().stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
+    if (gaps.leadingUnits() + gaps.innerUnits() > 0) {
+      observation.addGap(gaps.leadingUnits() > 0 ? -1 : firstSecond, lastSecond);
+      observation.addGapRecords(0, lastSecond, missingUnits * recordsPerUnit);
+    }
+    observation.counterRecords += tally.counters.size() * tally.estimateRecordsPerMessage();
+    lastSequence = tally.runs.getLast().lastSequence();
+    lastSize = tally.runs.getLast().lastSize();
+    return new MissingUnits(missingUnits, missingUnits);
+  }
+
+  private MissingUnits observeRuns(
+      StreamTally tally,
+      SequenceRule rule,
+      boolean representsSource,
+      ExporterObservation observation) {
+    List<SequenceRun> runs = tally.listRuns(rule);
+    double recordsPerUnit = tally.estimateRecordsPerUnit(rule);
     double unitsPerMessage = tally.estimateUnitsPerMessage(rule);
-    double currentRate =
-        (double) receivedUnits / Math.max(1, Integer.bitCount(tally.activeSeconds));
-    double maxRate =
-        MAX_RATE_FACTOR * Math.max(Math.max(currentRate, unitsPerSecond), unitsPerMessage);
+    double maxRate = computeMaxRate(tally, rule);
     // The share of a second's messages that follow, or precede, one that arrived.
     double partialSecond =
         0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
-
-    // In a stream's first window, a jump among overlapping counters may be to an unknown one.
     boolean countsGaps =
-        (unitsPerSecond > 0 || !hasOverlap(runs, tally.unit))
-            && (!isIrregular || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage));
+        !isIrregular() || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage);
     double missingUnits = 0;
     double randomMissingUnits = 0;
     boolean hasPredecessor = unitsPerSecond > 0;
     int nextSequence = rule.getEnd(lastSequence, lastSize);
-    boolean hasOtherCounters = counters.countPositionsSince(-WINDOW_SECONDS) > 0;
     MessageRun latestRun = null;
     for (int index = 0; index < runs.size(); index++) {
       SequenceRun run = runs.get(index);
@@ -145,15 +239,6 @@ final class StreamModel {
           latestRun == null || run.lastSecond() >= latestRun.lastSecond()
               ? tally.runs.get(index)
               : latestRun;
-      if (hasPredecessor) {
-        Position predecessor =
-            counters.selectPredecessor(
-                run,
-                new Position(nextSequence, lastSecond),
-                MAX_RANDOM_GAP_MESSAGES * unitsPerMessage);
-        gap = run.startSequence() - predecessor.nextSequence();
-        lastSecond = predecessor.second();
-      }
       int elapsedSeconds = run.firstSecond() - lastSecond;
       // Small negative gaps cancel positive ones while the rule is being learned. A higher number
       // with an earlier time was sent before a reset.
@@ -172,13 +257,10 @@ final class StreamModel {
                 ? 1
                 : (run.firstSecond() + partialSecond) / (elapsedSeconds - 1 + 2 * partialSecond);
         if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
-          // With several counters, the earlier part stands for the loss after their last messages.
-          randomMissingUnits += hasOtherCounters ? gap : gap * shareInWindow;
+          randomMissingUnits += gap * shareInWindow;
           missingUnits += gap * shareInWindow;
         } else if (lastSecond < 0) {
-          observation.outageRecords += gap * recordsPerUnit;
-          observation.resumedRecordCount += tally.recordCount;
-          observation.resumeSecond = Math.max(observation.resumeSecond, run.firstSecond());
+          observation.addOutage(gap * recordsPerUnit, tally.recordCount, run.firstSecond());
         } else {
           missingUnits += gap * shareInWindow;
         }
@@ -195,55 +277,31 @@ final class StreamModel {
     if (latestRun != null) {
       lastSequence = latestRun.lastSequence();
       lastSize = latestRun.lastSize();
-      if (nextSequence - rule.getEnd(lastSequence, lastSize) > 0) {
-        counters.removePosition(
-            new Position(rule.getEnd(lastSequence, lastSize), latestRun.lastSecond()));
-        counters.addPosition(new Position(nextSequence, lastSecond));
-      }
       lastSecond = latestRun.lastSecond();
     }
-    float windowRate = (float) Math.max(0.01, (double) receivedUnits / WINDOW_SECONDS);
-    unitsPerSecond = Math.max(windowRate, 0.75f * unitsPerSecond + 0.25f * windowRate);
-
-    if (tally.activeMessageCount > 0) {
-      lastRecordSecond = tally.getLastActiveSecond();
-      observation.mayBeTruncated |= !tally.hasWholeLastSecond;
-      observation.endsWithFullMessage |=
-          lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
-      recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
-    }
-
-    observation.isReporting = true;
-    observation.otherCounterRecords += counters.countPositionsSince(0) * recordsPerMessage;
-    observation.messageCount += tally.activeMessageCount;
-    observation.droppedSampleCount += tally.droppedSampleCount;
-    observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
-    observation.hasIrregularSequence |= isIrregular;
-    observation.recordCount += tally.recordCount;
-    observation.activeSeconds |= tally.activeSeconds;
-    for (int second = 0; second < WINDOW_SECONDS; second++) {
-      observation.recordsBySecond[second] += tally.recordsBySecond[second];
-    }
-    observation.lostMessages +=
-        Math.max(0, randomMissingUnits)
-            / unitsPerMessage
-            * tally.activeMessageCount
-            / tally.messageCount;
-    // Where numbers count records, undecoded ones also leave a gap.
-    observation.missingRecords +=
-        countsRecords
-            ? Math.max(missingUnits, undecodedRecords)
-            : Math.max(0, missingUnits) * recordsPerMessage + undecodedRecords;
-    if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
-      latestRuns = runs;
-    }
+    return new MissingUnits(missingUnits, randomMissingUnits);
   }
 
-  private static boolean hasOverlap(List<SequenceRun> runs, SequenceUnit unit) {
-    return unit == SequenceUnit.DATAGRAMS
-        && IntStream.range(1, runs.size())
-            .anyMatch(
-                index -> runs.get(index).startSequence() - runs.get(index - 1).endSequence() < 0);
+  private boolean isIrregular() {
+    return irregularity >= MIN_REPORTED_IRREGULARITY;
+  }
+
+  /** Returns the units a second above which a gap is a reset. */
+  private double computeMaxRate(StreamTally tally, SequenceRule rule) {
+    double currentRate =
+        (double) countReceivedUnits(tally, rule)
+            / Math.max(1, Integer.bitCount(tally.activeSeconds));
+    return MAX_RATE_FACTOR
+        * Math.max(Math.max(currentRate, unitsPerSecond), tally.estimateUnitsPerMessage(rule));
+  }
+
+  private static long countReceivedUnits(StreamTally tally, SequenceRule rule) {
+    long receivedUnits = 0;
+    for (MessageRun messages : tally.runs) {
+      SequenceRun run = messages.applyRule(rule);
+      receivedUnits += Integer.toUnsignedLong(run.endSequence() - run.startSequence());
+    }
+    return receivedUnits;
   }
 
   private static boolean hasSmallGaps(List<SequenceRun> runs, double maxMeanGap) {
@@ -327,8 +385,8 @@ final class StreamModel {
   }
 
   /**
-   * Version 1 has the next sequence number and no rule, version 2 has no source, and version 3 has
-   * one counter.
+   * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
+   * counter, and version 4 has counters without ids, which are learned again.
    */
   static StreamModel readFrom(BinaryReader reader, int version) {
     StreamModel model = new StreamModel(StreamKey.readFrom(reader));
@@ -351,7 +409,11 @@ final class StreamModel {
       model.recordWindowCount = reader.readByte();
       model.lastRecordSecond = (int) reader.readSignedVarLong();
     }
-    if (version >= 4) {
+    if (version == 4) {
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        var _ = reader.readInt() + reader.readSignedVarLong();
+      }
+    } else if (version > 4) {
       model.counters.readPositions(reader);
     }
     return model;

@@ -3,6 +3,8 @@ package io.waveline.analysis.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.flow.FlowMessage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +45,9 @@ public final class StreamTally {
 
   /** By {@link SequenceRule}: the pairs of adjacent messages that are consecutive under it. */
   final int[] matchCounts = new int[SequenceRule.COUNT];
+
+  /** By counter id. */
+  final Int2ObjectSortedMap<CounterTally> counters = new Int2ObjectAVLTreeMap<>();
 
   int messageCount;
 
@@ -96,6 +101,15 @@ public final class StreamTally {
     }
   }
 
+  /** States the {@link FlowMessage#getCounterId counter id} of a message that is also added. */
+  public void addToCounter(int counterId, int sequence, int increment, int second) {
+    addCounter(new CounterTally(counterId, sequence, sequence + increment, increment, second));
+  }
+
+  private void addCounter(CounterTally counter) {
+    counters.merge(counter.id(), counter, CounterTally::merge);
+  }
+
   public void addDroppedSamples(int sampleCount) {
     droppedSampleCount += sampleCount;
   }
@@ -145,10 +159,6 @@ public final class StreamTally {
           getSize(index),
           matchCounts);
     }
-    if (unit == SequenceUnit.DATAGRAMS && sortOverlapsByTime()) {
-      // The equal numbers are those of different counters.
-      matchCounts[SequenceRule.CONSTANT.code] = 0;
-    }
     SequenceRule rule = selectRule();
     // One port of a stream behind a proxy has steps that can equal the sizes by chance.
     if (unit == SequenceUnit.DATAGRAMS && rule != SequenceRule.CONSTANT) {
@@ -172,35 +182,6 @@ public final class StreamTally {
     }
     messages.clear();
     messages.trim();
-  }
-
-  /**
-   * Sorts a range of near numbers by time if one of them repeats and a higher one was sent earlier.
-   * The range then has several counters, and in sequence order the messages of one would fill the
-   * gaps of another. Returns whether there was such a range.
-   */
-  private boolean sortOverlapsByTime() {
-    boolean hasOverlap = false;
-    int first = 0;
-    boolean hasRepetition = false;
-    boolean hasInversion = false;
-    for (int end = 1; end <= messages.size(); end++) {
-      int step = end < messages.size() ? getSequence(end) - getSequence(end - 1) : -1;
-      if (step >= 0 && step <= StreamModel.MAX_RANDOM_GAP_MESSAGES) {
-        hasRepetition |= step == 0;
-        hasInversion |= step > 0 && getSecond(end) < getSecond(end - 1);
-        continue;
-      }
-      if (hasRepetition && hasInversion) {
-        // The sort is stable, so each second stays in sequence order.
-        messages.subList(first, end).sort((long left, long right) -> (byte) left - (byte) right);
-        hasOverlap = true;
-      }
-      first = end;
-      hasRepetition = false;
-      hasInversion = false;
-    }
-    return hasOverlap;
   }
 
   private boolean isLastMessageSmallest() {
@@ -284,6 +265,16 @@ public final class StreamTally {
     return (recordCount + estimateUndecodedRecords()) / messageCount;
   }
 
+  List<SequenceRun> listRuns(SequenceRule rule) {
+    List<SequenceRun> sequenceRuns = new ArrayList<>(runs.size());
+    runs.forEach(run -> sequenceRuns.add(run.applyRule(rule)));
+    return sequenceRuns;
+  }
+
+  double estimateRecordsPerUnit(SequenceRule rule) {
+    return rule == SequenceRule.MESSAGES ? estimateRecordsPerMessage() : 1;
+  }
+
   double estimateUnitsPerMessage(SequenceRule rule) {
     return rule == SequenceRule.MESSAGES ? 1 : Math.max(1, estimateRecordsPerMessage());
   }
@@ -314,6 +305,7 @@ public final class StreamTally {
     StreamTally sum = new StreamTally(tallies.getFirst().key, tallies.getFirst().unit);
     for (StreamTally tally : tallies) {
       sum.runs.addAll(tally.runs);
+      tally.counters.values().forEach(sum::addCounter);
       sum.messageCount += tally.messageCount;
       sum.activeMessageCount += tally.activeMessageCount;
       sum.droppedSampleCount += tally.droppedSampleCount;
@@ -363,7 +355,8 @@ public final class StreamTally {
         .writeVarLong(undecodedBytes)
         .writeByte(activeSeconds)
         .writeBoolean(hasWholeLastSecond)
-        .writeList(runs, MessageRun::writeTo);
+        .writeList(runs, MessageRun::writeTo)
+        .writeList(counters.values(), CounterTally::writeTo);
     for (int count : matchCounts) {
       writer.writeVarLong(count);
     }
@@ -383,6 +376,7 @@ public final class StreamTally {
     tally.activeSeconds = reader.readByte();
     tally.hasWholeLastSecond = reader.readBoolean();
     tally.runs.addAll(reader.readList(MessageRun::readFrom));
+    reader.readList(CounterTally::readFrom).forEach(tally::addCounter);
     Arrays.setAll(tally.matchCounts, _ -> reader.readVarInt());
     for (int second = 0; second < tally.recordsBySecond.length; second++) {
       tally.recordsBySecond[second] = reader.readVarInt();

@@ -30,9 +30,6 @@ final class TailEstimate {
 
   private final double trailingLossRecords;
 
-  /** Each further sequence counter has a last message too, after which a loss leaves no gap. */
-  private final double otherCounterLossRecords;
-
   private final double[] noArrivalProbability = new double[WINDOW_SECONDS];
   private final double[] expectedRecords = new double[WINDOW_SECONDS];
   private final double[] expectedLostRecords = new double[WINDOW_SECONDS];
@@ -47,7 +44,9 @@ final class TailEstimate {
     tailSecond = observation.getTailSecond();
     priorSilence = tailSecond == 0 ? model.silenceProbability : 0;
     double volume = observation.expectedVolume;
-    double lossRate = observation.lossRate;
+    // CounterLoss covers the random loss after the last messages of separate counters.
+    boolean countsRandomLoss = observation.counterRecords == 0;
+    double lossRate = countsRandomLoss ? observation.lossRate : 0;
     double messageRate = Math.max(1, model.messagesPerActiveSecond);
     double secondRemainder = tailSecond == 0 ? 0 : 1 - 1 / messageRate;
     partialSecondRecords =
@@ -64,11 +63,10 @@ final class TailEstimate {
                 Math.min(
                     volume * secondRemainder / 2,
                     secondRemainder * lossRate / (1 - lossRate) * volume / messageRate));
-    otherCounterLossRecords = observation.otherCounterRecords * lossRate / (1 - lossRate);
     if (tailSecond == WINDOW_SECONDS) {
       return;
     }
-    double allLost = StrictMath.pow(lossRate, messageRate);
+    double allLost = StrictMath.pow(observation.lossRate, messageRate);
     // When messages become rarer, an exporter that was always active may not be any more.
     double minIdle =
         trend.messageChange() < 0.7 ? StrictMath.exp(-messageRate * trend.messageChange()) : 0;
@@ -81,7 +79,7 @@ final class TailEstimate {
       expectedRecords[second] =
           observation.getExpectedVolume(second) * model.getActivity(windowSecond + second);
       expectedLostRecords[second] =
-          expectedRecords[second] * allLost / noArrivalProbability[second];
+          countsRandomLoss ? expectedRecords[second] * allLost / noArrivalProbability[second] : 0;
     }
   }
 
@@ -157,6 +155,6 @@ final class TailEstimate {
       silence += onsetProbability[second];
       missing += silence * expectedRecords[second] + (1 - silence) * expectedLostRecords[second];
     }
-    return missing + otherCounterLossRecords;
+    return missing;
   }
 }

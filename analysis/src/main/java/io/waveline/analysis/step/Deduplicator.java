@@ -5,6 +5,7 @@ import io.waveline.analysis.WindowContext;
 import io.waveline.analysis.coverage.RemoteRecords;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.analysis.coverage.StreamTally;
+import io.waveline.analysis.step.AgentLeases.Novelty;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
@@ -17,8 +18,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -107,15 +106,16 @@ final class Deduplicator {
   /**
    * Summarizes the frozen window, without the sFlow datagrams that {@code history} may have.
    *
+   * @param historyId of the cluster whose lease tokens are valid
    * @param sflowMessages receives the other sFlow datagrams, by exporter and in sequence order
    */
-  InputSummary createSummary(SflowHistory history, MessageList sflowMessages) {
+  InputSummary createSummary(SflowHistory history, long historyId, MessageList sflowMessages) {
     List<DomainMessages> sortedDomains = new ArrayList<>(domains.values());
     sortedDomains.sort(
         Comparator.<DomainMessages>comparingInt(domain -> domain.exporterSwitch)
             .thenComparing(domain -> domain.key));
     List<StreamTally> tallies = new ArrayList<>();
-    SortedMap<StreamKey, List<SflowDatagram>> sflowDatagrams = new TreeMap<>();
+    SflowHistory changedAgents = new SflowHistory();
     RejectedMessages rejected = findConflictingCopies();
     RemoteRecords remoteRecords = new RemoteRecords();
     ContentHash sum = digest;
@@ -127,32 +127,39 @@ final class Deduplicator {
       }
       int[] indexes = domain.listMessageIndexes();
       List<SflowDatagram> datagrams =
-          Arrays.stream(indexes).mapToObj(index -> SflowDatagram.of(getMessage(index))).toList();
-      List<SflowStream.Novelty> novelties =
-          history.getStream(domain.key).classifyDatagrams(datagrams);
+          Arrays.stream(indexes)
+              .mapToObj(index -> SflowDatagram.of(getMessage(index), historyId))
+              .toList();
+      AgentLeases agent = history.decodeAgent(domain.key);
+      Novelty[] novelties = agent.admitWindow(datagrams);
       IntOpenHashSet countedIndexes = new IntOpenHashSet();
       for (int position = 0; position < indexes.length; position++) {
         FlowMessage message = getMessage(indexes[position]);
-        if (novelties.get(position) == SflowStream.Novelty.NEW) {
+        if (novelties[position] == Novelty.NEW) {
           countedIndexes.add(indexes[position]);
           sflowMessages.addMessage(message, domain.exporterSwitch);
         } else {
           sum = addHash(sum, message, -1);
         }
-        if (novelties.get(position) == SflowStream.Novelty.UNKNOWN) {
+        if (novelties[position] == Novelty.UNKNOWN) {
           rejected.addPossibleCopy(domain.key, message.getSequence());
-        } else if (novelties.get(position) != SflowStream.Novelty.COPY) {
-          sflowDatagrams
-              .computeIfAbsent(domain.key, _ -> new ArrayList<>())
-              .add(datagrams.get(position));
         }
+      }
+      for (int position = 0; position < indexes.length; position++) {
+        if (novelties[position] != Novelty.UNKNOWN) {
+          rejected.exemptDatagram(getMessage(indexes[position]));
+        }
+      }
+      if (!countedIndexes.isEmpty()) {
+        agent.limitSize(history.getRecentCount());
+        changedAgents.putAgent(domain.key, agent);
       }
       tallies.addAll(domain.computeTallies(countedIndexes::contains));
       sampleRecords(domain, countedIndexes::contains, remoteRecords);
     }
     tallies.sort(Comparator.comparing(StreamTally::getKey));
     StreamTally.finishAll(tallies);
-    return new InputSummary(sum, tallies, sflowDatagrams, rejected, remoteRecords);
+    return new InputSummary(sum, tallies, changedAgents, rejected, remoteRecords);
   }
 
   private void sampleRecords(

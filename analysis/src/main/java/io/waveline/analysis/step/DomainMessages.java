@@ -41,7 +41,8 @@ final class DomainMessages {
   private static final int PORT_AND_SECOND = 3;
   private static final int INCREMENT_AND_RECORDS = 4;
   private static final int UNDECODED_AND_DROPPED = 5;
-  private static final int ENTRY_LENGTH = 6;
+  private static final int COUNTER_ID = 6;
+  private static final int ENTRY_LENGTH = 7;
 
   private static final int INITIAL_ENTRY_COUNT = 16;
 
@@ -205,6 +206,7 @@ final class DomainMessages {
     int offset = position * ENTRY_LENGTH;
     // An sFlow agent numbers its datagrams whatever port they leave from.
     int port = isSflow() ? 0 : message.getSourcePort();
+    entries[offset + COUNTER_ID] = message.getCounterId();
     entries[offset + SEQUENCE] = (int) message.getSequence();
     entries[offset + PORT_AND_SECOND] =
         port << 16 | (int) (message.getExportTimeMs() - windowStartMs) / 1000;
@@ -229,6 +231,11 @@ final class DomainMessages {
         getField(position, PORT_AND_SECOND) & 0xffff,
         sizes & 0xffff,
         shortfalls >>> 16);
+    tally.addToCounter(
+        getField(position, COUNTER_ID),
+        getField(position, SEQUENCE),
+        sizes >>> 16,
+        getField(position, PORT_AND_SECOND) & 0xffff);
     tally.addDroppedSamples(shortfalls & 0xffff);
   }
 

@@ -14,6 +14,7 @@ import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.common.LittleEndian;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -74,7 +75,7 @@ public final class Localizer {
     BinaryWriter writer =
         new BinaryWriter().writeBoolean(true).writeBytes(detector.getFirstQuery());
     sflowHistory.writeTo(writer);
-    query = writer.toByteArray();
+    query = writer.writeLong(0).toByteArray();
   }
 
   public Localizer(WindowContext context, byte[] previousCheckpoint, Parallelism parallelism) {
@@ -83,6 +84,15 @@ public final class Localizer {
 
   public Localizer(WindowContext context, byte[] previousCheckpoint) {
     this(context, previousCheckpoint, Parallelism.NONE);
+  }
+
+  /**
+   * Makes the lease tokens of the history {@code historyId} valid. It must precede the first {@link
+   * #getQuery}, whose last field it sets.
+   */
+  public Localizer setHistoryId(long historyId) {
+    LittleEndian.putLong(query, query.length - Long.BYTES, historyId);
+    return this;
   }
 
   /** Replaces a partial context by one of the same window, topology and settings. */
@@ -124,7 +134,7 @@ public final class Localizer {
     InputSummary input = Summaries.readInput(readers);
     if (input != null) {
       input.messageDigest().writeTo(digestInput);
-      sflowHistory.addWindow(input.sflowDatagrams());
+      sflowHistory.addWindow(input.changedAgents());
       rejected = input.rejected();
       emptyWindowCount = input.tallies().isEmpty() ? emptyWindowCount + 1 : 0;
       coverage = coverageEstimator.advance(context, input.tallies(), input.remoteRecords());

@@ -17,13 +17,18 @@ public final class RejectedMessages {
   private final SortedMap<StreamKey, SequenceRanges> unknownSequences = new TreeMap<>();
   private final SortedSet<Long> conflictingRecordHashes = new TreeSet<>();
 
+  /** The identities of counted datagrams that share a number with a possible copy. */
+  private final SortedSet<Long> exemptIdHashes = new TreeSet<>();
+
   /**
    * Returns whether {@code message} is an sFlow datagram that an earlier window may have counted.
    */
   public boolean isPossibleCopy(FlowMessage message) {
     SequenceRanges sequences =
         unknownSequences.isEmpty() ? null : unknownSequences.get(DomainMessages.createKey(message));
-    return sequences != null && sequences.contains(message.getSequence());
+    return sequences != null
+        && sequences.contains(message.getSequence())
+        && !exemptIdHashes.contains(message.hashId());
   }
 
   /**
@@ -44,6 +49,13 @@ public final class RejectedMessages {
     conflictingRecordHashes.add(message.hashId());
   }
 
+  /** States that {@code message} was counted. It must follow {@link #addPossibleCopy}. */
+  void exemptDatagram(FlowMessage message) {
+    if (isPossibleCopy(message)) {
+      exemptIdHashes.add(message.hashId());
+    }
+  }
+
   void addConflictingCopy(FlowMessage message) {
     conflictingRecordHashes.add(message.hashRecords());
   }
@@ -51,6 +63,7 @@ public final class RejectedMessages {
   /** Adds the messages of other exporters. */
   void addAll(RejectedMessages other) {
     unknownSequences.putAll(other.unknownSequences);
+    exemptIdHashes.addAll(other.exemptIdHashes);
     conflictingRecordHashes.addAll(other.conflictingRecordHashes);
   }
 
@@ -62,9 +75,17 @@ public final class RejectedMessages {
           entry.getValue().writeTo(writer);
         });
     writer.writeList(conflictingRecordHashes, (hash, _) -> writer.writeLong(hash));
+    writer.writeList(exemptIdHashes, (hash, _) -> writer.writeLong(hash));
   }
 
   public static RejectedMessages readFrom(BinaryReader reader) {
+    RejectedMessages rejected = readWithoutExemptions(reader);
+    rejected.exemptIdHashes.addAll(reader.readList(BinaryReader::readLong));
+    return rejected;
+  }
+
+  /** Reads the encoding of version 3 of a window's manifest. */
+  public static RejectedMessages readWithoutExemptions(BinaryReader reader) {
     RejectedMessages rejected = new RejectedMessages();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       rejected.unknownSequences.put(StreamKey.readFrom(reader), SequenceRanges.readFrom(reader));

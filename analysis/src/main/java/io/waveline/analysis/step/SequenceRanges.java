@@ -2,13 +2,11 @@ package io.waveline.analysis.step;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /** A set of unsigned sequence numbers, stored as disjoint inclusive ranges. */
 final class SequenceRanges {
@@ -28,32 +26,16 @@ final class SequenceRanges {
   }
 
   /** Requires that the set contains {@code sequence}. */
-  long getRangeStart(long sequence) {
+  private long getRangeStart(long sequence) {
     return Objects.requireNonNull(lastByFirst.floorKey(sequence));
   }
 
-  long getMinimum() {
-    return lastByFirst.firstKey();
+  long getMaximum() {
+    return lastByFirst.lastEntry().getValue();
   }
 
-  /** Fills the gaps that are smallest relative to their distance from {@code headSequence}. */
-  void limitRangeCount(int maxRangeCount, long headSequence) {
-    record Gap(long previousFirst, long nextFirst, double relativeSize) {}
-    List<Gap> gaps = new ArrayList<>();
-    lastByFirst.forEach(
-        (first, last) -> {
-          Long next = lastByFirst.higherKey(first);
-          if (next != null) {
-            long distance = Math.min(Math.abs(headSequence - last), Math.abs(headSequence - next));
-            gaps.add(new Gap(first, next, (double) (next - last) / distance));
-          }
-        });
-    gaps.stream()
-        .sorted(Comparator.comparingDouble(Gap::relativeSize))
-        .limit(Math.max(0, lastByFirst.size() - maxRangeCount))
-        .sorted(Comparator.comparingLong(Gap::nextFirst).reversed())
-        .forEachOrdered(
-            gap -> lastByFirst.put(gap.previousFirst(), lastByFirst.remove(gap.nextFirst())));
+  void forEachRange(BiConsumer<Long, Long> action) {
+    lastByFirst.forEach(action);
   }
 
   void writeTo(BinaryWriter writer) {

@@ -2,36 +2,60 @@ package io.waveline.analysis.step;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.LeaseToken;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
-/** What deduplication across windows needs to know of an sFlow message. */
-record SflowDatagram(Fingerprint fingerprint, AgentTime time) {
-  static SflowDatagram of(FlowMessage message) {
+/**
+ * What deduplication across windows needs to know of an sFlow message.
+ *
+ * @param uptimeMs wraps at 2^32; 0 if unknown
+ * @param tokenMs the end of the windows that were committed before the datagram arrived, or {@link
+ *     #NO_TOKEN}; it is not stored
+ */
+record SflowDatagram(Fingerprint fingerprint, long captureMs, long uptimeMs, long tokenMs) {
+  static final long NO_TOKEN = 0;
+
+  static SflowDatagram of(FlowMessage message, long historyId) {
     return new SflowDatagram(
-        Fingerprint.of(message), new AgentTime(message.getExportTimeMs(), message.getUptimeMs()));
+        Fingerprint.of(message),
+        message.getExportTimeMs(),
+        message.getUptimeMs(),
+        LeaseToken.getCommittedMs(message.getLeaseToken(), historyId).orElse(NO_TOKEN));
   }
 
   long getSequence() {
     return fingerprint.sequence();
   }
 
-  static void writeAll(List<SflowDatagram> datagrams, BinaryWriter writer) {
+  long getWindowEndMs() {
+    return Windows.getEndMs(captureMs);
+  }
+
+  static void writeAll(Collection<SflowDatagram> datagrams, BinaryWriter writer) {
     Fingerprint.writeAll(datagrams.stream().map(SflowDatagram::fingerprint).toList(), writer);
-    AgentTime previousTime = AgentTime.UNKNOWN;
+    long captureMs = 0;
+    long uptimeMs = 0;
     for (SflowDatagram datagram : datagrams) {
-      datagram.time.writeTo(writer, previousTime);
-      previousTime = datagram.time;
+      writer
+          .writeSignedVarLong(datagram.captureMs - captureMs)
+          .writeSignedVarLong(datagram.uptimeMs - uptimeMs);
+      captureMs = datagram.captureMs;
+      uptimeMs = datagram.uptimeMs;
     }
   }
 
   static List<SflowDatagram> readAll(BinaryReader reader) {
     List<SflowDatagram> datagrams = new ArrayList<>();
-    AgentTime time = AgentTime.UNKNOWN;
+    long captureMs = 0;
+    long uptimeMs = 0;
     for (Fingerprint fingerprint : Fingerprint.readAll(reader)) {
-      time = AgentTime.readFrom(reader, time);
-      datagrams.add(new SflowDatagram(fingerprint, time));
+      captureMs += reader.readSignedVarLong();
+      uptimeMs += reader.readSignedVarLong();
+      datagrams.add(new SflowDatagram(fingerprint, captureMs, uptimeMs, NO_TOKEN));
     }
     return datagrams;
   }

@@ -6,84 +6,111 @@ import io.waveline.analysis.coverage.CoverageEstimator;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.List;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The sFlow datagrams that earlier windows counted. sFlow has no export time, so two relays may
- * assign one datagram to different windows; only the first of these counts it.
+ * The encoded {@link AgentLeases} of sFlow sub-agents. sFlow has no export time, so two relays may
+ * assign one datagram to different windows; only the first of these counts it. The worker that has
+ * an agent's datagrams advances its leases, and the localizer only stores them.
  */
 final class SflowHistory {
-  private static final Section SECTION = new Section("sflow_history", 2);
+  private static final Section SECTION = new Section("sflow_history", 3);
 
-  /** Shared by all epochs, at 5 bytes each. */
-  private static final int RECENT_FINGERPRINT_BUDGET = 1 << 16;
+  /** Shared by all agents, at about 8 bytes each. */
+  private static final int RECENT_HASH_BUDGET = 1 << 16;
 
   private static final int MIN_RECENT_COUNT = 16;
-  private static final int MAX_RECENT_COUNT = 2_048;
+  private static final int MAX_RECENT_COUNT = 1 << 14;
 
-  private final SortedMap<StreamKey, SflowStream> streams = new TreeMap<>();
+  /** Bounds the checkpoint if a faulty switch keeps changing its sub-agent id. */
+  private static final int MAX_AGENT_COUNT = 1 << 19;
+
+  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
+  private record Entry(long endMs, byte[] encoded) {}
+
+  private final SortedMap<StreamKey, Entry> agents = new TreeMap<>();
+
+  /** The number of agents that {@link #readFrom} left out. */
+  private int skippedCount;
 
   /** {@code coverage} supplies the counted numbers if {@code checkpoint} predates this section. */
   static SflowHistory readCheckpoint(Checkpoint checkpoint, CoverageEstimator coverage) {
+    long endMs = checkpoint.getEndMs();
     return checkpoint
-        .readAnyVersion(SECTION, (reader, _) -> readFrom(reader, _ -> true))
-        .orElseGet(
-            () -> {
-              SflowHistory history = new SflowHistory();
-              coverage
-                  .getCountedSequences()
-                  .forEachSequence((key, sequence) -> history.getStream(key).addSequence(sequence));
-              return history;
-            });
+        .readAnyVersion(
+            SECTION,
+            (reader, version) ->
+                version == SECTION.version()
+                    ? readFrom(reader, _ -> true)
+                    : SflowMigration.readEpochs(reader, endMs))
+        .orElseGet(() -> SflowMigration.convertSequences(coverage.getCountedSequences(), endMs));
   }
 
-  /** Decodes only the streams that {@code isNeeded} accepts. */
+  /** Retains only the agents that {@code isNeeded} accepts. */
   static SflowHistory readFrom(BinaryReader reader, Predicate<StreamKey> isNeeded) {
     SflowHistory history = new SflowHistory();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       StreamKey key = StreamKey.readFrom(reader);
-      byte[] encoded = reader.readBytes();
+      Entry entry = new Entry(reader.readVarLong(), reader.readBytes());
       if (isNeeded.test(key)) {
-        history.streams.put(key, SflowStream.readFrom(new BinaryReader(encoded)));
+        history.agents.put(key, entry);
+      } else {
+        history.skippedCount++;
       }
     }
     return history;
   }
 
-  SflowStream getStream(StreamKey key) {
-    return streams.computeIfAbsent(key, _ -> new SflowStream());
+  AgentLeases decodeAgent(StreamKey key) {
+    Entry entry = agents.get(key);
+    return entry == null ? new AgentLeases() : AgentLeases.decode(entry.encoded);
   }
 
-  void addWindow(Map<StreamKey, List<SflowDatagram>> datagramsByStream) {
-    datagramsByStream.forEach((key, datagrams) -> getStream(key).addDatagrams(datagrams));
-    int epochCount = streams.values().stream().mapToInt(SflowStream::getEpochCount).sum();
-    int recentCount =
-        Math.clamp(
-            RECENT_FINGERPRINT_BUDGET / Math.max(1, epochCount),
-            MIN_RECENT_COUNT,
-            MAX_RECENT_COUNT);
-    streams.values().forEach(stream -> stream.finishWindow(recentCount));
-    streams.values().removeIf(stream -> stream.getEpochCount() == 0);
+  void putAgent(StreamKey key, AgentLeases agent) {
+    agents.put(key, new Entry(agent.getEndMs(), agent.encode()));
+  }
+
+  /** Returns how many hashes of recent datagrams each agent may retain. */
+  int getRecentCount() {
+    return Math.clamp(
+        RECENT_HASH_BUDGET / Math.max(1, agents.size() + skippedCount),
+        MIN_RECENT_COUNT,
+        MAX_RECENT_COUNT);
+  }
+
+  void putAll(SflowHistory changes) {
+    agents.putAll(changes.agents);
+  }
+
+  /** Applies a window's changes, and removes the longest silent agents beyond the limit. */
+  void addWindow(SflowHistory changes) {
+    putAll(changes);
+    if (agents.size() > MAX_AGENT_COUNT) {
+      agents.entrySet().stream()
+          .sorted(Comparator.comparingLong(entry -> entry.getValue().endMs))
+          .limit(agents.size() - MAX_AGENT_COUNT)
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(agents::remove);
+    }
   }
 
   void writeCheckpoint(Checkpoint checkpoint) {
-    if (!streams.isEmpty()) {
+    if (!agents.isEmpty()) {
       checkpoint.writeSection(SECTION, this::writeTo);
     }
   }
 
   void writeTo(BinaryWriter writer) {
     writer.writeList(
-        streams.entrySet(),
+        agents.entrySet(),
         (entry, _) -> {
-          BinaryWriter encoded = new BinaryWriter();
-          entry.getValue().writeTo(encoded);
           entry.getKey().writeTo(writer);
-          writer.writeBytes(encoded.toByteArray());
+          writer.writeVarLong(entry.getValue().endMs).writeBytes(entry.getValue().encoded);
         });
   }
 }

@@ -120,7 +120,10 @@ public final class WindowWorker {
       isFrozen = true;
       MessageList sflowMessages = new MessageList();
       deduplicator
-          .createSummary(SflowHistory.readFrom(reader, deduplicator::hasDomain), sflowMessages)
+          .createSummary(
+              SflowHistory.readFrom(reader, deduplicator::hasDomain),
+              reader.readLong(),
+              sflowMessages)
           .writeTo(writer);
       analysis.setSflowMessages(sflowMessages);
     } else if (!isFrozen) {

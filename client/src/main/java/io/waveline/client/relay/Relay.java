@@ -18,6 +18,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.flow.LeaseToken;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.EventLoop.IoWork;
@@ -502,6 +503,7 @@ public final class Relay implements Closeable {
     public void onCommitted(long committedMs) {
       intake.recordCommit(committedMs);
       FormerExporters former = formerExporters;
+      receiver.setLeaseToken(LeaseToken.encode(former.historyId(), committedMs));
       formerExporters = former.applyCommit(committedMs);
     }
 

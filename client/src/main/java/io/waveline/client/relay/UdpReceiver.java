@@ -2,6 +2,7 @@ package io.waveline.client.relay;
 
 import io.waveline.client.DatagramBlock;
 import io.waveline.common.IpAddress;
+import io.waveline.flow.LeaseToken;
 import io.waveline.runtime.Endpoint;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,6 +55,10 @@ final class UdpReceiver implements Closeable {
   private final BlockingDeque<DatagramBlock> emptyBlocks;
   private final long pauseNs;
   private DatagramBlock block = new DatagramBlock();
+  private volatile long latestToken = LeaseToken.NONE;
+
+  /** The latest token that precedes every unread datagram, however long it has been waiting. */
+  private long drainedToken = LeaseToken.NONE;
 
   UdpReceiver(List<Endpoint> listen, long queueBytes) throws IOException {
     int blockCount = (int) Math.max(2, queueBytes / DatagramBlock.CAPACITY_BYTES);
@@ -85,17 +90,24 @@ final class UdpReceiver implements Closeable {
     return List.copyOf(endpoints);
   }
 
+  /** Applies {@code token} to the datagrams that arrive from now on. Any thread may call it. */
+  void setLeaseToken(long token) {
+    latestToken = token;
+  }
+
   /** Queues one block, when it is full or after {@link #BLOCK_INTERVAL_MS} even if it is empty. */
   void receiveBlock() throws IOException, InterruptedException {
     long deadlineUs = getMonotonicUs() + BLOCK_INTERVAL_MS * 1000L;
     for (long remainingUs = deadlineUs - getMonotonicUs();
         remainingUs > 0 && block.hasRoom();
         remainingUs = deadlineUs - getMonotonicUs()) {
+      long token = latestToken;
       selector.select(Math.ceilDiv(remainingUs, 1000));
       boolean isDrained = true;
       for (SelectionKey key : selector.selectedKeys()) {
         isDrained &= receiveDatagrams((DatagramChannel) key.channel(), (Integer) key.attachment());
       }
+      drainedToken = isDrained ? token : drainedToken;
       if (isDrained && !selector.selectedKeys().isEmpty()) {
         LockSupport.parkNanos(pauseNs);
       }
@@ -105,6 +117,7 @@ final class UdpReceiver implements Closeable {
     if (filledBlocks.offer(block, BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
       DatagramBlock recycled = emptyBlocks.pollFirst();
       block = recycled != null ? recycled : new DatagramBlock();
+      block.setLeaseToken(drainedToken);
     }
   }
 

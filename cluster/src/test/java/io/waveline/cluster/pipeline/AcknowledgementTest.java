@@ -11,8 +11,12 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.common.IpAddress;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.FlowRecord;
+import io.waveline.flow.LeaseToken;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -167,14 +171,42 @@ class AcknowledgementTest {
 
   @Test
   void countsNoDelayedSflowCopyAndAcknowledgesOnlyTheRecognizedOnes() {
-    deliverWindow(0, createSflowMessages(0, 3_000, 1));
+    deliverWindow(0, createSflowMessages(0, 17_000, 1));
 
-    Map<Frame.Outcome, Integer> outcomes = deliverWindow(9, createSflowMessages(9, 3_000, 1));
+    Map<Frame.Outcome, Integer> outcomes = deliverWindow(9, createSflowMessages(9, 17_000, 1));
 
     assertThat(cluster.getWindowLine(9).recordCount()).isZero();
     assertThat(outcomes).containsOnlyKeys(ACKED, EXPIRED);
-    assertThat(deliverWindow(9, createSflowMessages(9, 3_000, 1))).isEqualTo(outcomes);
+    assertThat(deliverWindow(9, createSflowMessages(9, 17_000, 1))).isEqualTo(outcomes);
     assertThat(cluster.verifyWindow(0, 9).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, ACKED, 1", "0, 0, EXPIRED, 0", "1, 1, EXPIRED, 0"})
+  void countsAUsedSflowNumberOnlyWithALaterTokenOfThisHistory(
+      int historyOffset, int committedWindow, Frame.Outcome expected, int expectedCount) {
+    deliverWindow(0, createSflowMessages(0, 17_000, 1));
+    long historyId = cluster.getAnalyzer(0).getControlLog().getHistoryId() + historyOffset;
+    long token = LeaseToken.encode(historyId, getWindowStartMs(committedWindow));
+
+    assertThat(deliverWindow(1, List.of(createSflowMessage(1, 101, token))))
+        .isEqualTo(Map.of(expected, 1));
+    assertThat(cluster.getWindowLine(1).recordCount()).isEqualTo(expectedCount);
+    assertThat(cluster.verifyWindow(0, 1).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
+  void acknowledgesANewSflowDatagramWithTheNumberOfARefusedCopy() {
+    deliverWindow(0, createSflowMessages(0, 17_000, 1));
+    long historyId = cluster.getAnalyzer(0).getControlLog().getHistoryId();
+    List<FlowMessage> messages =
+        List.of(
+            createSflowMessages(1, 101, 1).getLast(),
+            createSflowMessage(1, 101, LeaseToken.encode(historyId, getWindowStartMs(1))));
+
+    assertThat(deliverWindow(1, messages)).isEqualTo(Map.of(ACKED, 1, EXPIRED, 1));
+    assertThat(deliverWindow(1, messages)).isEqualTo(Map.of(ACKED, 1, EXPIRED, 1));
+    assertThat(cluster.getWindowLine(1).recordCount()).isEqualTo(1);
   }
 
   @Test
@@ -194,6 +226,22 @@ class AcknowledgementTest {
     sender.sender.finish(() -> isFinished.set(true));
     cluster.waitUntil(isFinished::get);
     return sender.getOutcomeCounts();
+  }
+
+  private static FlowMessage createSflowMessage(int window, int sequence, long token) {
+    IpAddress exporter = TestFabric.getExporter(0);
+    return new FlowMessageWriter()
+        .start(
+            ExportProtocol.SFLOW5,
+            exporter.high(),
+            exporter.low(),
+            0,
+            0,
+            sequence,
+            getWindowStartMs(window))
+        .setLeaseToken(token)
+        .addRecord(new FlowRecord())
+        .finish();
   }
 
   private static List<FlowMessage> createSflowMessages(int window, int count, long payloadHash) {

@@ -6,6 +6,7 @@ import io.waveline.client.sender.Sender;
 import io.waveline.client.sender.SenderListener;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.FlowMessage;
+import io.waveline.flow.LeaseToken;
 import io.waveline.flow.MessageId;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
@@ -26,23 +27,28 @@ final class DecodingRelay implements SenderListener {
   final List<Datagram> socket = new ArrayList<>();
 
   long pausedUntilMs;
+  long clockOffsetMs;
 
   private Admission admission;
+  private long drainedToken = LeaseToken.NONE;
 
   DecodingRelay(Environment environment, List<Endpoint> seeds) {
     sender = new Sender(environment.loop(), environment.network(), seeds, 64 << 20, this);
     admission = new Admission(AdmissionSettings.DEFAULTS, sender::add);
   }
 
-  void readSocket(long timeMs) {
-    if (timeMs < pausedUntilMs) {
+  void readSocket(long trueTimeMs) {
+    if (trueTimeMs < pausedUntilMs) {
       return;
     }
+    long timeMs = trueTimeMs + clockOffsetMs;
     for (Datagram datagram : socket) {
       datagram.captureTimeUs = 1_000 * timeMs;
+      datagram.leaseToken = drainedToken;
       admission.accept(datagram);
     }
     socket.clear();
+    drainedToken = LeaseToken.encode(sender.getHistoryId(), sender.getCommittedMs());
     admission.advanceTo(1_000 * timeMs);
     sender.advanceWatermark(admission.getWatermarkMs());
   }

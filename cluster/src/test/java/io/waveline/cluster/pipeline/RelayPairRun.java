@@ -17,6 +17,7 @@ import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,19 +36,25 @@ import java.util.stream.Stream;
 public final class RelayPairRun {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
   private static final int EXPORTER_COUNT = 8;
+  private static final int IDLE_AGENT_COUNT = 4_100;
   private static final int MAX_FAULT_SECONDS = 40;
   private static final int IDLE_SECONDS = 180;
   private static final long CONVERGENCE_TIMEOUT_MS = 120_000;
 
   /** How often a passing run reached the cases that it is meant to test. */
   public record Result(
-      long gapWindowCount, long delayedCopyCount, long undecodedCopyCount, long lateCount) {}
+      long gapWindowCount,
+      long delayedCopyCount,
+      long undecodedCopyCount,
+      long lateCount,
+      long expiredCount) {}
 
   private final PipelineCluster cluster;
   private final RandomGenerator random;
   private final List<DecodingRelay> relays = new ArrayList<>();
   private final List<ExportEncoder> exporters = new ArrayList<>();
   private boolean isIdle;
+  private int sflowDatagramsPerSecond = 1;
 
   private RelayPairRun(long seed) {
     cluster =
@@ -77,6 +84,29 @@ public final class RelayPairRun {
     return new RelayPairRun(seed).execute();
   }
 
+  /**
+   * Like {@link #runSeed}, but with so many sFlow agents that each retains the fewest hashes, so
+   * that leases decide. One relay's clock may be ahead.
+   */
+  public static Result runLeaseSeed(long seed) throws IOException {
+    RelayPairRun run = new RelayPairRun(seed);
+    run.sflowDatagramsPerSecond = 8;
+    run.relays.getLast().clockOffsetMs = run.random.nextBoolean() ? run.random.nextLong(30_000) : 0;
+    for (int subAgent = 2; subAgent < IDLE_AGENT_COUNT; subAgent++) {
+      // Version 5, no agent address, sequence number and uptime 1, and no samples.
+      byte[] payload =
+          ByteBuffer.allocate(24).putInt(5).putInt(0).putInt(subAgent).putInt(1).putInt(1).array();
+      run.relays
+          .getFirst()
+          .socket
+          .add(
+              new Datagram()
+                  .setSource(TestFabric.getExporter(subAgent % TestFabric.RACK_COUNT), 1)
+                  .setPayload(payload, 0, payload.length));
+    }
+    return run.execute();
+  }
+
   private Result execute() throws IOException {
     awaitOutcomes();
     injectFaults(5);
@@ -97,7 +127,8 @@ public final class RelayPairRun {
                         > counted.getOrDefault(answer.id(), answer).windowStartMs())
             .count(),
         listAnswers().filter(answer -> answer.recordCount() == 0).count(),
-        listAnswers().filter(answer -> answer.outcome() == Outcome.LATE).count());
+        listAnswers().filter(answer -> answer.outcome() == Outcome.LATE).count(),
+        listAnswers().filter(answer -> answer.outcome() == Outcome.EXPIRED).count());
   }
 
   /** Each round overlaps a random subset of the faults. */
@@ -215,11 +246,13 @@ public final class RelayPairRun {
       if (random.nextInt(20) == 0) {
         exporters.get(rack).addTemplates(record.endUs);
       }
-      for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
-        record.sourcePort = random.nextInt(30_000, 60_000);
-        exporters.get(rack).addRecord(record, record.endUs);
+      for (int index = 0; index < (rack % 2 == 0 ? sflowDatagramsPerSecond : 1); index++) {
+        for (int remaining = random.nextInt(1, 5); remaining > 0; remaining--) {
+          record.sourcePort = random.nextInt(30_000, 60_000);
+          exporters.get(rack).addRecord(record, record.endUs);
+        }
+        exporters.get(rack).flush(record.endUs);
       }
-      exporters.get(rack).flush(record.endUs);
     }
   }
 

@@ -34,6 +34,11 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void countsSflowOnceWhereLeasesDecide() throws IOException {
+    assertThat(RelayPairRun.runLeaseSeed(1).expiredCount()).isPositive();
+  }
+
+  @Test
   void namesLinkAfterLosingLeaderAndLargestMinorityAtOnset() {
     Result result = ClusterRun.runSeed(1, new Options(9, List.of(), true, 0), _ -> {});
     assertThat(result.timeToNameMs()).isBetween(0L, 60_000L);

@@ -63,6 +63,11 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   @Option(names = "--max-failures", description = "Stop after this many failures. Default: 20.")
   private int maxFailureCount = 20;
 
+  @Option(
+      names = "--leases",
+      description = "With --relay-pair: many sFlow agents, and a clock offset.")
+  private boolean usesLeases;
+
   private final List<ClusterRun.Result> results = Collections.synchronizedList(new ArrayList<>());
   private final List<RelayPairRun.Result> pairResults =
       Collections.synchronizedList(new ArrayList<>());
@@ -79,7 +84,7 @@ public final class SimulateClusterCommand implements Callable<Integer> {
     if (lastSeed == null) {
       System.out.println(
           isRelayPair
-              ? RelayPairRun.runSeed(firstSeed)
+              ? runPairSeed(firstSeed)
               : ClusterRun.runSeed(firstSeed, options, System.out::println));
       return 0;
     }
@@ -94,13 +99,17 @@ public final class SimulateClusterCommand implements Callable<Integer> {
     return failureCount.get() == 0 ? 0 : 1;
   }
 
+  private RelayPairRun.Result runPairSeed(long seed) throws IOException {
+    return usesLeases ? RelayPairRun.runLeaseSeed(seed) : RelayPairRun.runSeed(seed);
+  }
+
   private void runSeed(long seed, ClusterRun.Options options) {
     if (failureCount.get() >= maxFailureCount) {
       return;
     }
     try {
       if (isRelayPair) {
-        pairResults.add(RelayPairRun.runSeed(seed));
+        pairResults.add(runPairSeed(seed));
       } else {
         results.add(ClusterRun.runSeed(seed, options, _ -> {}));
       }

@@ -93,7 +93,7 @@ final class Sflow5Decoder {
         subAgent,
         sequence,
         datagram.captureTimeUs / 1000);
-    writer.setUptimeMs(readUnsignedInt());
+    writer.setUptimeMs(readUnsignedInt()).setLeaseToken(datagram.leaseToken);
     record.startUs = datagram.captureTimeUs;
     record.endUs = datagram.captureTimeUs;
     for (long remaining = readUnsignedInt(); remaining > 0; remaining--) {

@@ -199,6 +199,7 @@ final class TemplateDecoder {
       set += setLength;
       setCount++;
       if (setId >= Template.MIN_ID) {
+        writer.addTemplateId(setId);
         Template template = transaction.findTemplate(setId);
         if (template == null || !checkTemplate(template, start, set)) {
           undecodedBytes += set - start;

@@ -191,6 +191,7 @@ final class StepRunner {
     if (checkpoint != null && context != null) {
       nextCheckpoint = null;
       nextContext = null;
+      long historyId = services.membership().getHistoryId();
       long startedMs = services.loop().getMonotonicMs();
       offload(
           context.startMs(),
@@ -202,7 +203,8 @@ final class StepRunner {
                       checkpoint,
                       new Parallelism(
                           services.loop().getComputeExecutor(),
-                          services.loop().getComputeThreadCount())),
+                          services.loop().getComputeThreadCount()))
+                  .setHistoryId(historyId),
           step -> {
             if (isDedicated) {
               watchdog.recordPreparation(

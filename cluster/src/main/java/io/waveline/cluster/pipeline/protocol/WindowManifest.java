@@ -24,7 +24,10 @@ public record WindowManifest(
     StoredSegment checkpoint, List<Part> parts, List<Long> batchHashes, RejectedMessages rejected) {
   public static final int MAX_BATCH_HASH_COUNT = 1 << 15;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+
+  /** Its rejected messages have no exemptions. */
+  private static final int BATCH_HASHES_VERSION = 3;
 
   /** Has sender ids instead of batch hashes, and no rejected messages. */
   private static final int SENDER_IDS_VERSION = 2;
@@ -130,9 +133,13 @@ public record WindowManifest(
       reader.skipBytes(Long.BYTES * reader.readVarInt());
     }
     List<Long> batchHashes =
-        version == VERSION ? reader.readList(BinaryReader::readLong) : List.of();
+        version >= BATCH_HASHES_VERSION ? reader.readList(BinaryReader::readLong) : List.of();
     RejectedMessages rejected =
-        version == VERSION ? RejectedMessages.readFrom(reader) : new RejectedMessages();
+        version == VERSION
+            ? RejectedMessages.readFrom(reader)
+            : version == BATCH_HASHES_VERSION
+                ? RejectedMessages.readWithoutExemptions(reader)
+                : new RejectedMessages();
     return new WindowManifest(
         StoredSegment.readFrom(reader), Part.readAll(reader), batchHashes, rejected);
   }

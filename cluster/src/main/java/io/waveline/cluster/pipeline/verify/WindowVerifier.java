@@ -56,6 +56,7 @@ public final class WindowVerifier {
     private final List<byte[]> messages = new ArrayList<>();
     private final InputLoader inputs =
         new InputLoader(services.loop(), services.segments(), messages::add, this::fail);
+    private final long historyId = services.membership().getHistoryId();
     private boolean finished;
 
     Run(CommittedWindow commit, Consumer<Verification> callback) {
@@ -129,7 +130,8 @@ public final class WindowVerifier {
               .createLocalizer(
                   context,
                   Compression.decompress(inputs.getCompressedCheckpoint()),
-                  Parallelism.NONE);
+                  Parallelism.NONE)
+              .setHistoryId(historyId);
       WindowWorker worker = new WindowWorker(context, messages);
       while (!localizer.isDone()) {
         localizer.accept(List.of(worker.answer(localizer.getQuery())));

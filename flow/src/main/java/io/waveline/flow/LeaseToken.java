@@ -1,0 +1,29 @@
+package io.waveline.flow;
+
+import io.waveline.common.Windows;
+import java.util.OptionalLong;
+
+/**
+ * A receiver's statement that a datagram arrived after the cluster had committed all windows before
+ * some time. The datagram is then no copy of one that those windows counted, whatever any clock
+ * says. The high half is the low half of the history id, and the low half is the time in windows.
+ */
+public final class LeaseToken {
+  public static final long NONE = 0;
+
+  private LeaseToken() {}
+
+  /** Returns {@link #NONE} if {@code committedMs} is not positive, as before the first commit. */
+  public static long encode(long historyId, long committedMs) {
+    return committedMs <= 0
+        ? NONE
+        : historyId << Integer.SIZE | Math.min(committedMs / Windows.LENGTH_MS, 0xffffffffL);
+  }
+
+  /** The result is empty unless {@code token} is of the history {@code historyId}. */
+  public static OptionalLong getCommittedMs(long token, long historyId) {
+    return token != NONE && (int) (token >>> Integer.SIZE) == (int) historyId
+        ? OptionalLong.of((token & 0xffffffffL) * Windows.LENGTH_MS)
+        : OptionalLong.empty();
+  }
+}
