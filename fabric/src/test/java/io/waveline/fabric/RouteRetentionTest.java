@@ -3,7 +3,6 @@ package io.waveline.fabric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -67,19 +66,6 @@ final class RouteRetentionTest {
 
     commitBatch(3_000);
     assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 11));
-  }
-
-  /** Without numbers, the third batch equals a third change of the previous test. */
-  @Test
-  @ExpectedFailure(bug = "ambiguous-route-repeat", message = "latest routes")
-  void repeatDoesNotReplaceALineWithEqualTimeAndWatermark() {
-    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
-    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 12));
-
-    commitBatch(2_000, createUpdate(1_000, DEFAULT_PREFIX, 11));
-
-    commitBatch(3_000);
-    assertLatestRoutes(createUpdate(0, DEFAULT_PREFIX, 12));
   }
 
   @Test

@@ -2,14 +2,22 @@ package io.waveline.cluster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.cluster.pipeline.TestFabric;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.fabric.routes.WriterStatus;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RouteLogTest {
   private final ClusterState state = new ClusterState();
@@ -74,6 +82,31 @@ class RouteLogTest {
         .isEqualTo(new WriterStatus(1, 2, 2_000));
   }
 
+  /** Without a number, the repeat has the bytes of a change that returns to the first route. */
+  @ParameterizedTest
+  @CsvSource({"false, 11", "true, 12"})
+  void repeatWithEqualTimeAndWatermarkIsAChangeUnlessItIsNumbered(
+      boolean isNumbered, int expectedNextHop) throws IOException {
+    for (int sequence : new int[] {1, 2, 1}) {
+      Command append =
+          new Command.AppendRoutes(
+              2_000,
+              new RoutePayload.Inline(createBatch(10 + sequence).encode()),
+              List.of(),
+              List.of());
+      state.apply(
+          isNumbered ? new Command.WriteRoutes(new WriterStamp("a", 1, sequence), append) : append);
+    }
+
+    // The later batches take effect after the watermark of the first.
+    appendWatermark(3_000);
+    RoutingHistory actual = Backup.loadRoutes(state.encodeSnapshot(), _ -> Fixtures.BLOB);
+    RoutingHistory expected = new RoutingHistory();
+    expected.apply(createBatch(expectedNextHop));
+    assertThat(actual.getView(TestFabric.TOPOLOGY, 3_000, 3_000).getDigest())
+        .isEqualTo(expected.getView(TestFabric.TOPOLOGY, 2_000, 2_000).getDigest());
+  }
+
   @Test
   void takeoverFencesEveryWriterOfItsRegions() {
     writeBatch("all", 1, 1, 1_000);
@@ -135,5 +168,11 @@ class RouteLogTest {
             List.of(regions),
             regions.length == 0 ? List.of() : List.of("east", "west")));
     return state.getRoutingWatermarkMs();
+  }
+
+  private static RouteBatch createBatch(int nextHop) {
+    return RouteBatch.of(
+        List.of(new RouteUpdate(1_000, "spine", Prefix.parse("0.0.0.0/0"), new int[] {nextHop})),
+        2_000);
   }
 }
