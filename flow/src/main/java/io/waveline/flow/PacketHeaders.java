@@ -77,7 +77,7 @@ public final class PacketHeaders {
       type = BigEndian.getUnsignedShort(data, position - 2);
     }
     etherType = type;
-    return type == MPLS || type == MPLS_MULTICAST
+    return (type == MPLS || type == MPLS_MULTICAST)
         ? parseMpls(data, position, limit)
         : (type == IPV4 || type == IPV6) && parseIp(data, position, limit);
   }
