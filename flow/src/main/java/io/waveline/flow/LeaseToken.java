@@ -1,7 +1,6 @@
 package io.waveline.flow;
 
 import io.waveline.common.Windows;
-import java.util.OptionalLong;
 
 /**
  * A receiver's statement that a datagram arrived after the cluster had committed all windows before
@@ -20,10 +19,12 @@ public final class LeaseToken {
         : historyId << Integer.SIZE | Math.min(committedMs / Windows.LENGTH_MS, 0xffffffffL);
   }
 
-  /** The result is empty unless {@code token} is of the history {@code historyId}. */
-  public static OptionalLong getCommittedMs(long token, long historyId) {
-    return token != NONE && (int) (token >>> Integer.SIZE) == (int) historyId
-        ? OptionalLong.of((token & 0xffffffffL) * Windows.LENGTH_MS)
-        : OptionalLong.empty();
+  /** Returns 0 for {@link #NONE}. */
+  public static long getCommittedMs(long token) {
+    return (token & 0xffffffffL) * Windows.LENGTH_MS;
+  }
+
+  public static boolean isOfHistory(long token, long historyId) {
+    return token != NONE && (int) (token >>> Integer.SIZE) == (int) historyId;
   }
 }

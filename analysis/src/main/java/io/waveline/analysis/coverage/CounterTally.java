@@ -9,18 +9,29 @@ import io.waveline.common.BinaryWriter;
  *
  * @param id the template of the first data set, the source port of sFlow, or {@link #NO_ID}
  * @param endSequence the number after the last message
+ * @param hasReset whether messages from before a reset are left out; it is not encoded
  */
 record CounterTally(
-    int id, int startSequence, int endSequence, long receivedUnits, int lastSecond) {
+    int id,
+    int startSequence,
+    int endSequence,
+    long receivedUnits,
+    int lastSecond,
+    boolean hasReset) {
   static final int NO_ID = 0;
 
+  /** A higher number with an earlier time, and all that follow it, were sent before a reset. */
   CounterTally merge(CounterTally other) {
+    if (other.startSequence - endSequence > 0 && (hasReset || other.lastSecond < lastSecond)) {
+      return new CounterTally(id, startSequence, endSequence, receivedUnits, lastSecond, true);
+    }
     return new CounterTally(
         id,
         other.startSequence - startSequence < 0 ? other.startSequence : startSequence,
         other.endSequence - endSequence > 0 ? other.endSequence : endSequence,
         receivedUnits + other.receivedUnits,
-        Math.max(lastSecond, other.lastSecond));
+        Math.max(lastSecond, other.lastSecond),
+        hasReset);
   }
 
   long countMissingUnits() {
@@ -44,6 +55,7 @@ record CounterTally(
         startSequence,
         startSequence + (int) reader.readVarLong(),
         reader.readVarLong(),
-        reader.readByte());
+        reader.readByte(),
+        false);
   }
 }

@@ -50,6 +50,12 @@ final class OutageEstimate {
     }
     double laterVolume = laterRecords / laterSeconds;
     double laterLevel = laterRecords / laterProfile;
+    double deviation = laterVolume - observation.getEmittedRecords(0);
+    if (resumeSecond == 0
+        && Math.abs(deviation) < HiddenLoss.MIN_STANDARD_SCORE * Math.sqrt(laterVolume)) {
+      // The outage ended with the window before, as when a cluster has skipped windows.
+      return sumMissingRecords(_ -> laterVolume);
+    }
     double byGap = sumMissingRecords(_ -> gapVolume);
     double byLaterLevel = sumMissingRecords(second -> laterLevel * observation.profile[second]);
     double records =

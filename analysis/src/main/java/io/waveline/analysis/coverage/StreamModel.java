@@ -161,8 +161,12 @@ final class StreamModel {
       sharedUnits +=
           Math.max(0, runs.get(index).startSequence() - runs.get(index - 1).endSequence());
     }
+    // The jump from the numbers after a reset to those before it is no loss.
+    long unitsAfterReset = leadingGap < 0 ? tally.sumOrderedGaps(rule, true) : -1;
     return counters.learnNumbering(
-        gaps, sharedUnits, leadingGap >= 0 && tally.sumOrderedGaps(rule, false) >= 0);
+        gaps,
+        unitsAfterReset < 0 ? sharedUnits : unitsAfterReset,
+        leadingGap >= 0 && tally.sumOrderedGaps(rule, false) >= 0);
   }
 
   /**

@@ -103,7 +103,8 @@ public final class StreamTally {
 
   /** States the {@link FlowMessage#getCounterId counter id} of a message that is also added. */
   public void addToCounter(int counterId, int sequence, int increment, int second) {
-    addCounter(new CounterTally(counterId, sequence, sequence + increment, increment, second));
+    addCounter(
+        new CounterTally(counterId, sequence, sequence + increment, increment, second, false));
   }
 
   private void addCounter(CounterTally counter) {

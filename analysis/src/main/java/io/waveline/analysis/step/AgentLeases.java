@@ -51,7 +51,7 @@ final class AgentLeases {
         if (lease.counted.hasFingerprint(datagram.fingerprint())) {
           novelties[index] = Novelty.COPY;
           // The copy was delayed before it reached its receiver, which a token cannot show.
-          areTokensValid &= datagram.tokenMs() < lease.getEndMs();
+          areTokensValid &= !datagram.hasValidToken() || datagram.tokenMs() < lease.getEndMs();
         }
       }
     }
@@ -75,17 +75,18 @@ final class AgentLeases {
   }
 
   private boolean admitDatagram(
-      SflowDatagram datagram, boolean isTokenValid, Predicate<SflowLease> isContested) {
+      SflowDatagram datagram, boolean areTokensValid, Predicate<SflowLease> isContested) {
     SflowLease lease = findRenewedLease(datagram);
+    boolean isTokenValid = areTokensValid && datagram.hasValidToken();
     long handoverMs = isTokenValid ? datagram.tokenMs() : SflowDatagram.NO_TOKEN;
     for (SflowLease other : leases) {
       long countMs = other.counted.findPossibleCountMs(datagram);
       boolean isLeased =
           lease != null
               && lease.distinctLeases.contains(other)
-              && (datagram.tokenMs() == SflowDatagram.NO_TOKEN
-                  ? !isContested.test(lease) && lease.isAdvancedBy(datagram)
-                  : datagram.tokenMs() >= countMs);
+              && (datagram.tokenMs() == SflowDatagram.NO_TOKEN || datagram.tokenMs() >= countMs)
+              && (datagram.hasValidToken()
+                  || (!isContested.test(lease) && lease.isAdvancedBy(datagram)));
       if (countMs != CountedSet.NOT_COUNTED && !isLeased && handoverMs < other.getEndMs()) {
         return false;
       }
@@ -96,7 +97,7 @@ final class AgentLeases {
     for (SflowLease other : leases) {
       if (!other.equals(lease)
           && !lease.distinctLeases.contains(other)
-          && (handoverMs >= other.getEndMs() || other.counted.hasHashOf(datagram.getSequence()))) {
+          && other.counted.hasHashOf(datagram.getSequence())) {
         lease.distinctLeases.add(other);
       }
     }

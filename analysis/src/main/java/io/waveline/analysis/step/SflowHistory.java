@@ -8,7 +8,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import java.util.Comparator;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -32,7 +32,7 @@ final class SflowHistory {
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
   private record Entry(long endMs, byte[] encoded) {}
 
-  private final SortedMap<StreamKey, Entry> agents = new TreeMap<>();
+  private final NavigableMap<StreamKey, Entry> agents = new TreeMap<>();
 
   /** The number of agents that {@link #readFrom} left out. */
   private int skippedCount;

@@ -27,7 +27,7 @@ final class SflowLease {
 
   final CountedSet counted;
 
-  /** The other leases, of whose datagrams this series was shown not to be a copy. */
+  /** The other leases that have another hash for one of the numbers of this series. */
   final List<SflowLease> distinctLeases = new ArrayList<>();
 
   private final SflowDatagram first;
@@ -89,7 +89,7 @@ final class SflowLease {
             datagrams.stream()
                 .anyMatch(
                     datagram ->
-                        datagram.tokenMs() == SflowDatagram.NO_TOKEN
+                        !datagram.hasValidToken()
                             && fitsSeries(datagram)
                             && other.counted.hasFingerprint(datagram.fingerprint())));
   }

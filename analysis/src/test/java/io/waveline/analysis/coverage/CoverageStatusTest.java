@@ -138,6 +138,19 @@ class CoverageStatusTest {
     }
   }
 
+  /** A cluster that skips a part of its backlog has such windows without any message. */
+  @ParameterizedTest
+  @CsvSource({"4, 1", "13, 1", "720, 1", "4, 0.2", "13, 0.2", "13, 5"})
+  void publishesTheFirstWholeWindowAfterEmptyOnesAsComplete(int emptyCount, double rateFactor) {
+    ExportGenerator generator = createFabric(16, 0, 100);
+    int resumeSecond = 60 + 5 * emptyCount;
+    for (ExportStream stream : generator.streams) {
+      stream.addLoss(60, resumeSecond, 1);
+      stream.scaleRate(70, Integer.MAX_VALUE, rateFactor);
+    }
+    generator.assertStatusIsRight(resumeSecond + 20);
+  }
+
   /** An overloaded relay drops the datagrams of all exporters together, in bursts. */
   @ParameterizedTest
   @CsvSource({"42.3, 44.65", "43.6, 44.7", "39.95, 44.6"})

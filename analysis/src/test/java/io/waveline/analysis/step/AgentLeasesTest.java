@@ -265,6 +265,18 @@ class AgentLeasesTest {
   }
 
   @Test
+  void countsNoCopyOfARelayThatLosesItsTokenAfterAHandoverAndBack() {
+    Numbering numbering = new Numbering(0, 0, 50);
+    captureDatagrams(numbering, 1, 1_000, 0);
+    captureDatagrams(numbering, 3_000, 9_000, 0);
+    captureDatagrams(numbering, 1, 3_100, 30_000);
+    sender = Sender.WITHOUT_TOKEN;
+    captureDatagrams(numbering, 3_101, 9_000, 30_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
   void countsNoCopyThatTheNetworkDelaysWhileItsAgentIsHeard() {
     captureDatagrams(new Numbering(0, 0, 50), 1, 4_000, 0);
     captureDatagram(new Fingerprint(1_030, 0), 150_000, 1_030 * 50, 0);
