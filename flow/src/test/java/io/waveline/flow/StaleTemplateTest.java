@@ -121,6 +121,14 @@ class StaleTemplateTest {
   }
 
   @Test
+  void savedTemplateDecodesAnExporterWhoseRecordsWereAlwaysImpossible() {
+    sendIpfix(0, 0, TEMPLATE, buildSet(256, IMPOSSIBLE_RECORD));
+    restartRelay();
+    sendIpfix(30, 1, buildSet(256, IMPOSSIBLE_RECORD));
+    assertThat(sink.records).hasSize(1);
+  }
+
+  @Test
   void savedTemplateOutlastsAMinorityOfImpossibleRecords() {
     sendIpfix(0, 0, TEMPLATE, DATA);
     restartRelay();

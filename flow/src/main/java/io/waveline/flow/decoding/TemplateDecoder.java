@@ -59,6 +59,9 @@ final class TemplateDecoder {
   private int headerUptimeMs;
   private int optionsRecordCount;
 
+  /** Whether nothing puts the template of the present data set in doubt. */
+  private boolean isTemplateConfirmed;
+
   TemplateDecoder(
       SessionTable sessions, FlowMessageWriter writer, BiConsumer<IpAddress, String> warnings) {
     this.sessions = sessions;
@@ -227,7 +230,8 @@ final class TemplateDecoder {
       return false;
     }
     boolean hasPartialRecord = template.hasPartialRecord(datagram.data, offset, limit);
-    if (state == State.CONFIRMED && !hasPartialRecord) {
+    isTemplateConfirmed = state == State.CONFIRMED && !hasPartialRecord;
+    if (isTemplateConfirmed) {
       return true;
     }
     if (state == State.RESTORED && (hasExporterRestarted || hasPartialRecord)) {
@@ -236,7 +240,7 @@ final class TemplateDecoder {
       prepareDataSet(template, datagram.data, offset, limit);
       boolean isInspected =
           state != State.RESTORED
-              || sessions.validity.selectForInspection(key, dataSet.recordCount);
+              || sessions.validity.selectForInspection(key, template, dataSet.recordCount);
       // An exporter can have a few impossible records of its own.
       int maxImpossibleCount = hasPartialRecord ? 0 : dataSet.recordCount / 2;
       if (isInspected
@@ -277,6 +281,9 @@ final class TemplateDecoder {
       throws MalformedDatagramException {
     prepareDataSet(template, data, offset, limit);
     if (template.layout instanceof FlowLayout layout) {
+      if (isTemplateConfirmed) {
+        sessions.validity.recordConfirmedSet(template, layout, dataSet);
+      }
       template.readFlowRecords(layout, dataSet, writer);
     } else if (template.layout instanceof OptionsLayout layout) {
       readOptionsRecords(layout);

@@ -3,6 +3,7 @@ package io.waveline.flow.decoding;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -39,6 +40,13 @@ final class TemplateValidity {
   private final Long2ObjectMap<State> states = new Long2ObjectOpenHashMap<>();
   private final Long2LongMap refreshTimesUs = new Long2LongOpenHashMap();
   private final Long2IntOpenHashMap inspectedCounts = new Long2IntOpenHashMap();
+
+  /**
+   * By definition: whether all its confirmed data was impossible, so that such data shows no
+   * change.
+   */
+  private final Int2ObjectOpenHashMap<Boolean> constantDefects = new Int2ObjectOpenHashMap<>();
+
   private State defaultState = State.CONFIRMED;
   private long earliestTimeUs = Long.MAX_VALUE;
 
@@ -75,9 +83,18 @@ final class TemplateValidity {
     }
   }
 
+  void recordConfirmedSet(Template template, FlowLayout layout, DataSet set) {
+    if (set.recordCount > 0 && constantDefects.getOrDefault(template.hashCode(), Boolean.TRUE)) {
+      constantDefects.put(
+          template.hashCode(),
+          Boolean.valueOf(RecordDefects.countImpossibleRecords(layout, set) == set.recordCount));
+    }
+  }
+
   /** Counts a set of a restored template, and returns whether it is one of its first. */
-  boolean selectForInspection(long key, int recordCount) {
-    if (inspectedCounts.get(key) >= INSPECTED_RECORD_COUNT) {
+  boolean selectForInspection(long key, Template template, int recordCount) {
+    if (hasConstantDefect(template.hashCode())
+        || inspectedCounts.get(key) >= INSPECTED_RECORD_COUNT) {
       return false;
     }
     inspectedCounts.addTo(key, recordCount);
@@ -98,9 +115,19 @@ final class TemplateValidity {
     writer.writeList(
         states.keySet().longStream().filter(key -> getState(key) == State.STALE).boxed().toList(),
         (key, _) -> writer.writeLong(key));
+    writer.writeList(
+        constantDefects.keySet().intStream().filter(this::hasConstantDefect).boxed().toList(),
+        (hash, _) -> writer.writeInt(hash));
   }
 
   void readEntries(BinaryReader reader) {
     reader.readList(BinaryReader::readLong).forEach(key -> setState(key, State.STALE));
+    reader
+        .readList(BinaryReader::readInt)
+        .forEach(hash -> constantDefects.put((int) hash, Boolean.TRUE));
+  }
+
+  private boolean hasConstantDefect(int templateHash) {
+    return constantDefects.getOrDefault(templateHash, Boolean.FALSE);
   }
 }
