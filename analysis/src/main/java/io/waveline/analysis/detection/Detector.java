@@ -299,15 +299,17 @@ public final class Detector {
       EvidenceSummary summary, SwitchSummary switches, CountedWindow window) {
     Observation observation = window.observation;
     observation.counts().setDeferredCounts(window.query.links(), summary.getDeferredCounts());
-    double untracedCount = (double) window.statistics.get(Statistic.EXCLUDED_UNTRACED.getKey());
+    // The few flows that a route change makes ambiguous stay in the exposure of the fabric's rates.
+    CounterMap exclusions = observation.hasExcludedFlows() ? window.statistics : new CounterMap();
+    double untracedCount = (double) exclusions.get(Statistic.EXCLUDED_UNTRACED.getKey());
     double scoredCount =
         Math.max(0, (double) window.statistics.get(Statistic.SCORED.getKey()) - untracedCount);
     double recordCount =
         scoredCount
             + (double)
                 (window.statistics.get(Statistic.UNSCORABLE.getKey())
-                    - window.statistics.get(Statistic.EXCLUDED.getKey())
-                    - window.statistics.get(Statistic.AMBIGUOUS_UNSCORABLE.getKey()));
+                    - exclusions.get(Statistic.EXCLUDED.getKey())
+                    - exclusions.get(Statistic.AMBIGUOUS_UNSCORABLE.getKey()));
     BitSet suspectedLinks = (BitSet) countQuery.maskedLinks().clone();
     suspectedLinks.or(window.query.excludedLinks());
     double healthyShare = Watchlist.estimateHealthyShare(suspectedLinks, observation, recordCount);

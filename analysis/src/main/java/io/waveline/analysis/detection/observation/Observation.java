@@ -95,6 +95,11 @@ public record Observation(
     return isExcluded(link) || unknownRoutes.containsLink(link);
   }
 
+  /** Returns whether maintenance or unknown routes can have excluded flows of this window. */
+  public boolean hasExcludedFlows() {
+    return unknownRoutes.hasRecentSpan() || !context.getMaintainedLinks().isEmpty();
+  }
+
   public IntStream listUnobservedLinks() {
     return IntStream.concat(context.getMaintainedLinks().listLinks(), unknownRoutes.listLinks());
   }
@@ -105,8 +110,7 @@ public record Observation(
    * that did not stall.
    */
   public boolean hidesRecovery(int link) {
-    if (isUnobserved(link)
-        || (!unknownRoutes.hasRecentSpan() && context.getMaintainedLinks().isEmpty())) {
+    if (isUnobserved(link) || !hasExcludedFlows()) {
       return isUnobserved(link);
     }
     double evidenceCount = 0;
