@@ -87,7 +87,8 @@ final class AgentLeases {
               && (datagram.tokenMs() == SflowDatagram.NO_TOKEN || datagram.tokenMs() >= countMs)
               && (datagram.hasValidToken()
                   || (!isContested.test(lease) && lease.isAdvancedBy(datagram)));
-      if (countMs != CountedSet.NOT_COUNTED && !isLeased && handoverMs < other.getEndMs()) {
+      boolean isHandedOver = handoverMs >= other.getEndMs() && other.endsBeforeBootOf(datagram);
+      if (countMs != CountedSet.NOT_COUNTED && !isLeased && !isHandedOver) {
         return false;
       }
     }

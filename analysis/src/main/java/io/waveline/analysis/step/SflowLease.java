@@ -100,6 +100,14 @@ final class SflowLease {
         || datagram.captureMs() <= head.captureMs() + MAX_REORDER_MS;
   }
 
+  /**
+   * Returns whether the agent of {@code datagram} may have booted after this series. Only then can
+   * it repeat the series' uptimes; a copy that the network has delayed can have a later token too.
+   */
+  boolean endsBeforeBootOf(SflowDatagram datagram) {
+    return head.captureMs() <= datagram.captureMs() - datagram.uptimeMs() + MAX_DELAY_JITTER_MS;
+  }
+
   private boolean fitsSeries(SflowDatagram datagram) {
     long gap = datagram.getSequence() - head.getSequence();
     double expectedGap =

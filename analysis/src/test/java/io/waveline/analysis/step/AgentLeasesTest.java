@@ -44,6 +44,9 @@ class AgentLeasesTest {
   private int recentCount = 16;
   private int maxEncodedLength;
 
+  /** Whether datagrams are delayed before they reach the receiver, and so get later tokens. */
+  private boolean hasNetworkDelay;
+
   @ParameterizedTest
   @ValueSource(longs = {0, 2_001_000})
   void countsARestartedAgentWhoseFirstThousandDatagramsWereLost(long uptimeAtRestartMs) {
@@ -156,8 +159,10 @@ class AgentLeasesTest {
     }
   }
 
-  @Test
-  void countsDatagramsWithAConstantNumberOnce() {
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_TOKEN", "RELAY"})
+  void countsDatagramsWithAConstantNumberOnce(Sender kind) {
+    sender = kind;
     for (int index = 1; index < 1_000; index++) {
       for (long delayMs : new long[] {0, 60_000}) {
         captureDatagram(new Fingerprint(0, index), 100L * index, 100L * index, delayMs);
@@ -169,7 +174,23 @@ class AgentLeasesTest {
 
   @Property(seed = "1", tries = 300)
   void countsEachDatagramOnceAcrossRestartsInOutagesWithADelayedPartner(@ForAll long seed) {
-    startRun(Sender.RELAY);
+    captureRestartsInOutages(Sender.RELAY, seed);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  /**
+   * Each of three restarts is first heard below 2,000, and loses up to a quarter of that number.
+   */
+  @Property(seed = "1", tries = 300)
+  void countsNoCopyWithoutTokensAcrossRestartsInOutagesWithADelayedPartner(@ForAll long seed) {
+    captureRestartsInOutages(Sender.WITHOUT_TOKEN, seed);
+
+    assertThat(listRefusedTimes().size()).isLessThan(3 * 2_000 / 4);
+  }
+
+  private void captureRestartsInOutages(Sender kind, long seed) {
+    startRun(kind);
     Random random = new Random(seed);
     long delayMs = random.nextLong(50_000);
     long startMs = 0;
@@ -183,8 +204,6 @@ class AgentLeasesTest {
       captureDatagrams(numbering, firstSequence, lastSequence, delayMs);
       startMs += lastSequence * numbering.intervalMs() + random.nextLong(60_000);
     }
-
-    assertThat(listRefusedTimes()).isEmpty();
   }
 
   /** Every boot repeats the numbers and uptimes of the one before. */
@@ -284,6 +303,55 @@ class AgentLeasesTest {
     assertThat(listRefusedTimes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, 8000", "50, 12000", "50, 30000", "50, 180000", "1000, 30000"})
+  void countsNoCopyThatTheNetworkDelaysAfterTheFasterRelayHasStopped(
+      long intervalMs, long delayMs) {
+    hasNetworkDelay = true;
+    Numbering numbering = new Numbering(0, 0, intervalMs);
+    captureDatagrams(numbering, 1, 200_000 / intervalMs - 1, 0);
+    captureDatagrams(numbering, 1, 300_000 / intervalMs, delayMs);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "network-delayed-sflow-copy", message = "misclassified datagrams")
+  void countsNoCopyThatTheNetworkDelaysByMoreThanTheUptime() {
+    hasNetworkDelay = true;
+    countsNoCopyOfAReceiverThatIsDelayedByMoreThanTheUptime(Sender.RELAY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void countsNoCopyOfAReceiverThatIsDelayedByMoreThanTheUptime(Sender kind) {
+    sender = kind;
+    Numbering numbering = new Numbering(0, 0, 200);
+    captureDatagrams(numbering, 1, 3_000, 0);
+    captureDatagrams(numbering, 1, 3_000, 3_600_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Property(seed = "1", tries = 100)
+  void countsEachDatagramOnceDespiteLossAndADelayedPartner(@ForAll long seed, @ForAll Sender kind) {
+    startRun(kind);
+    Random random = new Random(seed);
+    long intervalMs = 5_000 / random.nextInt(1, 300);
+    long delayMs = 5_000L * random.nextInt(1, 40);
+    long firstSequence = random.nextLong(1L << 32);
+    for (long sendMs = intervalMs; sendMs < 300_000; sendMs += intervalMs) {
+      if (random.nextInt(20) > 0) {
+        Fingerprint fingerprint = new Fingerprint(firstSequence + sendMs / intervalMs, 0);
+        captureDatagram(fingerprint, sendMs, sendMs, 0);
+        captureDatagram(fingerprint, sendMs, sendMs, delayMs);
+      }
+    }
+
+    assertThat(listRefusedTimes()).isEmpty();
+    assertThat(maxEncodedLength).isLessThan(2_000);
+  }
+
   private void startRun(Sender kind) {
     sender = kind;
     windows.clear();
@@ -310,7 +378,8 @@ class AgentLeasesTest {
             START_MS + sendMs + delayMs,
             sender == Sender.WITHOUT_UPTIME ? 0 : uptimeMs,
             sender == Sender.RELAY
-                ? Windows.getStartMs(START_MS + sendMs - COMMIT_DELAY_MS)
+                ? Windows.getStartMs(
+                    START_MS + sendMs + (hasNetworkDelay ? delayMs : 0) - COMMIT_DELAY_MS)
                 : SflowDatagram.NO_TOKEN);
     sendTimesMs.put(fingerprint, sendMs);
     windows
