@@ -132,7 +132,7 @@ The same workload, with a namespace for each machine. Kills replaced power loss,
 | 53418018 | 10 | none | [One violation](../docs/internals/checker.md#random-faults) |
 
 The second run is a lead: every new attempt makes the senders repeat their backlog, which may keep a narrow link saturated. It was not compared with d35e9d7.
-The simulation [reproduces it](saturated-site-links.md).
+The simulation [reproduces it](bugs/saturated-site-links.md).
 
 In the third, one host link slowed for 70 s in every 330 s. Its first two advisories ended as `relocalized`, 91 and 86 s after the repair. The third stayed open through the
 fourth fault. A single such link in `TestFabric`, busy or not, recovers each time, so the workload's overlapping faults are probably needed. It was [fixed later](repeated-slowdown.md).

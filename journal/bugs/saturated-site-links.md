@@ -1,6 +1,6 @@
 # A backlog on lossy links between sites keeps publication behind
 
-Found by the black-box checker ([random faults on one machine](three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Open.**
+Found by the black-box checker ([random faults on one machine](../three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Partly fixed; see the last section.**
 
 **Reproduction.** The simulated network can limit the rate from each site to each other one. Connections share it equally. While it is saturated, a packet of 16 KiB is dropped
 with a given probability, and its connection pauses for a retransmission timeout that doubles. There is no congestion window or fast retransmit, so the percentages are only indicative.
@@ -25,3 +25,28 @@ None ends the backlog, so none was kept. Accepting fewer windows shortens the pa
 A fix probably needs failure detection that adapts to loss, or senders that pace a backlog below the links' rate.
 
 **Test.** `SaturatedSiteLinksTest`: it passes at 10% and is expected to fail at 30%.
+
+## Failure detection that adapts to loss
+
+While the leader's pings show retransmissions on the links to all other sites, a silent member keeps its roles for 12 s more, reports exclude nobody, and no shard is rebalanced.
+The table has the unpublished windows 120 s after the restart, by seed. The links alone need about 88 s for this backlog, and the test allows two windows.
+
+| Change, at 30% drops | Attempts | Unpublished windows |
+| --- | --- | --- |
+| None | 17 | 30 |
+| Congestion inferred from members that drop out and return | 11 to 14 | 15, 28, 13 |
+| Congestion always assumed, as a bound | 6 to 8 | at most 2, 6, 3 |
+| The same, and owners accept 6 windows ahead | 6 to 7 | 5, 10, 9 |
+| The same with 3 | 6 to 8 | 15, 14, 16 |
+| **Congestion inferred from pings** | 4 to 11 | 12, 11, 4, 1, 6, 1 |
+| Also 6 s more before a peer connection is replaced | 4 to 5 | 11, 7, 8, 12 |
+| Also 15 s more | 4 to 7 | at most 2, 21, 10, 6 |
+| Also copies in flight survive a new attempt | 6 to 9 | 12, 7, at most 2, at most 2 |
+| **Pings, and live senders, which may skip** | 6 to 10 | 9, 0, 10, 0, 5, 3 |
+
+Members that return are too late a sign: by the second one, shards have moved four times. Pacing by fewer accepted windows was a wrong guess: it made the backlog longer.
+
+**Cost.** A member that really stops during congestion is replaced 12 s later.
+
+**Left.** Publication goes on, at most a minute behind in these runs, but the backlog is not reliably gone after 120 s. The first timeouts come before the pings show congestion, and each
+reset tree connection still costs an attempt. `publishesABacklogOverLinksThatDropThreeTenthsOfThePackets` is still expected to fail.
