@@ -111,6 +111,9 @@ class RollingUpgradeTest {
     upgradedIds.forEach(id -> restartNode(id, NEW_VERSION));
     List<TestSender> relays =
         List.of(cluster.startSender("relay0", 0, 32), cluster.startSender("relay1", 32, 64));
+    // The first window waits only for the senders whose heartbeat has arrived.
+    relays.forEach(relay -> relay.advanceWatermark(0));
+    cluster.waitUntil(() -> cluster.getAnalyzer(0).getState().getSenders().size() == relays.size());
     for (int window = 0; window < windowCount; window++) {
       if (window == 2) {
         cluster
