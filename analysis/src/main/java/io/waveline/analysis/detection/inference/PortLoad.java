@@ -64,10 +64,11 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
   /** Returns whether the load is far above the usual one, and at least {@code minUtilization}. */
   boolean hasRisenLoad(PortTraffic traffic, double minUtilization) {
     double usual =
-        Math.max(
-            capacities.getUsualUtilization(traffic.directedLink()),
-            Math.min(
-                MAX_USUAL_UTILIZATION, ports.usualUtilizations().get(traffic.directedLink() & 1)));
+        Math.min(
+            MAX_USUAL_UTILIZATION,
+            Math.max(
+                capacities.getUsualUtilization(traffic.directedLink()),
+                ports.usualUtilizations().get(traffic.directedLink() & 1)));
     double utilization =
         traffic.estimateUtilizationSince(
             Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS),

@@ -3,6 +3,7 @@ package io.waveline.analysis.detection.policy;
 import io.waveline.analysis.detection.attribution.causes.ConnectionOverhead;
 import io.waveline.analysis.detection.policy.FaultEvidence.Breadth;
 import io.waveline.analysis.detection.policy.FaultEvidence.Flows;
+import io.waveline.analysis.detection.policy.FaultEvidence.Impairment;
 import io.waveline.analysis.detection.policy.FaultEvidence.Load;
 import io.waveline.analysis.detection.policy.FaultEvidence.PortState;
 import io.waveline.analysis.detection.policy.FaultEvidence.RoundTrips;
@@ -27,8 +28,25 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   /** TCP's window is then 12 packets, with which a few flows cannot keep a link full. */
   private static final double HEAVY_LOSS_RATE = 0.01;
 
-  /** About 80 packets. A shaper that queues all flows of a host leaves each of them less. */
+  /**
+   * A shaper that queues all flows of a host leaves each a smaller window, and less of the link.
+   */
   private static final double MIN_WINDOW_MEGABYTES = 0.12;
+
+  private static final double MIN_LINK_SHARE = 0.06;
+
+  /** The rounds in which TCP recovers fit this delay, and the second times the timeout rate. */
+  private static final double MAX_LOSS_DELAY_MS = 0.25;
+
+  private static final double RECOVERY_DELAY_MS = 2.5;
+
+  /** Loss that times out fewer small flows than this lets a megabyte pass in the second value. */
+  private static final double RARE_TIMEOUT_RATE = 0.02;
+
+  private static final double MAX_MILD_LOSS_MS_PER_MEGABYTE = 1000;
+
+  /** Fewer small flows than this often come without a large one, which would show a ceiling. */
+  private static final int MIN_REPRESENTATIVE_FLOW_COUNT = 100;
 
   /** A standing queue delays all flows that span a round trip, and heavy loss about half. */
   private static final double MIN_HEAVY_LOSS_UNDELAYED_SHARE = 0.15;
@@ -58,8 +76,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   /** Without large flows, a fitted ceiling can be too low by this factor. */
   private static final double CEILING_ERROR_FACTOR = 10;
 
-  /** Consecutive wins: for a fit to be stable, and in place of an observation that is missing. */
-  private static final int STABLE_WIN_COUNT = 5;
+  /** Consecutive wins: for a fit to be stable, for two more slices of each long flow to arrive, and in place of an observation that is missing. */
+  private static final int REPEATED_WIN_COUNT = 4;
+
+  private static final int LOAD_WIN_COUNT = 5;
 
   private static final int LASTING_WIN_COUNT = 10;
 
@@ -153,9 +173,16 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
               .or(this::checkUndelayedFlows)
               .or(this::checkConnectionWait)
               .or(this::checkBreadth)
-              .or(() -> hasOverwhelmingLoss() ? Optional.empty() : checkStability());
+              .or(this::checkShallowShaper)
+              .or(() -> hasOverwhelmingLoss() ? Optional.empty() : checkRepeatedWins());
       case HOST_SLOWDOWN ->
-          checkBulkFlows().or(this::checkWindow).or(this::checkBreadth).or(this::checkStability);
+          checkBulkFlows()
+              .or(this::checkWindow)
+              .or(this::checkBreadth)
+              .or(
+                  flows.roundTrips().smallFlowCount() >= MIN_REPRESENTATIVE_FLOW_COUNT
+                      ? this::checkStability
+                      : this::checkRepeatedWins);
     };
   }
 
@@ -198,18 +225,19 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             && state.winCount()
                 >= ((flows.queues().weight() >= MIN_QUEUE_WEIGHT
                         && load.portState() != PortState.PENDING)
-                    ? STABLE_WIN_COUNT
+                    ? LOAD_WIN_COUNT
                     : LASTING_WIN_COUNT);
     return Doubt.UNSEEN_LOAD.keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues));
   }
 
   /** Many flows can fill both directions, but their load shows within two active timeouts. */
   private Optional<Doubt> checkOppositeQueues() {
-    return checkBulkFlows().filter(_ -> !hasHeavyLoss() && state.winCount() < STABLE_WIN_COUNT);
+    return checkBulkFlows().filter(_ -> !hasHeavyLoss() && evidence.load().flowSamplingInterval() > 1 && state.winCount() < LOAD_WIN_COUNT);
   }
 
   private Optional<Doubt> checkMildImpairment() {
-    return hasHeavyLoss() ? Optional.empty() : checkStability();
+    boolean isLoadExact = evidence.load().isKnown() && evidence.load().flowSamplingInterval() == 1;
+    return (hasHeavyLoss() || isLoadExact) ? Optional.empty() : checkStability();
   }
 
   private Optional<Doubt> checkConnectionWait() {
@@ -227,9 +255,30 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             || hasLastedWithoutSmallFlows());
   }
 
-  private Optional<Doubt> checkWindow() {
+  /**
+   * A shaper with a short queue drops packets too, and millisecond timestamps hide its delay in
+   * single flows. The fit of many flows shows it in most windows.
+   */
+  private Optional<Doubt> checkShallowShaper() {
+    Impairment impairment = flows.impairment();
+    boolean hasCeilingBeyondLoss =
+        impairment.timeoutRate() <= RARE_TIMEOUT_RATE
+            && impairment.msPerMegabyte() > MAX_MILD_LOSS_MS_PER_MEGABYTE;
     return Doubt.HOST_QUEUE.keepUnless(
-        flows.roundTrips().windowMegabytes() >= MIN_WINDOW_MEGABYTES
+        impairment.delayMs() <= MAX_LOSS_DELAY_MS + RECOVERY_DELAY_MS * impairment.timeoutRate()
+            || (hasOverwhelmingLoss() && !hasCeilingBeyondLoss));
+  }
+
+  private Optional<Doubt> checkRepeatedWins() {
+    return Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= REPEATED_WIN_COUNT)
+        .or(this::checkStability);
+  }
+
+  private Optional<Doubt> checkWindow() {
+    double linkMegabytes = flows.impairment().delayMs() * evidence.load().speedGbps() / Byte.SIZE;
+    return Doubt.HOST_QUEUE.keepUnless(
+        flows.roundTrips().windowMegabytes()
+                > Math.min(MIN_WINDOW_MEGABYTES, MIN_LINK_SHARE * linkMegabytes)
             || hasLastedWithoutSmallFlows());
   }
 
@@ -262,7 +311,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return sumFromIndex(breadth.serviceShares(), MAX_TENANT_SERVICE_COUNT)
             >= MIN_OTHER_SERVICE_SHARE
         ? otherEvidence >= minEvidence
-        : otherEvidence >= 0 && breadth.directionEvidence() >= minEvidence;
+        : otherEvidence >= 0 && breadth.directionEvidence() >= MIN_DIRECTION_EVIDENCE;
   }
 
   private static double sumFromIndex(List<Double> values, int index) {

@@ -6,7 +6,6 @@ import io.waveline.analysis.detection.attribution.causes.Cause.Category;
 import io.waveline.analysis.detection.attribution.causes.CollidingFlows;
 import io.waveline.analysis.detection.attribution.causes.LinkFault;
 import io.waveline.analysis.verdict.Symptom;
-import io.waveline.common.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,18 +51,6 @@ class ShallowQueueTest {
     assertThat(link.attributeCause().isLinkFault()).isTrue();
     link.impairFlows(flow -> flow.isExported = flow.startMs > TestLink.NOW_MS - 20_000);
     assertCollidingFlows(Category.UNSPECIFIC);
-  }
-
-  /** The flows differ from those of the previous test by 0.05 ms in each round trip. */
-  @Test
-  @ExpectedFailure(bug = "lossy-core-copy", message = "link fault for a bulk copy")
-  void raisesNoAlarmForABulkCopyThatLosesPackets() {
-    learnHostQueue(0.5)
-        .impairFlows(flow -> flow.isUpward, flow -> flow.losePackets(MILD_LOSS_RATE))
-        .impairFlows(flow -> flow.isUpward, flow -> flow.addLatency(0.05));
-    assertThat(link.attributeCause().isLinkFault())
-        .withFailMessage("link fault for a bulk copy")
-        .isFalse();
   }
 
   @Test

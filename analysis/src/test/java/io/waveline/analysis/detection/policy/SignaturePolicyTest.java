@@ -30,6 +30,7 @@ class SignaturePolicyTest {
   private int samplingInterval = 100;
   private PortState portState = PortState.UNKNOWN;
   private double affectedShare = 1;
+  private double delayMs = 2;
   private double heavyLossEvidence;
   private double directionEvidence;
   private List<Double> serviceEvidences = List.of(90.0, 80.0, 70.0, 20.0, 10.0);
@@ -158,12 +159,20 @@ class SignaturePolicyTest {
     serviceEvidences = List.of(900.0);
     assertThat(findAlarmWindow()).isEmpty();
     directionEvidence = 300;
-    assertThat(findAlarmWindow()).hasValue(1);
+    assertThat(findAlarmWindow()).hasValue(4);
+  }
+
+  @Test
+  void raisesNoAlarmForLossWithTheDelayOfAShortQueue() {
+    setHostLoss();
+    delayMs = 0.5;
+    assertThat(findAlarmWindow()).isEmpty();
   }
 
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
+    delayMs = 0.1;
     heavyLossEvidence = 20;
     assertThat(findAlarmWindow()).isPresent();
   }
@@ -199,7 +208,7 @@ class SignaturePolicyTest {
         new FaultEvidence.Flows(
             500,
             /* isPacketSampled= */ false,
-            new FaultEvidence.Impairment(270, affectedShare, 2, 0, 0, heavyLossEvidence),
+            new FaultEvidence.Impairment(270, affectedShare, delayMs, 0, 0, heavyLossEvidence),
             new FaultEvidence.Breadth(
                 directionEvidence,
                 serviceEvidences,
