@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -88,9 +89,9 @@ final class EvaluateCommand implements Callable<Integer> {
 
   @Option(
       names = "--expected-failure",
-      paramLabel = "CASE:SEED=KIND",
-      description = "With --check, this run must have that forbidden error, and no other.")
-  private Map<String, ErrorKind> expectedFailures = new LinkedHashMap<>();
+      paramLabel = "CASE:SEED=KIND[+KIND]",
+      description = "With --check, this run must have those forbidden errors, and no other.")
+  private Map<String, String> expectedFailures = new LinkedHashMap<>();
 
   @Option(
       names = "--set",
@@ -175,8 +176,12 @@ final class EvaluateCommand implements Callable<Integer> {
     for (int index = 0; index < runs.size(); index++) {
       List<ErrorKind> errors = specs.get(index).findForbiddenErrors(runs.get(index));
       String id = runs.get(index).getId();
-      List<ErrorKind> expected = Stream.ofNullable(expectedFailures.get(id)).toList();
-      if (!errors.equals(expected)) {
+      List<String> expected =
+          Stream.ofNullable(expectedFailures.get(id))
+              .flatMap(kinds -> Stream.of(kinds.toUpperCase(Locale.ROOT).split("\\+", -1)))
+              .sorted()
+              .toList();
+      if (!errors.stream().map(ErrorKind::name).sorted().toList().equals(expected)) {
         spec.commandLine()
             .getErr()
             .println(id + " has forbidden errors " + errors + ", expected " + expected);

@@ -31,6 +31,8 @@ class EvaluateCommandTest {
   @Test
   void acceptsOnlyTheExpectedKindOfError() throws IOException {
     checkScenario(0, MISSED_FAULT, "--expected-failure=case:1=miss");
+    assertThat(checkScenario(1, MISSED_FAULT, "--expected-failure=case:1=miss+false_alarm"))
+        .contains("expected [FALSE_ALARM, MISS]");
 
     assertThat(checkScenario(1, MISSED_FAULT, "--expected-failure=case:1=false_alarm"))
         .contains("case:1 has forbidden errors [MISS], expected [FALSE_ALARM]");

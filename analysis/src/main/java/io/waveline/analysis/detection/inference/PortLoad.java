@@ -7,8 +7,12 @@ import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.ports.PortTraffic;
 import java.util.List;
 
-/** What a link's port counters show of its load since {@code onsetMs}, sampled or not. */
-record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
+/**
+ * What a link's port counters show of its load since {@code onsetMs}, sampled or not.
+ *
+ * @param usualUtilizations for each direction: the usual load according to the flow records
+ */
+record PortLoad(LinkPorts ports, double speedGbps, List<Double> usualUtilizations, long onsetMs) {
   /** An interval shows the load after an onset if it lasts this long beyond it. */
   private static final long MIN_OVERLAP_MS = 4000;
 
@@ -16,9 +20,19 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
   private static final double MAX_USUAL_UTILIZATION = 0.9 - SwitchEvidence.BUSY_RISE;
 
   static PortLoad create(int link, long onsetMs, Watchlist watchlist, Observation observation) {
-    return new PortLoad(
+    return create(
+        link,
+        onsetMs,
         watchlist.switches.describePorts(link, observation.getTopology()),
-        observation.capacities(),
+        observation.capacities());
+  }
+
+  static PortLoad create(int link, long onsetMs, LinkPorts ports, Capacities capacities) {
+    return new PortLoad(
+        ports,
+        capacities.getSpeedGbps(link),
+        List.of(
+            capacities.getUsualUtilization(2 * link), capacities.getUsualUtilization(2 * link + 1)),
         onsetMs);
   }
 
@@ -67,13 +81,11 @@ record PortLoad(LinkPorts ports, Capacities capacities, long onsetMs) {
         Math.min(
             MAX_USUAL_UTILIZATION,
             Math.max(
-                capacities.getUsualUtilization(traffic.directedLink()),
+                usualUtilizations.get(traffic.directedLink() & 1),
                 ports.usualUtilizations().get(traffic.directedLink() & 1)));
     double utilization =
         traffic.estimateUtilizationSince(
-            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS),
-            usual,
-            capacities.getSpeedGbps(traffic.directedLink() >> 1));
+            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS), usual, speedGbps);
     return traffic.toMs() > onsetMs
         && utilization >= Math.max(minUtilization, usual + SwitchEvidence.BUSY_RISE);
   }

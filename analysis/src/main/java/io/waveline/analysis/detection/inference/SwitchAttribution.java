@@ -175,7 +175,7 @@ final class SwitchAttribution {
   }
 
   private PortLoad describeLoadSince(long onsetMs) {
-    return new PortLoad(ports, observation.capacities(), onsetMs);
+    return PortLoad.create(candidate.link, onsetMs, ports, observation.capacities());
   }
 
   private Conclusion concludeFromLoss(PacketLoss loss) {

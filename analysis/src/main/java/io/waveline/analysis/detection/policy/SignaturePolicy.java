@@ -76,7 +76,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   /** Without large flows, a fitted ceiling can be too low by this factor. */
   private static final double CEILING_ERROR_FACTOR = 10;
 
-  /** Consecutive wins: for a fit to be stable, for two more slices of each long flow to arrive, and in place of an observation that is missing. */
+  /**
+   * Consecutive wins: for a fit to be stable, for two more slices of each long flow to arrive, and
+   * in place of an observation that is missing.
+   */
   private static final int REPEATED_WIN_COUNT = 4;
 
   private static final int LOAD_WIN_COUNT = 5;
@@ -174,15 +177,21 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
               .or(this::checkConnectionWait)
               .or(this::checkBreadth)
               .or(this::checkShallowShaper)
-              .or(() -> hasOverwhelmingLoss() ? Optional.empty() : checkRepeatedWins());
+              .or(
+                  () ->
+                      hasOverwhelmingLoss()
+                          ? Optional.empty()
+                          : checkRepeatedWins(REPEATED_WIN_COUNT));
       case HOST_SLOWDOWN ->
           checkBulkFlows()
               .or(this::checkWindow)
               .or(this::checkBreadth)
               .or(
-                  flows.roundTrips().smallFlowCount() >= MIN_REPRESENTATIVE_FLOW_COUNT
-                      ? this::checkStability
-                      : this::checkRepeatedWins);
+                  () ->
+                      checkRepeatedWins(
+                          flows.roundTrips().smallFlowCount() >= MIN_REPRESENTATIVE_FLOW_COUNT
+                              ? 1
+                              : LOAD_WIN_COUNT));
     };
   }
 
@@ -232,7 +241,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   /** Many flows can fill both directions, but their load shows within two active timeouts. */
   private Optional<Doubt> checkOppositeQueues() {
-    return checkBulkFlows().filter(_ -> !hasHeavyLoss() && evidence.load().flowSamplingInterval() > 1 && state.winCount() < LOAD_WIN_COUNT);
+    return checkBulkFlows()
+        .filter(
+            _ ->
+                !hasHeavyLoss()
+                    && evidence.load().flowSamplingInterval() > 1
+                    && state.winCount() < LOAD_WIN_COUNT);
   }
 
   private Optional<Doubt> checkMildImpairment() {
@@ -269,9 +283,8 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             || (hasOverwhelmingLoss() && !hasCeilingBeyondLoss));
   }
 
-  private Optional<Doubt> checkRepeatedWins() {
-    return Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= REPEATED_WIN_COUNT)
-        .or(this::checkStability);
+  private Optional<Doubt> checkRepeatedWins(int minWinCount) {
+    return Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= minWinCount).or(this::checkStability);
   }
 
   private Optional<Doubt> checkWindow() {
