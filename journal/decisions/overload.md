@@ -46,7 +46,10 @@ directions, loss in one, or a blackhole.
 | Run | A window took | Of 22 faults, named within 120 s | Longest delay of a window | Resident memory |
 | --- | --- | --- | --- | --- |
 | Before the signature rules | 13 to 15 s | 22, all by alarms: median 69 s, at most 115 s | 70 s | at most 1,034 MiB for an analyzer, 1,021 for the relay |
-@OVERLOAD@
+| With them, another seed | 10 to 12 s, and 15 to 19 s after we lowered the share | 19: median 77 s. The others took 122, 128 and 132 s | 76 s | 880 and 990 MiB at the end |
+
+Neither run had a false alarm. All three late faults were loss in one direction. Such a fault must outwait a long flow's first record, so a run that sees only its
+beginning is not enough, and it is named near the end of the next. Runs of three windows should shorten that by about 15 s; they were not tried on real processes.
 
 ## What went wrong
 
