@@ -24,7 +24,8 @@ public final class LeaseToken {
     return (token & 0xffffffffL) * Windows.LENGTH_MS;
   }
 
-  public static boolean isOfHistory(long token, long historyId) {
-    return token != NONE && (int) (token >>> Integer.SIZE) == (int) historyId;
+  /** Returns the low half of the history id. */
+  public static int getHistoryTag(long token) {
+    return (int) (token >>> Integer.SIZE);
   }
 }

@@ -3,6 +3,8 @@ package io.waveline.analysis.step;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.LeaseToken;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * refused. See docs/internals/message-format.md.
  */
 final class AgentLeases {
+  /** Outside a cluster, tokens are ignored. */
+  static final long NO_HISTORY = 0;
+
   private static final int MAX_LEASE_COUNT = 16;
 
   /** Leases that were renewed within this time of the latest one share the retained hashes. */
@@ -38,6 +43,28 @@ final class AgentLeases {
 
   private final List<SflowLease> leases = new ArrayList<>();
 
+  /** The latest history that computed a window with a token of its own for this agent. */
+  private int historyTag;
+
+  /** The end of that window. A restored history shares the windows up to it. */
+  private long historyEndMs;
+
+  /** Converts a message of the window that the history {@code historyId} is computing. */
+  SflowDatagram readMessage(FlowMessage message, long historyId) {
+    long token = message.getLeaseToken();
+    if (token == LeaseToken.NONE || historyId == NO_HISTORY) {
+      return SflowDatagram.of(message, SflowDatagram.NO_TOKEN);
+    }
+    if (LeaseToken.getHistoryTag(token) == (int) historyId) {
+      historyTag = (int) historyId;
+      historyEndMs = Windows.getEndMs(message.getExportTimeMs());
+    }
+    long sharedEndMs = LeaseToken.getHistoryTag(token) == historyTag ? historyEndMs : 0;
+    // A token that proves nothing still does not get the weaker rule for senders without one.
+    return SflowDatagram.of(
+        message, Math.max(1, Math.min(LeaseToken.getCommittedMs(token), sharedEndMs)));
+  }
+
   /**
    * Classifies the distinct {@code datagrams} of one window, in sequence order, and adds the new
    * ones.
@@ -51,7 +78,7 @@ final class AgentLeases {
         if (lease.counted.hasFingerprint(datagram.fingerprint())) {
           novelties[index] = Novelty.COPY;
           // The copy was delayed before it reached its receiver, which a token cannot show.
-          areTokensValid &= !datagram.hasValidToken() || datagram.tokenMs() < lease.getEndMs();
+          areTokensValid &= datagram.tokenMs() < lease.getEndMs();
         }
       }
     }
@@ -75,18 +102,17 @@ final class AgentLeases {
   }
 
   private boolean admitDatagram(
-      SflowDatagram datagram, boolean areTokensValid, Predicate<SflowLease> isContested) {
+      SflowDatagram datagram, boolean isTokenValid, Predicate<SflowLease> isContested) {
     SflowLease lease = findRenewedLease(datagram);
-    boolean isTokenValid = areTokensValid && datagram.hasValidToken();
     long handoverMs = isTokenValid ? datagram.tokenMs() : SflowDatagram.NO_TOKEN;
     for (SflowLease other : leases) {
       long countMs = other.counted.findPossibleCountMs(datagram);
       boolean isLeased =
           lease != null
               && lease.distinctLeases.contains(other)
-              && (datagram.tokenMs() == SflowDatagram.NO_TOKEN || datagram.tokenMs() >= countMs)
-              && (datagram.hasValidToken()
-                  || (!isContested.test(lease) && lease.isAdvancedBy(datagram)));
+              && (datagram.hasToken()
+                  ? datagram.tokenMs() >= countMs
+                  : !isContested.test(lease) && lease.isAdvancedBy(datagram));
       boolean isHandedOver = handoverMs >= other.getEndMs() && other.endsBeforeBootOf(datagram);
       if (countMs != CountedSet.NOT_COUNTED && !isLeased && !isHandedOver) {
         return false;
@@ -172,7 +198,7 @@ final class AgentLeases {
     for (SflowLease lease : leases) {
       writer.writeList(lease.distinctLeases, (other, _) -> writer.writeByte(leases.indexOf(other)));
     }
-    return writer.toByteArray();
+    return writer.writeInt(historyTag).writeVarLong(historyEndMs).toByteArray();
   }
 
   static AgentLeases decode(byte[] encoded) {
@@ -182,6 +208,8 @@ final class AgentLeases {
     for (SflowLease lease : agent.leases) {
       lease.distinctLeases.addAll(reader.readList(_ -> agent.leases.get(reader.readByte())));
     }
+    agent.historyTag = reader.readInt();
+    agent.historyEndMs = reader.readVarLong();
     return agent;
   }
 }

@@ -126,11 +126,11 @@ final class Deduplicator {
         continue;
       }
       int[] indexes = domain.listMessageIndexes();
+      AgentLeases agent = history.decodeAgent(domain.key);
       List<SflowDatagram> datagrams =
           Arrays.stream(indexes)
-              .mapToObj(index -> SflowDatagram.of(getMessage(index), historyId))
+              .mapToObj(index -> agent.readMessage(getMessage(index), historyId))
               .toList();
-      AgentLeases agent = history.decodeAgent(domain.key);
       Novelty[] novelties = agent.admitWindow(datagrams);
       IntOpenHashSet countedIndexes = new IntOpenHashSet();
       for (int position = 0; position < indexes.length; position++) {

@@ -75,7 +75,7 @@ public final class Localizer {
     BinaryWriter writer =
         new BinaryWriter().writeBoolean(true).writeBytes(detector.getFirstQuery());
     sflowHistory.writeTo(writer);
-    query = writer.writeLong(0).toByteArray();
+    query = writer.writeLong(AgentLeases.NO_HISTORY).toByteArray();
   }
 
   public Localizer(WindowContext context, byte[] previousCheckpoint, Parallelism parallelism) {

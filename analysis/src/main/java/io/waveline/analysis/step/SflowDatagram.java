@@ -4,7 +4,6 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
-import io.waveline.flow.LeaseToken;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -15,23 +14,17 @@ import java.util.List;
  * @param uptimeMs wraps at 2^32; 0 if unknown
  * @param tokenMs the end of the windows that were committed before the datagram arrived, or {@link
  *     #NO_TOKEN}; it is not stored
- * @param hasValidToken false without a token, or if it is of another history, as after a restore
  */
-record SflowDatagram(
-    Fingerprint fingerprint, long captureMs, long uptimeMs, long tokenMs, boolean hasValidToken) {
+record SflowDatagram(Fingerprint fingerprint, long captureMs, long uptimeMs, long tokenMs) {
   static final long NO_TOKEN = 0;
 
-  SflowDatagram(Fingerprint fingerprint, long captureMs, long uptimeMs, long tokenMs) {
-    this(fingerprint, captureMs, uptimeMs, tokenMs, tokenMs != NO_TOKEN);
+  static SflowDatagram of(FlowMessage message, long tokenMs) {
+    return new SflowDatagram(
+        Fingerprint.of(message), message.getExportTimeMs(), message.getUptimeMs(), tokenMs);
   }
 
-  static SflowDatagram of(FlowMessage message, long historyId) {
-    return new SflowDatagram(
-        Fingerprint.of(message),
-        message.getExportTimeMs(),
-        message.getUptimeMs(),
-        LeaseToken.getCommittedMs(message.getLeaseToken()),
-        LeaseToken.isOfHistory(message.getLeaseToken(), historyId));
+  boolean hasToken() {
+    return tokenMs != NO_TOKEN;
   }
 
   long getSequence() {

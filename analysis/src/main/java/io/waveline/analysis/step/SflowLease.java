@@ -89,7 +89,7 @@ final class SflowLease {
             datagrams.stream()
                 .anyMatch(
                     datagram ->
-                        !datagram.hasValidToken()
+                        !datagram.hasToken()
                             && fitsSeries(datagram)
                             && other.counted.hasFingerprint(datagram.fingerprint())));
   }

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.step.AgentLeases.Novelty;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.LeaseToken;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -350,6 +354,25 @@ class AgentLeasesTest {
 
     assertThat(listRefusedTimes()).isEmpty();
     assertThat(maxEncodedLength).isLessThan(2_000);
+  }
+
+  @Test
+  void limitsATokenOfALostHistoryToTheWindowsThatTheRestoredOneShares() {
+    AgentLeases agent = new AgentLeases();
+    assertThat(agent.readMessage(createMessage(7, 10_000), 7).tokenMs())
+        .isEqualTo(START_MS + 5_000);
+    AgentLeases restored = AgentLeases.decode(agent.encode());
+
+    assertThat(restored.readMessage(createMessage(7, 60_000), 8).tokenMs())
+        .isEqualTo(START_MS + 15_000);
+    assertThat(restored.readMessage(createMessage(9, 60_000), 8).tokenMs()).isEqualTo(1);
+  }
+
+  private static FlowMessage createMessage(long historyId, long captureMs) {
+    return new FlowMessageWriter()
+        .start(ExportProtocol.SFLOW5, 0, 1, 0, 0, 1, START_MS + captureMs)
+        .setLeaseToken(LeaseToken.encode(historyId, START_MS + captureMs - COMMIT_DELAY_MS))
+        .finish();
   }
 
   private void startRun(Sender kind) {

@@ -46,6 +46,8 @@ public final class Relay implements Closeable {
   private static final String EXPORTERS_FILE = "exporters";
   private static final String FORMER_EXPORTERS_FILE = "former-exporters";
   private static final String SENDER_ID_FILE = "sender-id";
+  private static final String LEASE_TOKEN_FILE = "lease-token";
+  private static final long TOKEN_SAVE_INTERVAL_MS = 60_000;
 
   /** Has a checksum, unlike a chunk's version. Its own format must never change. */
   private static final String SPOOL_VERSION_FILE = "spool-version";
@@ -114,6 +116,7 @@ public final class Relay implements Closeable {
   private long savedExportersVersion;
   private final ProgressTimers progress = new ProgressTimers(System.nanoTime() / 1_000_000);
   private long savedSenderId;
+  private long savedToken;
   private byte @Nullable [] savedTemplates;
   private boolean isSpoolVersionSaved;
   private boolean isMaintenanceFailing;
@@ -181,9 +184,13 @@ public final class Relay implements Closeable {
       locator.discoverSeeds();
     }
     long heapBytes = Runtime.getRuntime().maxMemory();
+    byte[] token = StateFiles.read(disk, LEASE_TOKEN_FILE);
+    savedToken = token == null ? LeaseToken.NONE : new BinaryReader(token).readLong();
     receiver =
         new UdpReceiver(
-            config.resolveEndpoints(), Math.min(MAX_RECEIVE_QUEUE_BYTES, heapBytes / 8));
+            config.resolveEndpoints(),
+            Math.min(MAX_RECEIVE_QUEUE_BYTES, heapBytes / 8),
+            savedToken);
     socketDrops = new SocketDrops(receiver.getEndpoints());
     status =
         new RelayStatus(
@@ -398,6 +405,14 @@ public final class Relay implements Closeable {
     if (senderId != savedSenderId && sender.hasReachedCluster()) {
       StateFiles.write(disk, SENDER_ID_FILE, new BinaryWriter().writeLong(senderId).toByteArray());
       savedSenderId = senderId;
+    }
+    // A relay that starts while the cluster is down has only the saved token.
+    long token = receiver.getLeaseToken();
+    if (LeaseToken.getHistoryTag(token) != LeaseToken.getHistoryTag(savedToken)
+        || LeaseToken.getCommittedMs(token)
+            >= LeaseToken.getCommittedMs(savedToken) + TOKEN_SAVE_INTERVAL_MS) {
+      StateFiles.write(disk, LEASE_TOKEN_FILE, new BinaryWriter().writeLong(token).toByteArray());
+      savedToken = token;
     }
     Placement current = placement;
     Frame.Exporters listed = exporters;

@@ -2,7 +2,6 @@ package io.waveline.client.relay;
 
 import io.waveline.client.DatagramBlock;
 import io.waveline.common.IpAddress;
-import io.waveline.flow.LeaseToken;
 import io.waveline.runtime.Endpoint;
 import java.io.Closeable;
 import java.io.IOException;
@@ -55,12 +54,15 @@ final class UdpReceiver implements Closeable {
   private final BlockingDeque<DatagramBlock> emptyBlocks;
   private final long pauseNs;
   private DatagramBlock block = new DatagramBlock();
-  private volatile long latestToken = LeaseToken.NONE;
+  private volatile long latestToken;
 
   /** The latest token that precedes every unread datagram, however long it has been waiting. */
-  private long drainedToken = LeaseToken.NONE;
+  private long drainedToken;
 
-  UdpReceiver(List<Endpoint> listen, long queueBytes) throws IOException {
+  UdpReceiver(List<Endpoint> listen, long queueBytes, long token) throws IOException {
+    latestToken = token;
+    drainedToken = token;
+    block.setLeaseToken(token);
     int blockCount = (int) Math.max(2, queueBytes / DatagramBlock.CAPACITY_BYTES);
     filledBlocks = new ArrayBlockingQueue<>(blockCount);
     emptyBlocks = new LinkedBlockingDeque<>(blockCount);
@@ -93,6 +95,10 @@ final class UdpReceiver implements Closeable {
   /** Applies {@code token} to the datagrams that arrive from now on. Any thread may call it. */
   void setLeaseToken(long token) {
     latestToken = token;
+  }
+
+  long getLeaseToken() {
+    return latestToken;
   }
 
   /** Queues one block, when it is full or after {@link #BLOCK_INTERVAL_MS} even if it is empty. */

@@ -15,11 +15,10 @@ import org.junit.jupiter.api.Test;
 class UdpReceiverTest {
   @Test
   void givesADatagramOnlyATokenThatPrecedesItsArrival() throws IOException, InterruptedException {
-    try (UdpReceiver receiver = new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 16 << 20);
+    try (UdpReceiver receiver =
+            new UdpReceiver(List.of(new Endpoint("127.0.0.1", 0)), 16 << 20, 1);
         DatagramChannel exporter = DatagramChannel.open()) {
       exporter.connect(receiver.getEndpoints().getFirst().toSocketAddress());
-      receiver.setLeaseToken(1);
-      receiver.receiveBlock();
       // This datagram waits in the socket, as in a pause, while a later commit becomes known.
       exporter.write(ByteBuffer.allocate(8));
       receiver.setLeaseToken(2);
