@@ -78,7 +78,10 @@ final class AgentLeases {
         if (lease.counted.hasFingerprint(datagram.fingerprint())) {
           novelties[index] = Novelty.COPY;
           // The copy was delayed before it reached its receiver, which a token cannot show.
-          areTokensValid &= datagram.tokenMs() < lease.getEndMs();
+          if (datagram.tokenMs() >= lease.getEndMs()) {
+            areTokensValid = false;
+            lease.recordDelayedCopy(datagram);
+          }
         }
       }
     }

@@ -150,10 +150,8 @@ final class Deduplicator {
           rejected.exemptDatagram(getMessage(indexes[position]));
         }
       }
-      if (!countedIndexes.isEmpty()) {
-        agent.limitSize(history.getRecentCount());
-        changedAgents.putAgent(domain.key, agent);
-      }
+      agent.limitSize(history.getRecentCount());
+      changedAgents.putAgent(domain.key, agent);
       tallies.addAll(domain.computeTallies(countedIndexes::contains));
       sampleRecords(domain, countedIndexes::contains, remoteRecords);
     }

@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param messageDigest the sum of the messages' content hashes, in which order cannot matter
  * @param tallies sorted by stream
- * @param changedAgents the sFlow agents of which a datagram was counted
+ * @param changedAgents the sFlow agents that have a datagram in the window
  */
 record InputSummary(
     ContentHash messageDigest,

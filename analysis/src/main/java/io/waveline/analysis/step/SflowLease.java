@@ -38,6 +38,9 @@ final class SflowLease {
   /** The end of the latest window that counted a datagram. */
   private long endMs;
 
+  /** Whether a copy has met all conditions of a handover since the latest datagram. */
+  private boolean hasLateCopy;
+
   SflowLease(SflowDatagram first, CountedSet counted, long endMs) {
     this.first = first;
     this.counted = counted;
@@ -105,7 +108,13 @@ final class SflowLease {
    * it repeat the series' uptimes; a copy that the network has delayed can have a later token too.
    */
   boolean endsBeforeBootOf(SflowDatagram datagram) {
-    return head.captureMs() <= datagram.captureMs() - datagram.uptimeMs() + MAX_DELAY_JITTER_MS;
+    return !hasLateCopy
+        && head.captureMs() <= datagram.captureMs() - datagram.uptimeMs() + MAX_DELAY_JITTER_MS;
+  }
+
+  /** Notes a recognized {@code copy} whose token follows this series. */
+  void recordDelayedCopy(SflowDatagram copy) {
+    hasLateCopy |= endsBeforeBootOf(copy);
   }
 
   private boolean fitsSeries(SflowDatagram datagram) {
@@ -144,6 +153,7 @@ final class SflowLease {
     counted.addDatagram(datagram);
     head = datagram.getSequence() >= head.getSequence() ? datagram : head;
     endMs = datagram.getWindowEndMs();
+    hasLateCopy = false;
   }
 
   private boolean hasConstantSequence(SflowDatagram datagram) {
@@ -155,7 +165,7 @@ final class SflowLease {
   void writeTo(BinaryWriter writer) {
     SflowDatagram.writeAll(List.of(first, head), writer);
     counted.writeTo(writer);
-    writer.writeVarLong(endMs);
+    writer.writeVarLong(endMs).writeBoolean(hasLateCopy);
   }
 
   static SflowLease readFrom(BinaryReader reader) {
@@ -163,6 +173,7 @@ final class SflowLease {
     SflowLease lease =
         new SflowLease(ends.getFirst(), CountedSet.readFrom(reader), reader.readVarLong());
     lease.head = ends.getLast();
+    lease.hasLateCopy = reader.readBoolean();
     return lease;
   }
 }

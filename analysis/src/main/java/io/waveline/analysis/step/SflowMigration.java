@@ -3,6 +3,7 @@ package io.waveline.analysis.step;
 import io.waveline.analysis.coverage.CountedSequences;
 import io.waveline.analysis.coverage.StreamKey;
 import io.waveline.common.BinaryReader;
+import io.waveline.common.Windows;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,25 +11,24 @@ import java.util.TreeMap;
 /** Converts what the checkpoints of earlier releases know of counted sFlow datagrams to leases. */
 final class SflowMigration {
   /** The counted datagrams between two restarts of an agent's numbering. */
-  private record Epoch(SequenceRanges sequences, long headSequence, List<Fingerprint> hashes) {
+  private record Epoch(
+      SequenceRanges sequences, long headSequence, long idleMs, List<Fingerprint> hashes) {
     static Epoch readFrom(BinaryReader reader) {
       SequenceRanges sequences = SequenceRanges.readFrom(reader);
       long headSequence = reader.readVarLong();
-      // Two counts of windows and a reused number.
-      for (int field = 0; field < 3; field++) {
-        var _ = reader.readVarLong();
-      }
-      return new Epoch(sequences, headSequence, Fingerprint.readAll(reader));
+      long idleMs = Windows.LENGTH_MS * (reader.readVarLong() - 1);
+      // Its age in windows, and a reused number.
+      var _ = reader.readVarLong() + reader.readSignedVarLong();
+      return new Epoch(sequences, headSequence, idleMs, Fingerprint.readAll(reader));
     }
 
     SflowLease toLease(long headCaptureMs, long headUptimeMs, long endMs) {
       CountedSet counted = new CountedSet();
-      // An epoch may have numbers from a checkpoint without hashes, so it may lack anchors.
-      sequences.forEachRange(
-          (first, last) -> counted.addSpan(CountedSpan.ofUnknownUptime(first, last, endMs)));
       for (Fingerprint fingerprint : hashes) {
         counted.addDatagram(new SflowDatagram(fingerprint, endMs - 1, 0, SflowDatagram.NO_TOKEN));
       }
+      sequences.forEachRange(
+          (first, last) -> counted.addSpan(CountedSpan.ofUnknownUptime(first, last, endMs)));
       Fingerprint head = new Fingerprint(headSequence, 0);
       return new SflowLease(
           new SflowDatagram(head, headCaptureMs, headUptimeMs, SflowDatagram.NO_TOKEN),
@@ -53,7 +53,7 @@ final class SflowMigration {
         agent.addDistinctLease(
             hasTimes
                 ? epoch.toLease(stream.readSignedVarLong(), stream.readSignedVarLong(), endMs)
-                : epoch.toLease(endMs, 0, endMs));
+                : epoch.toLease(endMs - epoch.idleMs, 0, endMs));
       }
       history.putAgent(key, agent);
     }
@@ -71,7 +71,7 @@ final class SflowMigration {
         (key, sequences) -> {
           AgentLeases agent = new AgentLeases();
           agent.addDistinctLease(
-              new Epoch(sequences, sequences.getMaximum(), List.of()).toLease(endMs, 0, endMs));
+              new Epoch(sequences, sequences.getMaximum(), 0, List.of()).toLease(endMs, 0, endMs));
           history.putAgent(key, agent);
         });
     return history;

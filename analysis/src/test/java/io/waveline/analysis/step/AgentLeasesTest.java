@@ -321,6 +321,15 @@ class AgentLeasesTest {
 
   @Test
   @ExpectedFailure(bug = "network-delayed-sflow-copy", message = "misclassified datagrams")
+  void countsNoIsolatedCopyThatTheNetworkDelaysByMoreThanTheUptime() {
+    hasNetworkDelay = true;
+    captureDatagrams(new Numbering(0, 0, 200), 1, 3_000, 0);
+    captureDatagrams(new Numbering(0, 0, 200), 290, 310, 3_600_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
   void countsNoCopyThatTheNetworkDelaysByMoreThanTheUptime() {
     hasNetworkDelay = true;
     countsNoCopyOfAReceiverThatIsDelayedByMoreThanTheUptime(Sender.RELAY);

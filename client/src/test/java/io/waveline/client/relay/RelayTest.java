@@ -307,7 +307,7 @@ class RelayTest {
 
     try (UdpReceiver receiver =
         new UdpReceiver(
-            List.of(Endpoint.parse("0.0.0.0:" + port), Endpoint.parse("[::]:" + port)), 0)) {
+            List.of(Endpoint.parse("0.0.0.0:" + port), Endpoint.parse("[::]:" + port)), 0, 0)) {
       assertThat(receiver.getEndpoints()).hasSize(1);
     }
   }
@@ -315,8 +315,8 @@ class RelayTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void countsDatagramsThatAFullSocketDrops() throws Exception {
-    try (UdpReceiver flooded = new UdpReceiver(List.of(ANY_PORT), 0);
-        UdpReceiver idle = new UdpReceiver(List.of(ANY_PORT), 0);
+    try (UdpReceiver flooded = new UdpReceiver(List.of(ANY_PORT), 0, 0);
+        UdpReceiver idle = new UdpReceiver(List.of(ANY_PORT), 0, 0);
         DatagramSocket socket = new DatagramSocket()) {
       byte[] payload = new byte[60_000];
       // The kernel doubles the requested 64 MiB, which holds at most 2,237 of these.
