@@ -38,3 +38,9 @@ Offline, before the alarm policy had waits. Faults elsewhere that hurt at least 
 | | Unknown | 68 | 69 | 0 | 0 | 0 |
 
 The false advisory was `host_or_link` on a host link during a rack incast elsewhere. Its cause was not found.
+
+On 24 further seeds of the first workload, unknown routes gave 117 alarms and 126 namings for 127 faults, against 120 and 127 with known routes. Neither had
+a false alarm. They had 2 and 3 false `host_or_link` advisories, so those occur with known routes too.
+
+**Wrong at first.** The correction of the fabric's rates also applied to the ambiguous flows of ordinary route changes. That seemed harmless, but it delayed
+the naming of one fault of `uniform-bulk.yaml` from 49 to 84 s, and before the alarm policy it lost that fault. It now applies only under maintenance or unknown routes.
