@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.analysis.verdict.AdvisoryChange;
 import io.waveline.analysis.verdict.Symptom;
+import io.waveline.analysis.verdict.Verdict;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,22 @@ class SuspectedFaultTest {
     assertThat(listAdvisoryChanges(fabric))
         .containsExactly(ADVISORY + " raised", ADVISORY + " ALARMED");
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void namesAProbableFaultBeforeItWins() {
+    for (int window = 0;
+        window < 16 && !listAdvisoryChanges(fabric).contains("SUSPECTED_FAULT [host20] raised");
+        window++) {
+      fabric.runWindows(1, TestFabric.delayFlows(2, flow -> flow.hasHost(20)));
+    }
+
+    assertThat(listAdvisoryChanges(fabric)).last().isEqualTo("SUSPECTED_FAULT [host20] raised");
+    assertThat(fabric.verdicts)
+        .flatMap(Verdict::advisoryChanges)
+        .last()
+        .satisfies(change -> assertThat(change.summary()).contains("but it could be a shaper"));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test

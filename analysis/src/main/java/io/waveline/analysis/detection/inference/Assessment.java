@@ -185,6 +185,29 @@ record Assessment(
   }
 
   /**
+   * Returns a link fault that is by far the most probable cause, but has not won. It may be named
+   * by an advisory, and is never given to the alarm policy.
+   */
+  Optional<Conclusion> findProbableFault() {
+    return attribution
+        .filter(result -> result.isProbableFault() && (!result.isLinkFault() || isDisputed()))
+        .filter(_ -> isCovered && !isThinned && revision.isEmpty())
+        .map(Attribution::fault)
+        .map(
+            fault ->
+                new Conclusion(
+                    Conclusion.Kind.LINK_FAULT,
+                    fault.getSymptom(),
+                    findOnsetMs(fault),
+                    Topology.NONE,
+                    fault.describeHarm()
+                        + "; a link fault is the most probable cause, but "
+                        + findObjection()
+                            .map(other -> "it could be " + other.cause().getName())
+                            .orElseGet(this::describeCause)));
+  }
+
+  /**
    * Without loss, a surge slows the flows of the busiest switches, and a slow service a minority of
    * those of its racks.
    */

@@ -33,6 +33,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -233,12 +234,25 @@ public final class Inference {
                     candidate.isCongested
                         && observation.getHigherUtilization(candidate.link)
                             >= Incasts.FLOOD_UTILIZATION));
+    // One window in which the causes swap their ranks is mostly chance.
+    boolean wasObjected = candidate.episode.isObjected;
     assessment.trackObjections();
     assessment
         .slowdown()
         .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.link, slowdown));
+    Conclusion conclusion = concludeWithOutages(assessment);
+    Optional<LocatedConclusion> probableFault =
+        assessment
+            .findProbableFault()
+            .filter(_ -> !wasObjected)
+            .flatMap(fault -> lifecycle.locateConclusion(assessment.evidence(), fault))
+            .filter(LocatedConclusion::canAlarm);
+    if (probableFault.isPresent()) {
+      lifecycle.proposeAdvisory(candidate, probableFault.get());
+      return assessment;
+    }
     return lifecycle
-        .locateConclusion(assessment.evidence(), concludeWithOutages(assessment))
+        .locateConclusion(assessment.evidence(), conclusion)
         .map(located -> publishConclusion(assessment, located))
         .orElse(assessment);
   }
