@@ -161,6 +161,14 @@ final class LiveDerivationTest {
   }
 
   @Test
+  void outdatedEventMakesTheSwitchesOfItsLinkUnknown() throws Exception {
+    startFeed(formatEvent(25_000, "t1-s2", false) + formatEvent(5_000, "t1-s2", true));
+
+    assertThat(listUnknownSwitches(waitForWatermark(30_000))).containsOnly("t1", "s2");
+    assertThat(warnings).hasSize(2).allMatch(warning -> warning.contains("'t1-s2'"));
+  }
+
+  @Test
   void endsWithItsFile(@TempDir Path directory) throws Exception {
     Path file = Files.writeString(directory.resolve("events"), formatEvent(5_000, "t1-s2", false));
 
@@ -193,7 +201,7 @@ final class LiveDerivationTest {
   /** Events often share a time, and a run may end between them or ahead of another region. */
   @Test
   void newRunHasTheLatestLinkStatesWhateverItsPredecessorSent() throws Exception {
-    for (int seed = 0; seed < 30; seed++) {
+    for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
       RoutingHistory history = new RoutingHistory();
       Set<String> downLinks = new HashSet<>();

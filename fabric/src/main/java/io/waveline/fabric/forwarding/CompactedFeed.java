@@ -122,6 +122,26 @@ public final class CompactedFeed {
     long tablesMs = tables.getWatermarkMs() + 1;
     addSweeps(
         tableTimesMs, mark -> output.accept(mark.withTimeMs(Math.max(tablesMs, mark.timeMs()))));
+    RouteBatch takeover = new RouteBatch(columns, watermarkMs);
+    return committedMs == Long.MIN_VALUE ? prependTableResets(takeover) : takeover;
+  }
+
+  /**
+   * A cluster without a watermark can hold the pending updates of an earlier writer. A reset at the
+   * time of each table supersedes them, and adds no unknown span.
+   */
+  private RouteBatch prependTableResets(RouteBatch takeover) {
+    List<RouteUpdate> updates = takeover.getUpdates();
+    Map<String, Long> timesMs = new LinkedHashMap<>();
+    for (RouteUpdate update : updates) {
+      if (update.kind() == Kind.SNAPSHOT
+          || (replacesTables && replacedDevices.contains(update.deviceName()))) {
+        timesMs.merge(update.deviceName(), update.timeMs(), Math::min);
+      }
+    }
+    RouteColumns columns = new RouteColumns();
+    timesMs.forEach((name, timeMs) -> addResets(Set.of(name), timeMs, columns::add));
+    updates.forEach(columns::add);
     return new RouteBatch(columns, watermarkMs);
   }
 
