@@ -21,6 +21,7 @@ final class Connection {
   static final int PLACEMENT_REQUEST = 2;
   static final int BATCH = 3;
   static final int HEARTBEAT = 4;
+  static final int ROUTES = 5;
   static final int NUMBERED_ROUTES = 16;
   static final int STATUS = 65;
   static final int PLACEMENT = 66;

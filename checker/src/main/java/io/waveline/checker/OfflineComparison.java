@@ -28,9 +28,9 @@ final class OfflineComparison {
             workload.startMs, Connection.NO_TIME, workload.endMs + Workload.WINDOW_MS));
     if (!history.routeFeedStalls.isEmpty()) {
       // Only the cluster knows when the feed expired and returned.
-      Files.writeString(
-          directory.resolve("routes.jsonl"),
-          waveline.run("routes", "export", "--cluster", history.nodes.getFirst()));
+      String exportedFeed = waveline.run("routes", "export", "--cluster", history.nodes.getFirst());
+      RouteRules.checkExport(history, exportedFeed);
+      Files.writeString(directory.resolve("routes.jsonl"), exportedFeed);
     }
     Files.write(
         directory.resolve("maintenance.jsonl"),

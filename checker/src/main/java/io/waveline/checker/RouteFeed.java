@@ -11,7 +11,11 @@ import java.util.function.IntPredicate;
 /** The fabric's routes, with a watermark every second. */
 final class RouteFeed {
   private static final long RESEND_TIMEOUT_MS = 2000;
-  private static final int REQUESTS_PER_WRITER = 8;
+  private static final int REQUESTS_PER_WRITER = 4;
+
+  /** After the numbered requests of each writer, as many follow without numbers. */
+  private static final int REQUESTS_PER_EPOCH = 2 * REQUESTS_PER_WRITER;
+
   private static final long FENCED_REQUEST_ID = 0;
 
   private RouteFeed() {}
@@ -62,8 +66,8 @@ final class RouteFeed {
               if (sequence == 1) {
                 frame.connection().sendFrame(createFencedRequest(epoch - 1, watermarkMs));
               }
-              epoch += sequence / REQUESTS_PER_WRITER;
-              sequence = sequence % REQUESTS_PER_WRITER + 1;
+              epoch += sequence / REQUESTS_PER_EPOCH;
+              sequence = sequence % REQUESTS_PER_EPOCH + 1;
               acknowledgedMs = sequence == 1 ? Connection.NO_TIME : watermarkMs;
               watermarkMs = Math.max(watermarkMs + 1000, System.currentTimeMillis());
               sendAtMs = watermarkMs;
@@ -88,7 +92,10 @@ final class RouteFeed {
             && !history.isRouteFeedStalled(System.currentTimeMillis())) {
           String lines = formatLines(workload, acknowledgedMs, watermarkMs, _ -> true);
           // The watermark identifies the request's content, so it serves as request_id.
-          connection.sendFrame(createRequest(watermarkMs, epoch, sequence, lines));
+          connection.sendFrame(
+              sequence <= REQUESTS_PER_WRITER
+                  ? createRequest(watermarkMs, epoch, sequence, lines)
+                  : createUnnumberedRequest(watermarkMs, lines));
           sendAtMs = System.currentTimeMillis() + RESEND_TIMEOUT_MS;
         }
       }
@@ -107,6 +114,15 @@ final class RouteFeed {
         "{\"time_ms\":%d,\"device\":\"rack0\",\"unknown\":true}{\"time_ms\":%d,\"watermark\":true}"
             .formatted(timeMs, timeMs);
     return createRequest(FENCED_REQUEST_ID, epoch, REQUESTS_PER_WRITER + 1, lines);
+  }
+
+  private static ByteBuffer createUnnumberedRequest(long requestId, String lines) {
+    byte[] content = lines.getBytes(UTF_8);
+    byte encoding = 0;
+    return Connection.createFrame(Connection.ROUTES, 9 + content.length)
+        .putLong(requestId)
+        .put(encoding)
+        .put(content);
   }
 
   private static ByteBuffer createRequest(long requestId, long epoch, long sequence, String lines) {
