@@ -292,6 +292,23 @@ class AdmissionTest {
   }
 
   @Test
+  void copiesAreEqualAlthoughOnlyOneRelayHadTheFormerTemplate() {
+    RecordingSink partnerSink = new RecordingSink();
+    Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
+    Datagram original = createMessage(0, 0, buildIpfixTemplate(256, 2, 4, 1, 4));
+    Datagram changed = createMessage(0, 0, buildIpfixTemplate(256, 1, 4, 2, 4));
+    Datagram data = createMessage(50_000_000, 50, buildSet(256, encode(4, 1000, 7)));
+    List.of(original, changed, data).forEach(admission::accept);
+    List.of(changed, data).forEach(partner::accept);
+
+    byte[] message = sink.messages.getLast().toByteArray();
+    assertThat(FlowMessage.validate(message, 0, message.length)).isOne();
+    assertThat(sink.messages.getLast().hashContent())
+        .isEqualTo(partnerSink.messages.getLast().hashContent());
+    assertThat(sink.messages.getLast().conflictsWith(partnerSink.messages.getLast())).isFalse();
+  }
+
+  @Test
   void copyOfARelayThatMissedTheSecondOfTwoRedefinitionsConflicts() {
     RecordingSink partnerSink = new RecordingSink();
     Admission partner = new Admission(AdmissionSettings.DEFAULTS, partnerSink);
