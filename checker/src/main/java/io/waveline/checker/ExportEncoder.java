@@ -19,9 +19,7 @@ final class ExportEncoder {
   private static final long MILLISECOND_UNIT = 2L << 30;
   private static final int RECORD_BYTES = 42;
   private static final int FIELD_COUNT = 13;
-  private static final int BYTES_AROUND_BITS = 44 + FIELD_COUNT + 12;
-  private static final int MESSAGE_VERSION = 4;
-  private static final byte HAS_TEMPLATE_ID = 1 << 4;
+  private static final int BYTES_AROUND_BITS = 40 + FIELD_COUNT + 12;
 
   /** Pairs of information element and length. */
   private static final short[] TEMPLATE = {
@@ -92,14 +90,11 @@ final class ExportEncoder {
     byte[] bits = packBits(rows, widths, export.flows());
     int length = BYTES_AROUND_BITS + bits.length;
     ByteBuffer out = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
-    out.putInt(MESSAGE_VERSION | length << 8)
-        .put((byte) 1)
-        .put(HAS_TEMPLATE_ID)
-        .putShort(SOURCE_PORT);
+    out.putInt(2 | length << 8).put((byte) 1).put((byte) 0).putShort(SOURCE_PORT);
     out.putInt(DOMAIN).putInt(export.sequence()).putLong(hashPayload(encodeDatagram(export)));
     putUnsigned(out, export.timeMs(), 6);
     out.putShort((short) rows.length).putShort((short) rows.length).putShort((short) 0);
-    out.putInt(Integer.reverseBytes(Fabric.getRackAddress(export.rack()))).putInt(TEMPLATE_ID);
+    out.putInt(Integer.reverseBytes(Fabric.getRackAddress(export.rack())));
     out.put(widths).put(bits).putLong(MILLISECOND_UNIT | TCP << 16 | TCP_FLAGS);
     return out.putInt(Integer.reverseBytes(addressBase)).array();
   }
