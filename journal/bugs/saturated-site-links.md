@@ -46,7 +46,7 @@ The table has the unpublished windows 120 s after the restart, by seed. The link
 
 Members that return are too late a sign: by the second one, shards have moved four times. Pacing by fewer accepted windows was a wrong guess: it made the backlog longer.
 
-**Cost.** A member that really stops during congestion is replaced 12 s later.
+**Cost.** A member that really stops during congestion is replaced 12 s later. That breaks C9, and is open as `congested-failover`.
 
 **Left.** Publication goes on, at most a minute behind in these runs, but the backlog is not reliably gone after 120 s. The first timeouts come before the pings show congestion, and each
 reset tree connection still costs an attempt. `publishesABacklogOverLinksThatDropThreeTenthsOfThePackets` is still expected to fail.

@@ -55,6 +55,28 @@ class SaturatedSiteLinksTest {
     assertThat(runOutage(1, 0.3, /* isLive= */ false).minOwnerCount()).isEqualTo(NODE_COUNT);
   }
 
+  @Test
+  @ExpectedFailure(bug = "congested-failover", message = "shards of running nodes")
+  void movesTheShardsOfAFailedNodeOnTimeWhileTheLinksAreCongested() {
+    PipelineCluster cluster = startBacklog(1, 0.3, /* isLive= */ false).cluster();
+    int shardCount = countOwnedShards(cluster);
+
+    cluster.getMachine(cluster.findPlainOwnerId()).cutPower();
+    cluster.simulation.runFor(8_000);
+
+    assertThat(countOwnedShards(cluster))
+        .as("shards of running nodes")
+        .isGreaterThanOrEqualTo(shardCount);
+  }
+
+  private static int countOwnedShards(PipelineCluster cluster) {
+    return cluster.listRunningIds().stream()
+        .mapToInt(id -> cluster.getStatistics(id).ownedShardCount())
+        .sum();
+  }
+
+  private record Deployment(PipelineCluster cluster, List<TestSender> senders) {}
+
   /** {@code minOwnerCount} covers the last minute. */
   private record Result(Set<Outcome> outcomes, long unpublishedWindowCount, long minOwnerCount) {}
 
@@ -67,7 +89,8 @@ class SaturatedSiteLinksTest {
         .isLessThanOrEqualTo(2);
   }
 
-  private static Result runOutage(long seed, double dropProbability, boolean isLive) {
+  /** Runs until a minute after the outage. */
+  private static Deployment startBacklog(long seed, double dropProbability, boolean isLive) {
     PipelineCluster cluster =
         new PipelineCluster(
             new Simulation(seed), NODE_COUNT, 3, 256 << 20, PipelineCluster.RETENTION);
@@ -95,6 +118,13 @@ class SaturatedSiteLinksTest {
     sendLiveWindows(cluster, senders, OUTAGE_START_WINDOW, OUTAGE_END_WINDOW);
     IntStream.range(0, NODE_COUNT).forEach(cluster::startNode);
     sendLiveWindows(cluster, senders, OUTAGE_END_WINDOW, END_WINDOW - 12);
+    return new Deployment(cluster, senders);
+  }
+
+  private static Result runOutage(long seed, double dropProbability, boolean isLive) {
+    Deployment deployment = startBacklog(seed, dropProbability, isLive);
+    PipelineCluster cluster = deployment.cluster();
+    List<TestSender> senders = deployment.senders();
     long minOwnerCount = NODE_COUNT;
     for (int window = END_WINDOW - 12; window < END_WINDOW; window++) {
       sendLiveWindows(cluster, senders, window, window + 1);
