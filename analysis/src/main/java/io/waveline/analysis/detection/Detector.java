@@ -147,6 +147,10 @@ public final class Detector {
     if (coverage.recordCount() == 0 || (!coverage.isComplete() && isWarmingUp())) {
       // Such a window feeds neither evidence, baselines nor recovery.
       state.watchlist().lastEmptyWindowEndMs = context.getEndMs();
+      state
+          .exports()
+          .getExporters()
+          .learnUnknownLoads(CountSummary.readStatistics(summaries), context.topology());
       detection =
           new Detection(
               List.of(),

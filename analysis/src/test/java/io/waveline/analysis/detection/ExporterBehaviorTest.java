@@ -329,7 +329,6 @@ class ExporterBehaviorTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "detector E1", message = "alarms of a congested link")
   void congestionRaisesNoAlarmIfAllSpeedsAreOverstated() {
     fabric.speedFactor = 10;
     assertCongestionRaisesNoAlarm();

@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.TestFabric.Flow;
 import io.waveline.analysis.verdict.InputProblem.Kind;
 import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -71,19 +73,7 @@ class UnknownLoadTest {
   @Test
   void undecodedDataMakesTheLoadUnknownUntilItEnds() {
     fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
-    runSlowLink(
-        UPLINK,
-        8,
-        () ->
-            fabric.extraMessages.add(
-                new FlowMessageWriter()
-                    .start(
-                        TestFabric.getExporterAddress(SOURCE_RACK),
-                        7,
-                        fabric.verdicts.size() / 2,
-                        fabric.getWindowStartMs())
-                    .finish(1, 1, 48)
-                    .toByteArray()));
+    runSlowLink(UPLINK, 8, this::addUndecodedMessage);
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertThat(fabric.listProblemSubjects(Kind.UNDECODED_DATA))
         .containsExactly("rack" + SOURCE_RACK);
@@ -91,6 +81,15 @@ class UnknownLoadTest {
     runSlowLink(UPLINK, 10, () -> {});
     assertThat(fabric.listProblemSubjects(Kind.UNDECODED_DATA)).isEmpty();
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void reportsUndecodedDataInAWindowWithoutRecords() {
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    fabric.isGenerated = _ -> false;
+    runSlowLink(UPLINK, 1, this::addUndecodedMessage);
+    assertThat(fabric.listProblemSubjects(Kind.UNDECODED_DATA))
+        .containsExactly("rack" + SOURCE_RACK);
   }
 
   @Test
@@ -124,6 +123,18 @@ class UnknownLoadTest {
     runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS / 16));
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     assertThat(fabric.listProblemSubjects(Kind.SAMPLING_INTERVALS)).isEmpty();
+  }
+
+  /**
+   * The elephant fills the link at ten times the stated interval, which no other rack contradicts.
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"FLOW", "PACKET"})
+  void riseOfTheOwnLoadWithholdsTheAlarmIfTheIntervalIsNotVerified(SamplingMode mode) {
+    fabric.samplingMode = mode;
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS / 10));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test
@@ -227,5 +238,17 @@ class UnknownLoadTest {
     elephant.octets = octets;
     elephant.durationMs = 10_000;
     fabric.extraFlows.add(elephant);
+  }
+
+  private void addUndecodedMessage() {
+    fabric.extraMessages.add(
+        new FlowMessageWriter()
+            .start(
+                TestFabric.getExporterAddress(SOURCE_RACK),
+                7,
+                fabric.verdicts.size() / 2,
+                fabric.getWindowStartMs())
+            .finish(1, 1, 48)
+            .toByteArray());
   }
 }

@@ -50,7 +50,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
     PortState portState = PortLoad.create(link, onsetMs, watchlist, observation).findState();
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
-        Suspects.isLoadKnown(assessment.getCandidate(), observation)
+        Suspects.isLoadKnown(assessment.getCandidate(), watchlist, observation)
             && observation.context().getEndMs() - watchlist.lastEmptyWindowEndMs
                 > 2 * observation.getSliceLatencyMs(link) + Windows.LENGTH_MS,
         assessment.attribution().filter(Attribution::isWaitingForLoad).isPresent(),

@@ -39,6 +39,13 @@ final class LoadSums {
     return rise * rise / Math.max(Float.MIN_NORMAL, sums[VARIANCE]);
   }
 
+  /**
+   * Returns the mean utilization above the usual one, if the sums have {@code windowCount} windows.
+   */
+  double computeMeanRise(int windowCount) {
+    return sums[RISE] * (1 - RETENTION) / (1 - StrictMath.pow(RETENTION, Math.max(1, windowCount)));
+  }
+
   boolean hasArrivalSurge() {
     return Incasts.isSurge(sums[ARRIVALS], sums[EXPECTED_ARRIVALS]);
   }

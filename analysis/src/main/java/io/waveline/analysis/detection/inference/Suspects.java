@@ -5,6 +5,8 @@ import io.waveline.analysis.detection.attribution.causes.Suspect.SiblingGroup;
 import io.waveline.analysis.detection.inference.SiblingEvidence.Vote;
 import io.waveline.analysis.detection.localization.WindowEvidence;
 import io.waveline.analysis.detection.observation.Observation;
+import io.waveline.analysis.detection.ports.LinkPorts;
+import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.analysis.detection.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
@@ -15,6 +17,14 @@ import java.util.Objects;
 final class Suspects {
   /** With fewer parallel links between two regions, independent faults can be the majority. */
   private static final int MIN_REGION_SIBLING_COUNT = 4;
+
+  /** A link that is usually at most 40% full needs this multiple of its usual load to be full. */
+  private static final double MIN_LOAD_FACTOR = 2.5;
+
+  /**
+   * A full link shows less only at an error of over 200 times, which {@code idle_fabric} reports.
+   */
+  private static final double MIN_UTILIZATION_RISE = 0.005;
 
   private final Candidate candidate;
   private final Episode episode;
@@ -95,7 +105,7 @@ final class Suspects {
     return new Suspect.Load(
         List.of(describeDirection(0), describeDirection(1)),
         sliceLatencyMs,
-        isLoadKnown(candidate, observation),
+        isLoadKnown(candidate, watchlist, observation),
         watchlist.queueDepths,
         hasSpareCapacity
             ? 1
@@ -106,10 +116,45 @@ final class Suspects {
   }
 
   /** Returns whether the link's exported load is trusted, and no record of it can be missing. */
-  static boolean isLoadKnown(Candidate candidate, Observation observation) {
-    return observation.capacities().isLoadTrusted(candidate.link)
+  static boolean isLoadKnown(Candidate candidate, Watchlist watchlist, Observation observation) {
+    return !isLoadDoubted(candidate, watchlist, observation)
         && observation.context().getEndMs() - candidate.episode.lastUncoveredMs
             >= observation.getSliceLatencyMs(candidate.link);
+  }
+
+  static boolean isLoadDoubted(Candidate candidate, Watchlist watchlist, Observation observation) {
+    return !observation.capacities().isLoadTrusted(candidate.link)
+        || hasUnconfirmedRise(candidate, watchlist, observation);
+  }
+
+  /**
+   * A fault adds no load. A link whose own load has multiplied may be full, if its speed or the
+   * sampling intervals are misstated, which only port counters or the operator can rule out.
+   */
+  private static boolean hasUnconfirmedRise(
+      Candidate candidate, Watchlist watchlist, Observation observation) {
+    Topology topology = observation.getTopology();
+    int link = candidate.link;
+    return (hasRisenLoad(candidate, 0, observation) || hasRisenLoad(candidate, 1, observation))
+        && !(topology.isSpeedVerified(link) && FabricLayout.of(topology).isAllSamplingVerified())
+        && watchlist.switches.describePorts(link, topology).equals(LinkPorts.UNKNOWN);
+  }
+
+  /**
+   * Leaves out the part that more flows explain, because a surge of arrivals is a cause of its own.
+   */
+  private static boolean hasRisenLoad(Candidate candidate, int direction, Observation observation) {
+    int directedLink = 2 * candidate.link + direction;
+    double usual = observation.capacities().getUsualUtilization(directedLink);
+    double rise =
+        candidate.episode.loads.get(direction).computeMeanRise(candidate.episode.windowCount);
+    double arrivalRatio =
+        (observation.counts().getArrivalCount(directedLink) + 1.0)
+            / (observation.baselines().getMeanArrivalCount(directedLink) + 1.0);
+    // A link that is busy at its stated capacity has no hidden load.
+    return rise > MIN_UTILIZATION_RISE
+        && usual + rise < SwitchEvidence.BUSY_UTILIZATION
+        && usual + rise > MIN_LOAD_FACTOR * usual * Math.max(1, arrivalRatio);
   }
 
   private Suspect.Direction describeDirection(int direction) {

@@ -32,6 +32,7 @@ public final class FabricLayout {
   private final int[] pods;
   private final int[] upperSwitches;
   private final boolean hasUpperExporters;
+  private final boolean isAllSamplingVerified;
   private final double[] outboundSpeedsGbps;
   private final double maxRackSpeedGbps;
 
@@ -65,6 +66,10 @@ public final class FabricLayout {
             .mapToInt(Integer::intValue)
             .toArray();
     hasUpperExporters = Arrays.stream(upperSwitches).anyMatch(this::isExporting);
+    isAllSamplingVerified =
+        IntStream.range(0, pods.length)
+            .filter(this::isExporting)
+            .allMatch(this::isSamplingVerified);
     outboundSpeedsGbps = new double[pods.length];
     Arrays.setAll(outboundSpeedsGbps, device -> computeOutboundSpeedGbps(topology, device));
 
@@ -151,6 +156,10 @@ public final class FabricLayout {
   /** Returns the switches without hosts, lowest tier first. Callers do not modify the array. */
   public int[] getUpperSwitches() {
     return upperSwitches;
+  }
+
+  public boolean isAllSamplingVerified() {
+    return isAllSamplingVerified;
   }
 
   public boolean hasUpperExporters() {

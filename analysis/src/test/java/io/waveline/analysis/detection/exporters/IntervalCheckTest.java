@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.analysis.detection.rounds.ExporterCounts;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.common.IpAddress;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Link;
@@ -182,12 +181,6 @@ class IntervalCheckTest {
   void doubtsARackWithElephantsFromTheFirstWindow(
       SamplingMode mode, int trueInterval, int statedInterval) {
     assertElephantsAllowDoubt(mode, trueInterval, statedInterval);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "understated-busy-rack", message = "interval factor")
-  void doubtsAPacketSamplingRackWhoseElephantsOffsetItsUnderstatedInterval() {
-    assertElephantsAllowDoubt(SamplingMode.PACKET, 1000, 100);
   }
 
   private void assertElephantsAllowDoubt(SamplingMode mode, int trueInterval, int statedInterval) {
