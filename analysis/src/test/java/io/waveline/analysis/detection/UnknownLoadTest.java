@@ -135,6 +135,7 @@ class UnknownLoadTest {
     fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
     runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS / 10));
     assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertSuspectedFault(UPLINK);
   }
 
   @Test

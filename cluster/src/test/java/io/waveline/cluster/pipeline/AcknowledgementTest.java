@@ -93,6 +93,19 @@ class AcknowledgementTest {
   }
 
   @Test
+  void acknowledgesNoCopyOfAMessageWhoseDecodingsConflict() {
+    List<FlowMessage> copies =
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(
+                recordCount -> TestFabric.createCopy(ExportProtocol.IPFIX, 0, 1, 7, recordCount, 0))
+            .toList();
+    assertThat(deliverWindow(0, copies.subList(0, 2))).isEqualTo(Map.of(LATE, 2));
+    assertThat(deliverWindow(0, copies)).isEqualTo(Map.of(LATE, 3));
+    assertThat(cluster.getWindowLine(0).recordCount()).isZero();
+    assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @Test
   void acknowledgesWithoutAnyIndexAfterTheShardsHaveChanged() {
     PipelineCluster large = new PipelineCluster(7);
     TestSender sender = large.startSender("relay", 0, TestFabric.RACK_COUNT);

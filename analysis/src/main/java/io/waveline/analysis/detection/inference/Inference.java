@@ -289,7 +289,7 @@ public final class Inference {
     Conclusion conclusion = assessment.createConclusion();
     boolean isSuspected =
         conclusion.kind() == Conclusion.Kind.UNDECIDED
-            && !observation.capacities().isLoadTrusted(candidate.link)
+            && Suspects.isLoadDoubted(candidate, watchlist, observation)
             && assessment.isFaultOrUnknownLoad()
             && observation.context().getEndMs() - conclusion.onsetMs()
                 >= 2 * observation.getSliceLatencyMs(candidate.link)
