@@ -283,14 +283,19 @@ public final class FlowMessage {
         hasher.hashBytesToLong(data, start, offset + getLength() - start));
   }
 
-  /** Hashes all that a verdict depends on: not the format version or the sender's state. */
+  /**
+   * Hashes what all senders state alike: not the format version, the template id or the sender's
+   * state.
+   */
   public ContentHash hashContent() {
     int senderStateFlags =
         UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT | (hasLeaseToken() ? 0 : RECENT_REDEFINITION);
-    if ((getFlags() & senderStateFlags) == 0) {
+    boolean hasOptionalField =
+        (getFlags() & HAS_UPTIME) != 0 && getProtocol() != ExportProtocol.SFLOW5;
+    if ((getFlags() & senderStateFlags) == 0 && !hasOptionalField) {
       return ContentHash.of(data, offset + 1, getLength() - 1);
     }
-    byte[] confirmed = hasRedefinitionAge() ? copyWithoutRedefinitionAge() : toByteArray();
+    byte[] confirmed = hasOptionalField ? copyWithoutUptimeField() : toByteArray();
     confirmed[FLAGS_OFFSET] &= (byte) ~senderStateFlags;
     return new FlowMessage().wrap(confirmed, 0).hashContent();
   }
@@ -445,7 +450,7 @@ public final class FlowMessage {
     return rows;
   }
 
-  private byte[] copyWithoutRedefinitionAge() {
+  private byte[] copyWithoutUptimeField() {
     int ageOffset = getUptimeOffset() - offset;
     byte[] copy = Arrays.copyOfRange(data, offset, offset + getLength() - Integer.BYTES);
     System.arraycopy(

@@ -21,8 +21,10 @@ final class IdleRacks {
   private static final double MAX_MISSED_SHARE = 0.02;
 
   private final Map<IpAddress, RackTraffic> racks = new LinkedHashMap<>();
+  private final SurgeResponse surgeResponse = new SurgeResponse();
 
   void readFrom(Checkpoint checkpoint) {
+    surgeResponse.readFrom(checkpoint);
     checkpoint
         .readAnyVersion(
             SECTION,
@@ -31,6 +33,7 @@ final class IdleRacks {
   }
 
   void writeTo(Checkpoint checkpoint) {
+    surgeResponse.writeTo(checkpoint);
     checkpoint.writeSection(
         SECTION, writer -> writer.writeList(racks.values(), RackTraffic::writeTo));
   }
@@ -50,7 +53,8 @@ final class IdleRacks {
   void correctForecasts(Map<IpAddress, List<Peer>> exporters, RemoteVolumes volumes) {
     racks.forEach(
         (address, rack) ->
-            rack.surge.advanceWindow(Objects.requireNonNull(exporters.get(address)), volumes));
+            rack.surge.advanceWindow(
+                Objects.requireNonNull(exporters.get(address)), volumes, surgeResponse));
   }
 
   void updateModels(

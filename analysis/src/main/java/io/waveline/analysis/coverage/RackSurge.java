@@ -8,11 +8,14 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Corrects the forecast of a rack whose export is lost when its {@link RemoteVolumes} show that a
- * surge, such as an incast, has begun or ended. It assumes that the rack has a record for each of
- * the other racks', as it does if it exports ACKs or inbound flows; otherwise coverage errs low.
+ * surge, such as an incast, has begun or ended. A rise counts unless {@link SurgeResponse} refutes
+ * it.
  */
 final class RackSurge {
   private static final double MIN_DEVIATION_COUNT = 3;
+
+  /** As of its last delivery: the present targets of a surge may differ from the lost one. */
+  boolean isMirrored = true;
 
   // Means over the latest windows in which the rack delivered.
   private float ownRecords;
@@ -24,7 +27,7 @@ final class RackSurge {
   private float baseRemoteShare;
 
   /** Must follow the forecast of {@code sources}, and precede their learning. */
-  void advanceWindow(List<Peer> sources, RemoteVolumes volumes) {
+  void advanceWindow(List<Peer> sources, RemoteVolumes volumes, SurgeResponse response) {
     RemoteVolumes.Volume volume = volumes.getVolume(sources.getFirst().observation().device);
     List<Peer> active = sources.stream().filter(source -> !source.model().isIdle()).toList();
     if (active.isEmpty()) {
@@ -40,6 +43,12 @@ final class RackSurge {
       remoteRecords += (float) (weight * ((double) volume.recordCount() - remoteRecords));
       totalRemoteRecords +=
           (float) (weight * ((double) volumes.getTotalCount() - totalRemoteRecords));
+      if (isSurge(volume, volumes.getTotalCount())) {
+        response.addSurge(
+            records - sumRecords(active, source -> source.observation().peerLevelVolume),
+            (double) volume.recordCount() - baseRemoteRecords);
+      }
+      isMirrored = response.isMirrored();
       learnBase(volume, volumes.getTotalCount());
     }
   }
@@ -76,7 +85,7 @@ final class RackSurge {
     double count = (double) volume.recordCount();
     double countByForecast = forecast * remoteRecords / ownRecords;
     double countByShare = (double) totalCount * remoteRecords / totalRemoteRecords;
-    if (isSurge(volume, totalCount)) {
+    if (isMirrored && isSurge(volume, totalCount)) {
       double minFactor =
           Math.min(1, sumRecords(sources, source -> source.model().baseVolume) / forecast);
       // A rack with a longer sampling interval has far fewer records than the other ends.
@@ -109,7 +118,8 @@ final class RackSurge {
         .writeFloat(remoteRecords)
         .writeFloat(totalRemoteRecords)
         .writeFloat(baseRemoteRecords)
-        .writeFloat(baseRemoteShare);
+        .writeFloat(baseRemoteShare)
+        .writeBoolean(isMirrored);
   }
 
   void readMeans(BinaryReader reader) {

@@ -97,10 +97,8 @@ final class RackTraffic {
     rack.wasBusy = reader.readBoolean();
     if (version > 1) {
       rack.surge.readMeans(reader);
-    }
-    if (version == 2) {
-      // The windows since a sample had both directions of a connection.
-      var _ = reader.readByte();
+      // Version 2 has a count of windows here, which refutes nothing.
+      rack.surge.isMirrored = reader.readByte() != 0 || version == 2;
     }
     return rack;
   }

@@ -46,12 +46,16 @@ final class SeparateCounters {
   /** The windows that proved separate counters, less the later ones that fit one counter better. */
   private int evidence;
 
+  /** Whether an earlier window left positions. */
+  private boolean hadPositions;
+
   /**
    * Advances the counters by one window.
    *
    * @param maxRate a gap of more units a second is a reset
    */
   Gaps advanceCounters(Collection<CounterTally> tallies, double maxRate) {
+    hadPositions = !positions.isEmpty();
     long leadingUnits = 0;
     long innerUnits = 0;
     int continuedCount = 0;
@@ -109,7 +113,12 @@ final class SeparateCounters {
     } else if (gaps.gaplessCount > 1) {
       evidence = Math.min(MAX_EVIDENCE, evidence + 1);
     }
-    return evidence > 0 || (positions.size() > 1 && !isOrdered && !fitsSharedCounter);
+    boolean isSeparate = evidence > 0 || (positions.size() > 1 && !isOrdered && !fitsSharedCounter);
+    // Under a shared counter, the checkpoint must not depend on whether a sender states ids.
+    if (!isSeparate && (fitsSharedCounter || !hadPositions)) {
+      positions.clear();
+    }
+    return isSeparate;
   }
 
   /** Moves the time origin to the next window's start. */

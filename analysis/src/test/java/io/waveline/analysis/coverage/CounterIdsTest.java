@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,6 +71,27 @@ class CounterIdsTest {
     }
   }
 
+  @Test
+  void givesASharedCounterTheSameDigestWithoutTemplateIds() {
+    List<String> digests = new ArrayList<>();
+    for (boolean statesIds : new boolean[] {true, false}) {
+      List<byte[]> messages = new ArrayList<>();
+      for (int sequence = 0; sequence < 10; sequence++) {
+        int id = statesIds ? 256 + sequence % 2 : 0;
+        messages.add(
+            createMessage(
+                ExportProtocol.NETFLOW9, 0, id, sequence, StarFabric.START_MS + 500 * sequence));
+      }
+      digests.add(
+          WindowAnalyzer.analyze(new StarFabric(1).createContext(0), new byte[0], messages)
+              .verdict()
+              .window()
+              .digest());
+    }
+
+    assertThat(digests.getFirst()).isEqualTo(digests.getLast());
+  }
+
   private byte[] createMessage(
       ExportProtocol protocol, int exporter, int id, int sequence, long timeMs) {
     IpAddress address = StarFabric.getExporter(exporter);
@@ -77,14 +99,17 @@ class CounterIdsTest {
     FlowMessageWriter writer =
         new FlowMessageWriter()
             .start(protocol, address.high(), address.low(), isSflow ? id : 0, 0, sequence, timeMs);
-    if (!isSflow) {
+    if (!isSflow && id != 0) {
       writer.addTemplateId(id);
     }
     for (int index = 0; index < RECORDS_PER_MESSAGE; index++) {
       writer.addRecord(new FlowRecord());
     }
     return writer
-        .finish(random.nextLong(), protocol.countsRecords() ? RECORDS_PER_MESSAGE : 1, 0)
+        .finish(
+            isSflow ? random.nextLong() : timeMs,
+            protocol.countsRecords() ? RECORDS_PER_MESSAGE : 1,
+            0)
         .toByteArray();
   }
 }

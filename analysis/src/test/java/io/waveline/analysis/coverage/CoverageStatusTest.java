@@ -510,6 +510,15 @@ class CoverageStatusTest {
     generator.assertStatusIsRight(200);
   }
 
+  @Test
+  void doesNotCountTheIncastOfALostRackOnceIncastsHaveRaisedNoRecordsOfTheirTargets() {
+    ExportGenerator generator = createFabric(40, 0, 20);
+    generator.streams.getFirst().addLoss(160, 1e9, 1);
+    generator.runUntil(120);
+    generator.maxPeerCount = 2;
+    generator.assertStatusIsRight(200);
+  }
+
   /** Lost racks that also send the incast give the same input, with a true coverage of 91%. */
   @Test
   void assumesThatLostRacksSendTheIncastOfTheirPeers() {
