@@ -48,4 +48,9 @@ Ending a lease of one datagram after a minute, with a substitute for each lost a
 
 ## Still open
 
-Without tokens, two senders can count a copy twice if it is delayed beyond the recent hashes and across a restart.
+In each row, the two histories differ only in payload hashes that a checkpoint of bounded size no longer has. Refusing is possible, at the stated cost, and was not chosen.
+
+| Bug | A copy, which counts twice | A new datagram | Cost of refusing both |
+| --- | --- | --- | --- |
+| network-delayed-sflow-copy | The agent stops at number 3,000, and the network delivers its numbers 290 to 310 again an hour later | The agent stops, boots an hour later, and is first heard at 290 | A switch that reboots while no relay hears it is refused for a quarter of that time, instead of at most 15 s |
+| tokenless-sflow-pair | A delayed sender's copies of the first boot have the numbers and times that the second boot would have next | The second boot continues | In captures and from senders without tokens, a rebooted agent is refused for about as long as it ran before |
