@@ -70,6 +70,11 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private static final double MAX_SIMILAR_QUEUE_SHARE = 0.1;
 
+  /** At 100 Gbit/s, this takes a queue of 250 MB, which only external packet memory provides. */
+  private static final double LONG_DELAY_MS = 20;
+
+  private static final int CONFIRMED_WIN_COUNT = 2;
+
   /** Sampling misses the flows that fill a link with a probability of e to minus their records. */
   private static final double MIN_EXPECTED_BULK_RECORD_COUNT = 20;
 
@@ -231,12 +236,27 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             || bulkFlowCount / load.flowSamplingInterval() >= MIN_EXPECTED_BULK_RECORD_COUNT;
     boolean isUnlikeQueues =
         flows.queues().similarWeight() <= MAX_SIMILAR_QUEUE_SHARE * flows.queues().weight()
-            && state.winCount()
-                >= ((flows.queues().weight() >= MIN_QUEUE_WEIGHT
-                        && load.portState() != PortState.PENDING)
-                    ? LOAD_WIN_COUNT
-                    : LASTING_WIN_COUNT);
+            && state.winCount() >= selectQueueWinCount();
     return Doubt.UNSEEN_LOAD.keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues));
+  }
+
+  /** Returns the wins after which a delay that no other link has had is taken to be no queue. */
+  private int selectQueueWinCount() {
+    if (!evidence.isHostLink()
+        && flows.impairment().delayMs() > LONG_DELAY_MS
+        && flows.queues().weight() > 0
+        && flows.queues().similarWeight() == 0) {
+      return CONFIRMED_WIN_COUNT;
+    }
+    return (flows.queues().weight() >= MIN_QUEUE_WEIGHT
+            && evidence.load().portState() != PortState.PENDING)
+        ? LOAD_WIN_COUNT
+        : LASTING_WIN_COUNT;
+  }
+
+  /** Returns the size of a queue that would add the fitted delay at the link's speed. */
+  private double computeQueueMegabytes() {
+    return flows.impairment().delayMs() * evidence.load().speedGbps() / Byte.SIZE;
   }
 
   /** Many flows can fill both directions, but their load shows within two active timeouts. */
@@ -288,10 +308,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   }
 
   private Optional<Doubt> checkWindow() {
-    double linkMegabytes = flows.impairment().delayMs() * evidence.load().speedGbps() / Byte.SIZE;
+
     return Doubt.HOST_QUEUE.keepUnless(
         flows.roundTrips().windowMegabytes()
-                > Math.min(MIN_WINDOW_MEGABYTES, MIN_LINK_SHARE * linkMegabytes)
+                > Math.min(MIN_WINDOW_MEGABYTES, MIN_LINK_SHARE * computeQueueMegabytes())
             || hasLastedWithoutSmallFlows());
   }
 

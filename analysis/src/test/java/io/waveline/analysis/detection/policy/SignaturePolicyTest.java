@@ -61,6 +61,8 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).hasValue(10);
     isWin = window -> window != 5;
     assertThat(findAlarmWindow()).hasValue(15);
+    delayMs = 30;
+    assertThat(findAlarmWindow()).hasValue(2);
   }
 
   @Test
