@@ -80,7 +80,7 @@ class CounterIdsTest {
         int id = statesIds ? 256 + sequence % 2 : 0;
         messages.add(
             createMessage(
-                ExportProtocol.NETFLOW9, 0, id, sequence, StarFabric.START_MS + 500 * sequence));
+                ExportProtocol.NETFLOW9, 0, id, sequence, StarFabric.START_MS + 500L * sequence));
       }
       digests.add(
           WindowAnalyzer.analyze(new StarFabric(1).createContext(0), new byte[0], messages)
