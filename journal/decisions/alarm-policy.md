@@ -42,11 +42,13 @@ Shallow queues are learned too deep, because only measurable delays are learned.
 - **A delay shows in single flows.** Millisecond timestamps hide a shaper's delay of 0.3 ms. Only the fit shows it.
 - **Overwhelming loss is a fault.** An idle timeout of 270 or 510 ms fits retransmission timeouts.
 - **Every service must show the fault.** That withheld a partial blackhole among persistent connections. Both directions replace it on hosts with few services.
+- **A tenant has at most three services.** That was the catalogue's largest tenant, and no property of networks. The least affected services with a given share of the flows must now show the fault.
+  Shares of 20%, 10% and 5% left 8, 2 and 0 false alarms of host loss, with 461, 458 and 453 alarms for 831 faults.
 - **Stable wins for every signature.** That delayed faults after export gaps and under route flaps in unsampled fabrics, where no unseen load exists.
 
 ## Result on the calibration runs
 
 In 400 runs with 38,736 events, a fault won for 249 events that were no fault, and 6 of them still raise an alarm. Five are in a scenario with
 all kinds at equal rates: three of elephants, two of them checked and found beside a silent exporter and a switch drain, one bulk copy, and one pausing host in a surge.
-Of the clear faults, counting those with over 150 affected flows in runs without the oracle, 1,256 of 1,385 between switches and 460 of 831 on host links get an alarm within 120 s.
+Of the clear faults, counting those with over 150 affected flows in runs without the oracle, 1,256 of 1,385 between switches and 453 of 831 on host links get an alarm within 120 s.
 Most of these runs were recorded before tunneled flows were left out and the added delay became 0.25 ms.

@@ -12,6 +12,7 @@ import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.Windows;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * The default {@link AlarmPolicy}. Each {@link Signature} has the events that can imitate it, and
@@ -55,11 +56,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   private static final int MIN_UNDELAYED_COUNT = 4;
 
-  /** The fault must also show on the services beyond this many, if they have the second share. */
-  private static final int MAX_TENANT_SERVICE_COUNT = 3;
+  /** Services with a lower share of the flows would not show a fault within two minutes. */
+  private static final double MIN_OTHER_SERVICE_SHARE = 0.05;
 
-  private static final double MIN_OTHER_SERVICE_SHARE = 0.03;
-  private static final double MIN_OTHER_SERVICE_EVIDENCE = 8;
+  private static final double MIN_OTHER_SERVICE_EVIDENCE = 3;
   private static final double SPARED_SERVICE_EVIDENCE = -20;
 
   /** One of a NIC's receive queues has at most half of the flows. */
@@ -335,16 +335,23 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   }
 
   /**
-   * Returns whether the fault also shows outside any tenant's services. On a host without further
-   * services it must show in both directions, of which a policer has one.
+   * Returns whether the fault shows outside the slowest services, however many of them a tenant
+   * has. If the others have too few flows or too little evidence, each must favor the fault, and so
+   * must both directions, of which a policer has one.
    */
   private boolean exceedsTenantLimit(double minEvidence) {
     Breadth breadth = flows.breadth();
-    double otherEvidence = sumFromIndex(breadth.serviceEvidences(), MAX_TENANT_SERVICE_COUNT);
-    return sumFromIndex(breadth.serviceShares(), MAX_TENANT_SERVICE_COUNT)
-            >= MIN_OTHER_SERVICE_SHARE
-        ? otherEvidence >= minEvidence
-        : otherEvidence >= 0 && breadth.directionEvidence() >= MIN_DIRECTION_EVIDENCE;
+    List<Double> evidences = breadth.serviceEvidences();
+    double otherEvidence =
+        IntStream.range(1, evidences.size())
+            .filter(
+                count -> sumFromIndex(breadth.serviceShares(), count) >= MIN_OTHER_SERVICE_SHARE)
+            .mapToDouble(count -> sumFromIndex(evidences, count))
+            .min()
+            .orElse(0);
+    return otherEvidence >= minEvidence
+        || (evidences.stream().allMatch(service -> service > 0)
+            && breadth.directionEvidence() >= MIN_DIRECTION_EVIDENCE);
   }
 
   private static double sumFromIndex(List<Double> values, int index) {

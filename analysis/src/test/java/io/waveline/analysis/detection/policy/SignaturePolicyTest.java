@@ -129,6 +129,8 @@ class SignaturePolicyTest {
     setHostLoss();
     serviceEvidences = List.of(900.0, 800.0, 700.0, 1.0, -1.0);
     assertThat(findAlarmWindow()).isEmpty();
+    serviceEvidences = List.of(900.0, 800.0, 700.0, 600.0, 500.0, 400.0, -1.0);
+    assertThat(findAlarmWindow()).isEmpty();
   }
 
   @Test
