@@ -44,3 +44,6 @@ during a surge in `OtherEventsTest`, so the usual load is now scaled by the rise
 
 Traffic in a vendor's counter beside element 1 is not seen: two such rewritten datasets raised 2 and 1 false alarms. Taking every enterprise element for a counter would make the load of
 most vendors' exports unknown.
+
+With five congested links, speeds overstated 4 times gave no alarm instead of 4, and intervals understated 10 times gave none. With 1 stated for 106, 4 of 5 false alarms remain.
+Lowering the least rise from 0.5% to 0.2% of the speed changed nothing. Removing it left 1; what that costs in missed faults was not measured, so it stays.

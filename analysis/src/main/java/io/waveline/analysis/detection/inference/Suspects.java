@@ -21,9 +21,7 @@ final class Suspects {
   /** A link that is usually at most 40% full needs this multiple of its usual load to be full. */
   private static final double MIN_LOAD_FACTOR = 2.5;
 
-  /**
-   * A full link shows less only at an error of over 200 times, which {@code idle_fabric} reports.
-   */
+  /** Ignores the noise of idle links, and so also a full link at an error of about 100 times. */
   private static final double MIN_UTILIZATION_RISE = 0.005;
 
   private final Candidate candidate;
