@@ -6,7 +6,6 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteValidator;
-import io.waveline.fabric.routes.RouteValidator.Defect;
 import io.waveline.fabric.routes.RouteValidator.Mismatch;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -140,8 +139,13 @@ final class RouteBatchDecoder {
     for (int row : mismatchedRows.stream().toArray()) {
       RouteUpdate update = batch.getUpdates().get(row);
       Mismatch mismatch = currentValidator.findMismatch(update).orElseThrow();
-      if (mismatch.defect() != Defect.UNKNOWN_DEVICE
-          && !(mismatch.defect() == Defect.SOME_NEXT_HOPS_UNKNOWN && submission.isStream())) {
+      boolean isTolerated =
+          switch (mismatch.defect()) {
+            case UNKNOWN_DEVICE -> true;
+            case SOME_NEXT_HOPS_UNKNOWN, UNKNOWN_DESTINATION -> submission.isStream();
+            case UNKNOWN_REGION, ALL_NEXT_HOPS_UNKNOWN -> false;
+          };
+      if (!isTolerated) {
         throw new InvalidInputException(
             "the line at time_ms %d%s: %s"
                 .formatted(

@@ -71,6 +71,18 @@ class RouteRequestsTest {
   }
 
   @Test
+  void streamSurvivesTheRouteToARackThatTheInventoryLacks() {
+    long timeMs = getWindowStartMs(0);
+    RouteUpdate route =
+        new RouteUpdate(timeMs, "spine", Prefix.parse("10.0.64.0/24"), new int[] {65});
+
+    cluster.startSender().sender.addRoutes(RouteBatch.of(List.of(route), timeMs));
+    cluster.simulation.runFor(10_000);
+
+    assertThat(node.getState().getRoutingWatermarkMs()).isEqualTo(timeMs);
+  }
+
+  @Test
   void streamSurvivesACableThatTheInventoryLacksButNotARouteWithoutALink() {
     TestSender feed = cluster.startSender();
     long timeMs = getWindowStartMs(0);

@@ -1,9 +1,14 @@
 package io.waveline.fabric.routes;
 
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Compares route updates with a topology, for the file reader and for the cluster. */
@@ -13,6 +18,8 @@ public final class RouteValidator {
     UNKNOWN_DEVICE,
     UNKNOWN_REGION,
     SOME_NEXT_HOPS_UNKNOWN,
+    /** The route has no valid next hop, but no host is in its prefix, as for a new rack. */
+    UNKNOWN_DESTINATION,
     ALL_NEXT_HOPS_UNKNOWN
   }
 
@@ -20,6 +27,9 @@ public final class RouteValidator {
   public record Mismatch(Defect defect, String name, String message) {}
 
   private final Topology topology;
+
+  /** Empty until a route without a valid next hop needs it. */
+  private final NavigableSet<IpAddress> hostAddresses = new TreeSet<>(Prefix::compareAddresses);
 
   public RouteValidator(Topology topology) {
     this.topology = topology;
@@ -43,14 +53,32 @@ public final class RouteValidator {
         String text = Integer.toUnsignedString(ifindex);
         return Optional.of(
             new Mismatch(
-                Arrays.stream(update.nextHops()).anyMatch(member -> isLink(device, member))
-                    ? Defect.SOME_NEXT_HOPS_UNKNOWN
-                    : Defect.ALL_NEXT_HOPS_UNKNOWN,
+                classifyNextHops(device, update),
                 "ifindex " + text + " of " + name,
                 "next hop %s is not the ifindex of any link of '%s'".formatted(text, name)));
       }
     }
     return Optional.empty();
+  }
+
+  private Defect classifyNextHops(int device, RouteUpdate update) {
+    if (Arrays.stream(update.nextHops()).anyMatch(member -> isLink(device, member))) {
+      return Defect.SOME_NEXT_HOPS_UNKNOWN;
+    }
+    return containsHost(update.prefix())
+        ? Defect.ALL_NEXT_HOPS_UNKNOWN
+        : Defect.UNKNOWN_DESTINATION;
+  }
+
+  private boolean containsHost(Prefix prefix) {
+    if (hostAddresses.isEmpty()) {
+      IntStream.range(0, topology.getHostCount())
+          .mapToObj(link -> topology.getDevice(topology.getSourceDevice(2 * link)).address())
+          .filter(Objects::nonNull)
+          .forEach(hostAddresses::add);
+    }
+    IpAddress first = hostAddresses.ceiling(prefix.address());
+    return first != null && prefix.contains(first);
   }
 
   public List<String> listSwitches(String region) {
