@@ -59,18 +59,24 @@ class PolicyReplayTest {
 
   @Test
   void evidenceContinuesBeyondTheDefaultPolicysAlarm() throws Exception {
-    AlarmPolicy delayingPolicy =
-        (evidence, state) -> {
-          Decision decision = AlarmPolicy.DEFAULT.decide(evidence, state);
-          boolean isDue = evidence.windowEndMs() >= decision.state().firstWinMs() + 30_000;
-          return new Decision(isDue, decision.signature(), decision.reason(), decision.state());
-        };
+    List<Fault> immediate = replayPolicy(createDelayingPolicy(0)).faults();
+    List<Fault> delayed = replayPolicy(createDelayingPolicy(30_000)).faults();
 
-    assertThat(replayPolicy(delayingPolicy).faults())
+    assertThat(delayed)
         .hasSize(2)
-        .allSatisfy(
-            fault ->
-                assertThat(fault.alarmS()).isCloseTo(fault.suspectedFaultS() + 30, within(1e-6)));
+        .zipSatisfy(
+            immediate,
+            (late, early) ->
+                assertThat(late.alarmS()).isCloseTo(early.alarmS() + 30, within(1e-6)));
+  }
+
+  /** Returns a policy that raises each alarm {@code delayMs} after the fault's first win. */
+  private static AlarmPolicy createDelayingPolicy(long delayMs) {
+    return (evidence, state) -> {
+      Decision decision = AlarmPolicy.DEFAULT.decide(evidence, state);
+      boolean isDue = evidence.windowEndMs() >= decision.state().firstWinMs() + delayMs;
+      return new Decision(isDue, decision.signature(), decision.reason(), decision.state());
+    };
   }
 
   @Test

@@ -335,6 +335,13 @@ class ExporterBehaviorTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "detector E1", message = "alarms of a congested link")
+  void congestionRaisesNoAlarmIfTheLoadIsMisstatedAlmostAsMuchAsInAnIdleFabric() {
+    fabric.speedFactor = 190;
+    assertCongestionRaisesNoAlarm();
+  }
+
+  @Test
   void namesAFaultThatIsShorterThanTheActiveTimeout() {
     assertShortFaultIsNamed(12);
   }

@@ -27,7 +27,9 @@ class GoldenDigestTest {
           6,
           "b31d78bb03cfad65620f0091b495b584",
           7,
-          "f7049b1e771cb3e3bde61e3c5ad8e294");
+          "f7049b1e771cb3e3bde61e3c5ad8e294",
+          8,
+          "d009d05e74ed23d40ddb51ab097ce968");
 
   private static final String UPLINK = TestFabric.getUplinkId(2, 1);
   private static final int HOST = 20;
