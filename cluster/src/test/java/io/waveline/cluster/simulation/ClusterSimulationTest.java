@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failing seed is replayed, with a trace, by {@code bin/simulate-cluster SEED}. */
@@ -62,6 +63,18 @@ class ClusterSimulationTest {
       activationCount += trace.toString().contains(activation) ? 1 : 0;
     }
     assertThat(activationCount).as("runs that activated the new version").isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELAYED_COMMIT", "PARTIAL_UPGRADE"})
+  void keepsPromisesUnderOneFaultKind(FaultKind kind) {
+    StringBuilder trace = new StringBuilder();
+    for (long seed = 1; seed <= 3; seed++) {
+      Result result =
+          ClusterRun.runSeed(seed, new Options(5, List.of(kind), false, 0), trace::append);
+      assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());
+    }
+    assertThat(trace).contains("FAULT " + kind);
   }
 
   @Test

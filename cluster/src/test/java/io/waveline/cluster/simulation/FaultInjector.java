@@ -70,6 +70,7 @@ final class FaultInjector {
       case POWER_LOSS_DURING_WRITE -> cutPowerDuringWrite(name, hosts, durationMs);
       case PAUSE -> pauseHosts(name, hosts, durationMs) != null;
       case PAUSE_UNTIL_NEXT_ATTEMPT -> pauseLocalizer(name, hosts, durationMs);
+      case DELAYED_COMMIT -> delayNextCommit(name, durationMs);
       case PARTITION -> cutOff(name, addSenders(hosts), Direction.BOTH, durationMs);
       case ONE_WAY_PARTITION ->
           cutOff(
@@ -113,6 +114,7 @@ final class FaultInjector {
       case REPLACE_MEMBER -> !hosts.isEmpty() && membership.replaceMember(hosts.getFirst());
       case RECONFIGURATION -> !hosts.isEmpty() && reconfigure(hosts.getFirst());
       case ROLLING_UPGRADE -> upgradeAnalyzers(name, hosts, 2 * size);
+      case PARTIAL_UPGRADE -> upgradeBareMajority(name);
       case MAINTENANCE ->
           !hosts.isEmpty() && cluster.maintenance.startMaintenance(hosts.getFirst(), durationMs);
       case OPERATOR_SUPERSEDE -> !hosts.isEmpty() && supersedeAlarm(hosts.getFirst());
@@ -135,11 +137,31 @@ final class FaultInjector {
     cluster.simulation.schedule(
         random.nextLong(500, 6_000),
         () -> {
-          if (remainingCount > 0 && !ended && cluster.getTimeMs() >= exclusiveUntilMs) {
+          if (remainingCount > 0 && canStartFault()) {
             upgradeAnalyzers(
                 name, selectAnalyzers(1 + cluster.analyzers.size() / 4), remainingCount - 1);
           }
         });
+    return restartOnVersion(name, hosts, version);
+  }
+
+  private boolean upgradeBareMajority(String name) {
+    int version = AnalysisSettings.ANALYSIS_VERSION + 1;
+    List<AnalyzerHost> olderHosts =
+        shuffle(cluster.analyzers).stream().filter(host -> host.analysisVersion < version).toList();
+    int remainingCount = olderHosts.size() - (cluster.analyzers.size() - 1) / 2;
+    if (remainingCount <= 0 || !canStartFault()) {
+      return false;
+    }
+    cluster.simulation.schedule(random.nextLong(500, 6_000), () -> upgradeBareMajority(name));
+    return restartOnVersion(name, limitAnalyzers(olderHosts, remainingCount), version);
+  }
+
+  private boolean canStartFault() {
+    return !ended && cluster.getTimeMs() >= exclusiveUntilMs;
+  }
+
+  private boolean restartOnVersion(String name, List<AnalyzerHost> hosts, int version) {
     return stopHosts(
         name,
         hosts.stream().filter(host -> host.analysisVersion != version).toList(),
@@ -196,6 +218,25 @@ final class FaultInjector {
         pauseHosts(name, List.of(localizer), durationMs + 10_000),
         () -> leader.getState().getAttempt() > attempt);
     return true;
+  }
+
+  private boolean delayNextCommit(String name, long durationMs) {
+    cluster.proposals.runBeforeNextProposal(() -> cutOffLocalizer(name, durationMs + 10_000));
+    return true;
+  }
+
+  /** The partition ends when the next attempt starts, or after {@code timeoutMs}. */
+  private void cutOffLocalizer(String name, long timeoutMs) {
+    List<AnalyzerHost> hosts = limitAnalyzers(cluster.findLocalizer().stream().toList(), 1);
+    if (hosts.isEmpty() || !canStartFault()) {
+      return;
+    }
+    long attempt = cluster.proposals.getLatestAttempt();
+    Partition partition = new Partition(getNames(hosts), List.of(), Direction.BOTH);
+    cluster.network.add(partition);
+    active.endWhen(
+        active.add(name, hosts, timeoutMs, () -> cluster.network.remove(partition)),
+        () -> cluster.proposals.getLatestAttempt() > attempt);
   }
 
   private boolean cutOff(

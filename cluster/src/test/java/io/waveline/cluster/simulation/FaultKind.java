@@ -8,6 +8,8 @@ enum FaultKind {
   PAUSE,
   /** The localizer resumes just after its successor's attempt has started. */
   PAUSE_UNTIL_NEXT_ATTEMPT,
+  /** The localizer is cut off as it proposes a commit, until the next attempt has started. */
+  DELAYED_COMMIT,
   PARTITION,
   ONE_WAY_PARTITION,
   /** Two analyzers cannot reach each other, but reach all others. */
@@ -49,6 +51,8 @@ enum FaultKind {
   RECONFIGURATION,
   /** Analyzers restart in turn on the next analysis version, and some return to the older one. */
   ROLLING_UPGRADE,
+  /** An upgrade stops at a bare majority, so the other processes keep the older version. */
+  PARTIAL_UPGRADE,
   /** Not a fault: an operator starts a maintenance, and may end it early. */
   MAINTENANCE,
   /** Not a fault: an operator supersedes the open alarm. */

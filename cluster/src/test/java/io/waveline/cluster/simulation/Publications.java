@@ -23,6 +23,7 @@ final class Publications {
 
   private final SimulatedCluster cluster;
   private final Map<String, AlarmEvent> lastEventByLink = new HashMap<>();
+  private final RoleVersions roleVersions = new RoleVersions();
   private long firstAlarmMs = Long.MAX_VALUE;
 
   Publications(SimulatedCluster cluster) {
@@ -48,6 +49,7 @@ final class Publications {
   }
 
   void observeProcess(AnalyzerHost host) {
+    roleVersions.recordProcess(host);
     ProcessObserver observer = new ProcessObserver(host);
     host.getAnalyzer().getState().addListener(observer::readState);
     host.getAnalyzer().getControlLog().addListener(observer::readState);
@@ -132,6 +134,8 @@ final class Publications {
 
     void readState() {
       ClusterState state = analyzer.getState();
+      cluster.proposals.recordAttempt(state.getAttempt());
+      roleVersions.checkAssignment(state);
       if (!state.getExpiredRouteFeeds().isEmpty()) {
         cluster.availability.checkFeedExpiry();
       }
@@ -147,6 +151,9 @@ final class Publications {
       for (long startMs = cluster.workload.startMs + windowCount * Windows.LENGTH_MS;
           startMs < state.getNextWindowStartMs();
           startMs += Windows.LENGTH_MS) {
+        if (!state.isInGap(startMs)) {
+          cluster.proposals.checkCommit(state.getRecentWindow(startMs));
+        }
         compareWindow(state.getRecentWindow(startMs).line());
       }
       Invariant.READY_NODE_IS_CAUGHT_UP.require(

@@ -38,6 +38,7 @@ final class SimulatedCluster {
   final List<RouteFeedHost> routeFeeds;
   final Partitions network = new Partitions(this);
   final Publications publications = new Publications(this);
+  final CommitProposals proposals = new CommitProposals();
   final Ledger ledger;
   final MaintenanceOperator maintenance = new MaintenanceOperator(this);
   final FailingSteps failingSteps;
@@ -168,6 +169,10 @@ final class SimulatedCluster {
   }
 
   void trace(String event) {
+    if (event.startsWith("DEBUG ")) {
+      proposals.acceptLogMessage(event);
+      return;
+    }
     Matcher shedWarning = SHED_WARNING.matcher(event);
     if (shedWarning.lookingAt()) {
       shedWindows.add(Long.parseLong(shedWarning.group(1)));

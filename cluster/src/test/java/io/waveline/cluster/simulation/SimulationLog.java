@@ -62,7 +62,8 @@ public final class SimulationLog implements SLF4JServiceProvider {
 
     @Override
     public boolean isDebugEnabled() {
-      return false;
+      // CommitProposals reads the debug messages of WindowCommit.
+      return name.endsWith(".WindowCommit") && isInfoEnabled();
     }
 
     @Override
