@@ -1,6 +1,6 @@
 # A backlog on lossy links between sites keeps publication behind
 
-Found by the black-box checker ([random faults on one machine](../three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Partly fixed; see the last section.**
+Found by the black-box checker ([random faults on one machine](../three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Partly fixed; see the last two sections.**
 
 **Reproduction.** The simulated network can limit the rate from each site to each other one. Connections share it equally. While it is saturated, a packet of 16 KiB is dropped
 with a given probability, and its connection pauses for a retransmission timeout that doubles. There is no congestion window or fast retransmit, so the percentages are only indicative.
@@ -50,3 +50,19 @@ Members that return are too late a sign: by the second one, shards have moved fo
 
 **Left.** Publication goes on, at most a minute behind in these runs, but the backlog is not reliably gone after 120 s. The first timeouts come before the pings show congestion, and each
 reset tree connection still costs an attempt. `publishesABacklogOverLinksThatDropThreeTenthsOfThePackets` is still expected to fail.
+
+## A member that drops out before congestion is detected
+
+`keepsAllOwnersWhileTheLinksDropThreeTenthsOfThePackets` began to fail after unrelated changes of message sizes. The leader's trace showed why. Node 1 was missing from the liveness view for 0.5 s,
+2.5 s before the pings showed congestion, and lost its shards. Its readmission delay ended 20 s later, but rebalancing is suspended during congestion, so no attempt gave it shards again.
+The test of `congested-failover` then passed, probably because it cut the power of that node. It now asserts that the node owns shards.
+
+| Change, seeds 1 to 20 | Seeds with fewer than nine owners in the last minute | Mean unpublished windows |
+| --- | --- | --- |
+| None | 3 | 9.5 |
+| **During congestion, the first commit after a readmission starts an attempt** | 0 | 9.75 |
+| Also the start of congestion cancels readmission delays | 1 | 11.35 |
+
+**Cost.** The attempt moves shards over saturated links. It changed the unpublished windows of four seeds: 5 to 14, 14 to 1, 2 to 7 and 3 to 7.
+
+**Left.** A healthy member can still lose its shards for its readmission delay if it times out before the pings show congestion. The backlog is no shorter than before.

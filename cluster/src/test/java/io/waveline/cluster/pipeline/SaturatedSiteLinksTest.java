@@ -60,8 +60,12 @@ class SaturatedSiteLinksTest {
   void movesTheShardsOfAFailedNodeOnTimeWhileTheLinksAreCongested() {
     PipelineCluster cluster = startBacklog(1, 0.3, /* isLive= */ false).cluster();
     int shardCount = countOwnedShards(cluster);
+    int ownerId = cluster.findPlainOwnerId();
+    assertThat(cluster.getStatistics(ownerId).ownedShardCount())
+        .as("shards of node %d before its failure", ownerId)
+        .isPositive();
 
-    cluster.getMachine(cluster.findPlainOwnerId()).cutPower();
+    cluster.getMachine(ownerId).cutPower();
     cluster.simulation.runFor(8_000);
 
     assertThat(countOwnedShards(cluster))

@@ -99,6 +99,9 @@ public final class AttemptLeader {
   /** Whether {@link #senderDelays} are from an assignment that may precede this process. */
   private boolean isDelayAgeUnknown;
 
+  /** The processes that were in their readmission delay when the last attempt was proposed. */
+  private Set<Node> droppedNodes = Set.of();
+
   private StepFailures stepFailures = StepFailures.NONE;
   private boolean proposing;
   private boolean isCongested;
@@ -229,6 +232,10 @@ public final class AttemptLeader {
           assignment == null
               ? "first attempt"
               : findRestartReason(assignment, liveNodes, elapsedMs);
+    }
+    // Without congestion, the periodic rebalancing gives a readmitted member its shards.
+    if (restartReason == null && isCongested && followsCommit && hasReadmittedNode(liveNodes)) {
+      restartReason = "a member that dropped out is eligible again";
     }
     if (restartReason != null && assignment != null) {
       applyYoungSuspicions(assignment, liveNodes, nowMs);
@@ -379,6 +386,15 @@ public final class AttemptLeader {
     return restarts ? "members reported " + suspicionsByReporter : null;
   }
 
+  private boolean hasReadmittedNode(List<Node> liveNodes) {
+    Set<Node> delayedNodes = exclusions.getDroppedNodes();
+    Set<Integer> excludedIds = exclusions.getExcludedIds();
+    return liveNodes.stream()
+        .filter(droppedNodes::contains)
+        .filter(node -> assignment != null && !assignment.listParticipants().contains(node))
+        .anyMatch(node -> !delayedNodes.contains(node) && !excludedIds.contains(node.id()));
+  }
+
   private boolean hasActiveVersion(LiveMember node) {
     return node.analysisVersion() == state.getActiveAnalysisVersion();
   }
@@ -411,6 +427,7 @@ public final class AttemptLeader {
         next.shards().size(),
         next.getLocalizer().id());
     proposing = true;
+    droppedNodes = exclusions.getDroppedNodes();
     services
         .stateLog()
         .propose(

@@ -89,6 +89,11 @@ final class ExclusionList {
     return ids;
   }
 
+  /** Returns the processes that dropped out within {@link #READMISSION_DELAY_MS}. */
+  Set<Node> getDroppedNodes() {
+    return Set.copyOf(dropTimesMs.keySet());
+  }
+
   boolean isSlow(Node node) {
     return slowIds.contains(node.id());
   }
