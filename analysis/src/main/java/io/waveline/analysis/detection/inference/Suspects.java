@@ -8,6 +8,7 @@ import io.waveline.analysis.detection.observation.Observation;
 import io.waveline.analysis.detection.ports.LinkPorts;
 import io.waveline.analysis.detection.scoring.FabricLayout;
 import io.waveline.analysis.detection.scoring.Severity;
+import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,9 +144,19 @@ final class Suspects {
    */
   private static boolean hasRisenLoad(Candidate candidate, int direction, Observation observation) {
     int directedLink = 2 * candidate.link + direction;
+    if (observation.baselines().getMeanArrivalCount(directedLink) < 1) {
+      // The link was drained or idle, so new flows account for all of its load.
+      return false;
+    }
+    LoadSums loads = candidate.episode.loads.get(direction);
+    long episodeMs = candidate.episode.windowCount * Windows.LENGTH_MS;
+    if (episodeMs > 2 * observation.getSliceLatencyMs(candidate.link)
+        && Math.round(loads.countEffectiveRecords()) < 2) {
+      // A flow that had filled the link since the onset would have been exported twice by now.
+      return false;
+    }
     double usual = observation.capacities().getUsualUtilization(directedLink);
-    double rise =
-        candidate.episode.loads.get(direction).computeMeanRise(candidate.episode.windowCount);
+    double rise = loads.computeMeanRise(candidate.episode.windowCount);
     double arrivalRatio =
         (observation.counts().getArrivalCount(directedLink) + 1.0)
             / (observation.baselines().getMeanArrivalCount(directedLink) + 1.0);
