@@ -240,6 +240,10 @@ public final class Inference {
     assessment
         .slowdown()
         .ifPresent(slowdown -> watchlist.slowHosts.putSlowdown(candidate.link, slowdown));
+    if (!observation.isRouted(candidate.link)) {
+      candidate.episode.policyState =
+          candidate.episode.policyState.skipWindow(observation.context().getEndMs());
+    }
     Conclusion conclusion = concludeWithOutages(assessment);
     Optional<LocatedConclusion> probableFault =
         assessment

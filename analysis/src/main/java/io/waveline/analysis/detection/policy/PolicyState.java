@@ -8,7 +8,7 @@ import io.waveline.common.Windows;
  * What a policy remembers of a link's earlier wins.
  *
  * @param firstWinMs the end of the episode's first window with a win
- * @param latestWinMs the end of the latest one
+ * @param latestWinMs the end of the latest one, or of the skipped windows that follow it
  * @param winCount the consecutive wins up to that window
  */
 public record PolicyState(long firstWinMs, long latestWinMs, int winCount) {
@@ -20,6 +20,13 @@ public record PolicyState(long firstWinMs, long latestWinMs, int winCount) {
         ? new PolicyState(endMs, endMs, 1)
         : new PolicyState(
             firstWinMs, endMs, endMs - latestWinMs == Windows.LENGTH_MS ? winCount + 1 : 1);
+  }
+
+  /** Returns the state after a window that could have no win, and so ends no series of wins. */
+  public PolicyState skipWindow(long endMs) {
+    return endMs - latestWinMs == Windows.LENGTH_MS
+        ? new PolicyState(firstWinMs, endMs, winCount)
+        : this;
   }
 
   public void writeTo(BinaryWriter writer) {
