@@ -10,6 +10,6 @@ Each part passed its own tests. These showed only in the full scenario checks an
 | An alarm after 170 s instead of 50 s on a link whose routes flap | Each window without routes ended the series of wins | Such a window is skipped | `RouteFlapsTest` |
 
 The first guess for the third was the advisory that precedes a win; disabling it changed nothing. The first test for the fourth was a scenario that forbids
-`no_alarm`. It passed before the fix too, so it was replaced by a test that reads the alarms.
+`no_alarm`. It passed before the fix too: without the reproduction's TCP settings the fault was too weak to be named by any version. The present test has those settings and reads the alarms.
 
 The vectorized likelihood of attribution (f02e560e) was reverted, although its verdicts are equal, because speed work follows the fixes of the wrong answers.

@@ -18,6 +18,7 @@ class RouteFlapsTest {
       version: 1
       duration_s: 270
       fabric: {regions: 1, pods_per_region: 3, racks_per_pod: 4, hosts_per_rack: 8, planes: 4, parallel_cables: 2}
+      traffic: {min_rto_ms: 200, mss_bytes: 1448}
       export: {records_per_host_second: 10}
       routing: {changes_per_minute: 0}
       events:
