@@ -61,3 +61,19 @@ raised alarms for `elephants`, `deep_buffer_elephants` and `power_cap`. So the i
 
 **Replay against whole runs.** We repeated 18 recorded runs with faults, chosen because they had a miss. The whole runs had 86 alarms within 120 s. The replay had 69 of them in the same window, 9 within 10 s, 4 further off,
 and lacked 4; it had no other. An alarm masks its link's flows, which clears the evidence of other faults in the run, and 3 of 20 misses were due to that alone. Replay is good for choosing rules, and final figures come from whole runs.
+
+## The final measurement
+
+docs/accuracy.md has the figures of 49c22a0e, built with f02e560e. Three of its runs gave equal results on the main line without that commit. Two small changes of verdicts came later, 7859de98 and 3231dd61, and were not measured.
+The 12 paired runs of `week` took 81 CPU-minutes against 183: **0.23 s an event, or 21 core-hours a week**. Without f02e560e the cost stays that of a09a53a7. A further batch of 14 runs of `week` was stopped before any had finished.
+
+| Run | False alarm |
+| --- | --- |
+| `week-stratified:10100173800` | Four spine links, during a shuffle |
+| `week:10100007428` | A host link, during a host sweep |
+| `week-stratified:10100104800`, `:10100110800` and one more | A host link with a bulk copy |
+| `week-stratified:10100214800` and `:10100223800`, with port counters | A rack link with bulk copies, 15 s after their start |
+| `week:10100208428`, with port counters | A host link, during a live migration |
+
+The seven oversampled kinds now give about 4 false alarms a week without port counters, down from about 115. The rest of the estimate comes from single events of kinds that were thought harmless, so the next
+round needs plain weeks more than stratified ones.
