@@ -13,3 +13,10 @@ The first guess for the third was the advisory that precedes a win; disabling it
 `no_alarm`. It passed before the fix too: without the reproduction's TCP settings the fault was too weak to be named by any version. The present test has those settings and reads the alarms.
 
 The vectorized likelihood of attribution (f02e560e) was reverted, although its verdicts are equal, because speed work follows the fixes of the wrong answers.
+
+## Not resolved
+
+- Simulation seeds 309 and 352 skip windows for overload under the light load, which `P1_CONNECTED_SENDER_LOSES_NOTHING` forbids. Both throttle most analyzers at once.
+  In seed 309 a window took 8.9 s, and four of only six waiting windows were skipped. Either the skip is too early, or the invariant must allow for a cluster that has lost its capacity. Neither was changed.
+- `analyze --threads 1` of `small` (seed 77, `--record-rate 100`) took 35 to 38 CPU-seconds in eight runs of a09a53a7, and 36 to 40 in seven of c96d1834, on a busy machine.
+  The eighth run of c96d1834 took 162. Its cause is unknown.
