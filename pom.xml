@@ -10,18 +10,25 @@
 
   <modules>
     <module>common</module>
+    <module>runtime</module>
     <module>fabric</module>
     <module>flow</module>
-    <module>analysis</module>
-    <module>runtime</module>
-    <module>client</module>
+    <module>protocol</module>
+    <module>relay</module>
+    <module>window</module>
+    <module>coverage</module>
+    <module>detector</module>
+    <module>consensus</module>
+    <module>storage</module>
     <module>cluster</module>
     <module>server</module>
-    <module>simulator</module>
-    <module>evaluation</module>
-    <module>checker</module>
-    <module>benchmarks</module>
     <module>cli</module>
+    <module>tools/simulator</module>
+    <module>tools/evaluation</module>
+    <module>tools/benchmarks</module>
+    <module>tools/checker</module>
+    <module>tools/commands</module>
+    <module>tools/system-tests</module>
   </modules>
 
   <properties>
@@ -196,6 +203,23 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.4.2</version>
+          <executions>
+            <!-- A module shares its test fixtures by binding this to a phase. -->
+            <execution>
+              <id>test-fixtures</id>
+              <phase>none</phase>
+              <goals>
+                <goal>test-jar</goal>
+              </goals>
+              <configuration>
+                <!-- Builds that skip tests still resolve this artifact. -->
+                <skip>false</skip>
+                <excludes>
+                  <exclude>**/*Test.class</exclude>
+                </excludes>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>

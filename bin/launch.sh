@@ -2,6 +2,7 @@
 # Sourced by the launchers of a checkout and of the release archive.
 
 options_file=$(dirname "${BASH_SOURCE[0]}")/jvm.options
+main_class=io.waveline.cli.Waveline
 
 # Succeeds if the ahead-of-time cache beside JAR was made for it. usage: is_cache_current JAR
 is_cache_current() {
@@ -14,11 +15,15 @@ is_cache_current() {
 # usage: create_cache JAVA JAR
 create_cache() {
   local java=$1 jar=$2 cache=${2%.jar}.aot
-  if ! "$java" "@$options_file" -Xmx1g -XX:+UseG1GC -XX:TieredStopAtLevel=1 "-XX:AOTCacheOutput=$cache.tmp" \
-    -cp "$jar" io.waveline.cli.TrainingRun </dev/null >"$cache.log" 2>&1; then
+  if ! {
+    "$java" "@$options_file" -Xmx1g -cp "$jar:${jar%.jar}-tools.jar" "$main_class" simulate demo --output "$cache.dataset" &&
+      "$java" "@$options_file" -Xmx1g -XX:+UseG1GC -XX:TieredStopAtLevel=1 "-XX:AOTCacheOutput=$cache.tmp" \
+        -cp "$jar" io.waveline.cli.TrainingRun "$cache.dataset"
+  } </dev/null >"$cache.log" 2>&1; then
     echo "waveline: the training run failed, so commands start more slowly; see $cache.log" >&2
     rm -f "$cache.tmp"
   fi
+  rm -rf "$cache.dataset"
   touch -r "$jar" "$cache.tmp"
   mv -f "$cache.tmp" "$cache"
 }
@@ -38,7 +43,7 @@ extract_native_libraries() (
 
 # Replaces this process with Waveline. usage: launch_waveline JAVA JAR [ARGUMENT...]
 launch_waveline() {
-  local java=$1 jar=$2 cache=${2%.jar}.aot options user_options
+  local java=$1 jar=$2 cache=${2%.jar}.aot class_path=$2 options user_options
   shift 2
   read -r -a user_options <<<"${WAVELINE_JAVA_OPTIONS:-}"
   options=("@$options_file" "-Djava.library.path=${jar%/*}/native")
@@ -65,5 +70,9 @@ launch_waveline() {
       *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac
   fi
-  exec "$java" "${options[@]}" ${user_options[@]+"${user_options[@]}"} -jar "$jar" "$@"
+  # Only the tools, and the help that lists them, have the simulator on their class path.
+  case ${1:-} in
+    demo | simulate | evaluate | bench | -* | '') class_path+=:${jar%.jar}-tools.jar ;;
+  esac
+  exec "$java" "${options[@]}" ${user_options[@]+"${user_options[@]}"} -cp "$class_path" "$main_class" "$@"
 }

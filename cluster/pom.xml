@@ -7,22 +7,23 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>waveline-cluster</artifactId>
-  <description>Control log, storage and window scheduling.</description>
+  <description>The replicated state, and the pipeline that schedules and commits windows.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.waveline</groupId>
-      <artifactId>waveline-analysis</artifactId>
+      <artifactId>waveline-detector</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.waveline</groupId>
-      <artifactId>waveline-client</artifactId>
+      <artifactId>waveline-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.microraft</groupId>
-      <artifactId>microraft</artifactId>
+      <groupId>io.waveline</groupId>
+      <artifactId>waveline-storage</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -32,6 +33,13 @@
     <dependency>
       <groupId>io.waveline</groupId>
       <artifactId>waveline-common</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
+      <artifactId>waveline-consensus</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

@@ -30,21 +30,13 @@
 
   <build>
     <plugins>
-      <!-- Shares ExpectedFailure. Builds that skip tests still resolve this artifact. -->
+      <!-- Shares ExpectedFailure with the tests of other modules. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-            <configuration>
-              <skip>false</skip>
-              <includes>
-                <include>**/testing/ExpectedFailure.class</include>
-                <include>**/testing/ExpectedFailureExtension.class</include>
-              </includes>
-            </configuration>
+            <id>test-fixtures</id>
+            <phase>package</phase>
           </execution>
         </executions>
       </plugin>

@@ -1,14 +1,14 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.offline.DatasetAnalysis;
-import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
-import io.waveline.analysis.offline.ResultFiles;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.FeedEvent;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
+import io.waveline.detector.offline.DatasetAnalysis;
+import io.waveline.detector.offline.FeedAnalysis.AnalyzedWindow;
+import io.waveline.detector.offline.ResultFiles;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,9 +1,9 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.InvalidInputException;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.runtime.security.Credentials;
 import java.io.IOException;

@@ -1,17 +1,17 @@
 package io.waveline.cli;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.verdict.Diagnostics;
-import io.waveline.analysis.verdict.ExporterReport;
-import io.waveline.analysis.verdict.InputProblem;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.client.relay.RelayStatus;
-import io.waveline.client.sender.OutcomeCounts.Count;
+import io.waveline.protocol.sender.OutcomeCounts.Count;
+import io.waveline.relay.RelayStatus;
 import io.waveline.server.http.ClusterStatus;
 import io.waveline.server.monitoring.ExpiredRouteFeed;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
+import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.ExporterReport;
+import io.waveline.window.verdict.InputProblem;
+import io.waveline.window.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,19 +1,19 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.offline.DatasetAnalysis;
-import io.waveline.analysis.offline.FeedAnalysis.AnalyzedWindow;
-import io.waveline.analysis.verdict.Diagnostics;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.ClusterClient;
-import io.waveline.client.relay.RelayStatus;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
+import io.waveline.detector.offline.DatasetAnalysis;
+import io.waveline.detector.offline.FeedAnalysis.AnalyzedWindow;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.protocol.client.ClusterClient;
+import io.waveline.relay.RelayStatus;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.ClusterStatus;
 import io.waveline.server.monitoring.Monitoring;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.Verdict;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,12 +1,9 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.LinkExplanation;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Json;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.LinkEndpoints.LinkStatus;
 import io.waveline.server.views.EventViews;
@@ -15,6 +12,9 @@ import io.waveline.server.views.FabricViews.LinkEnd;
 import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.server.views.Health;
 import io.waveline.server.views.PortSearch;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.LinkExplanation;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;

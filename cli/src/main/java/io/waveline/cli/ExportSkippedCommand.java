@@ -1,10 +1,10 @@
 package io.waveline.cli;
 
-import io.waveline.client.protocol.SkippedSpan;
-import io.waveline.client.relay.SkippedExport;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
 import io.waveline.flow.MessageFile;
+import io.waveline.protocol.SkippedSpan;
+import io.waveline.relay.SkippedExport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.verdict.InputProblem;
+import io.waveline.window.verdict.InputProblem;
 import java.util.Locale;
 
 /**

@@ -1,11 +1,11 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.MaintenanceEndpoints;
+import io.waveline.window.Maintenance;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

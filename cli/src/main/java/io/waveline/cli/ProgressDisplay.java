@@ -6,12 +6,12 @@ import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 
 /** A progress bar that any thread gives the fraction that is done. Silent unless on a terminal. */
-final class ProgressDisplay implements DoubleConsumer, AutoCloseable {
+public final class ProgressDisplay implements DoubleConsumer, AutoCloseable {
   private static final int STEP_COUNT = 1000;
 
   private final ProgressBar bar;
 
-  ProgressDisplay(String taskName) {
+  public ProgressDisplay(String taskName) {
     ProgressBarBuilder builder =
         new ProgressBarBuilder()
             .setTaskName(taskName)

@@ -1,7 +1,7 @@
 package io.waveline.cli;
 
-import io.waveline.client.relay.Relay;
-import io.waveline.client.relay.RelayFile;
+import io.waveline.relay.Relay;
+import io.waveline.relay.RelayFile;
 import io.waveline.server.http.RelayHttpServer;
 import java.io.Closeable;
 import java.io.IOException;

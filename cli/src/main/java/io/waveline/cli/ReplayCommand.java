@@ -1,9 +1,9 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
-import io.waveline.client.replay.Replay;
-import io.waveline.client.sender.OutcomeCounts;
-import io.waveline.client.sender.OutcomeCounts.Count;
+import io.waveline.protocol.client.ClusterClient;
+import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.protocol.sender.OutcomeCounts.Count;
+import io.waveline.relay.replay.Replay;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
 import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
@@ -10,6 +9,7 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.LinkEventReader;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;

@@ -1,9 +1,9 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
-import io.waveline.client.sender.RouteFeedOptions;
-import io.waveline.client.sender.RouteFeedUploader;
 import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.protocol.client.ClusterClient;
+import io.waveline.protocol.sender.RouteFeedOptions;
+import io.waveline.protocol.sender.RouteFeedUploader;
 import io.waveline.runtime.Permission;
 import java.io.IOException;
 import java.io.PrintWriter;

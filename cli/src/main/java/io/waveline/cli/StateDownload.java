@@ -1,8 +1,8 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
 import io.waveline.cluster.state.Backup;
 import io.waveline.common.InvalidInputException;
+import io.waveline.protocol.client.ClusterClient;
 import java.io.IOException;
 
 /** Downloads a running cluster's replicated state and the blobs that a reader needs. */

@@ -1,13 +1,13 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.verdict.Findings;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.ClusterClient;
 import io.waveline.common.Json;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.ClusterStatus;
 import io.waveline.server.views.FabricViews.LinkView;
 import io.waveline.server.views.Feed;
+import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;

@@ -1,10 +1,10 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
+import io.waveline.window.verdict.AlarmEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary directory with a local cluster on free ports; both are removed, also on Ctrl-C. */
-final class TemporaryCluster implements AutoCloseable {
+public final class TemporaryCluster implements AutoCloseable {
   /** The range lies below Linux's ephemeral ports, which outgoing connections may take. */
   private static final int MIN_PORT = 24_000;
 
@@ -27,24 +27,24 @@ final class TemporaryCluster implements AutoCloseable {
   private final Path root = Files.createTempDirectory("waveline-");
   private @Nullable ClusterDirectory directory;
 
-  TemporaryCluster() throws IOException {
+  public TemporaryCluster() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeAtExit));
   }
 
   /** Returns a path inside the temporary directory. */
-  Path resolve(String name) {
+  public Path resolve(String name) {
     return root.resolve(name);
   }
 
   /** Starts the nodes and returns the cluster's directory once they are ready. */
-  Path start(int nodeCount, Path dataset) throws IOException, InterruptedException {
+  public Path start(int nodeCount, Path dataset) throws IOException, InterruptedException {
     return start(nodeCount, dataset, "");
   }
 
   /**
    * Like {@link #start(int, Path)}, with {@code extraYaml} appended to each node's configuration.
    */
-  synchronized Path start(int nodeCount, Path dataset, String extraYaml)
+  public synchronized Path start(int nodeCount, Path dataset, String extraYaml)
       throws IOException, InterruptedException {
     directory =
         ClusterDirectory.openOrCreate(

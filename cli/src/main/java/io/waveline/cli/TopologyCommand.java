@@ -1,12 +1,12 @@
 package io.waveline.cli;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.client.ClusterClient;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
 import io.waveline.fabric.Topology;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.TopologyEndpoints;
+import io.waveline.window.AnalysisSettings;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package io.waveline.cli;
 
-import io.waveline.client.ClusterClient;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.TraceEndpoints;
 import java.io.IOException;

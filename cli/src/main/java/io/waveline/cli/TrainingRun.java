@@ -17,7 +17,8 @@ import picocli.CommandLine.ExitCode;
 
 /**
  * Exercises the commands and three nodes in one process, so that the JVM can record the classes of
- * the ahead-of-time cache (journal/node-start.md). The cache holds no analysis state.
+ * the ahead-of-time cache (journal/node-start.md). The cache holds no analysis state. The only
+ * argument is the directory of a dataset.
  */
 final class TrainingRun {
   private static final int NODE_COUNT = 3;
@@ -30,8 +31,9 @@ final class TrainingRun {
     CompletableFuture.delayedExecutor(TIMEOUT_S, TimeUnit.SECONDS)
         .execute(() -> System.exit(ExitCode.SOFTWARE));
     try (TemporaryCluster workspace = new TemporaryCluster()) {
-      Path dataset = workspace.resolve("dataset");
-      runCommand("simulate", "demo", "--output", dataset);
+      Path dataset =
+          Files.createSymbolicLink(
+              workspace.resolve("dataset"), Path.of(arguments[0]).toAbsolutePath());
       runCommand("analyze", dataset, "--output", workspace.resolve("results"), "--threads", 2);
       runCommand(
           "credentials",

@@ -2,11 +2,11 @@ package io.waveline.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waveline.client.ClusterClient;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.ClusterStatus;
 import java.io.IOException;

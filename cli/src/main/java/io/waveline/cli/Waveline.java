@@ -6,8 +6,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,8 +28,6 @@ import picocli.CommandLine.ScopeType;
 public final class Waveline {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
-          DemoCommand.class,
-          SimulateCommand.class,
           AnalyzeCommand.class,
           DecodeCommand.class,
           NodeCommand.class,
@@ -49,8 +49,6 @@ public final class Waveline {
           BackupCommand.class,
           RestoreCommand.class,
           CredentialsCommand.class,
-          EvaluateCommand.class,
-          BenchCommand.class,
           RoutesCommand.class);
 
   private Waveline() {}
@@ -65,14 +63,21 @@ public final class Waveline {
   private static List<Class<?>> selectSubcommands(String[] arguments) {
     String name = arguments.length == 0 ? "" : arguments[0];
     List<Class<?>> named =
-        SUBCOMMANDS.stream()
+        listSubcommands().stream()
             .filter(type -> type.getAnnotation(Command.class).name().equals(name))
             .toList();
-    return named.isEmpty() ? SUBCOMMANDS : named;
+    return named.isEmpty() ? listSubcommands() : named;
   }
 
-  static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
+  private static List<Class<?>> listSubcommands() {
+    List<Class<?>> subcommands = new ArrayList<>(SUBCOMMANDS);
+    ServiceLoader.load(CommandProvider.class)
+        .forEach(provider -> subcommands.addAll(provider.getCommands()));
+    return subcommands;
+  }
+
+  public static CommandLine createCommandLine() {
+    return createCommandLine(listSubcommands());
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {

@@ -8,9 +8,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.waveline.client.ClusterClient;
 import io.waveline.cluster.state.Backup;
 import io.waveline.common.Json;
+import io.waveline.protocol.client.ClusterClient;
 import io.waveline.server.config.NodeSettings;
 import io.waveline.server.node.NodeServer;
 import java.io.IOException;

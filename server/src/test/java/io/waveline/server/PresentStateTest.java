@@ -3,13 +3,13 @@ package io.waveline.server;
 import static io.waveline.server.TestCluster.raise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.verdict.Details;
-import io.waveline.analysis.verdict.Findings;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.common.Yaml;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.Monitoring;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.Findings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,9 +2,9 @@ package io.waveline.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.ClusterClient;
-import io.waveline.client.relay.RelayStatus;
-import io.waveline.client.sender.OutcomeCounts;
+import io.waveline.protocol.client.ClusterClient;
+import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.relay.RelayStatus;
 import io.waveline.runtime.Endpoint;
 import io.waveline.server.http.RelayHttpServer;
 import java.nio.charset.StandardCharsets;

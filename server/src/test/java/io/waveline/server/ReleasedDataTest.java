@@ -2,12 +2,12 @@ package io.waveline.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.cluster.peer.HistoryIds;
 import io.waveline.cluster.state.MutedAlarm;
 import io.waveline.common.Json;
+import io.waveline.consensus.peer.HistoryIds;
 import io.waveline.server.config.NodeSettings;
 import io.waveline.server.node.NodeServer;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

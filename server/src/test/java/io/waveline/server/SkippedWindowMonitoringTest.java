@@ -2,13 +2,13 @@ package io.waveline.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.step.IdleWindows;
-import io.waveline.analysis.verdict.Details;
-import io.waveline.analysis.verdict.SkipReason;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.Json;
+import io.waveline.detector.step.IdleWindows;
 import io.waveline.server.monitoring.Monitoring;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.SkipReason;
+import io.waveline.window.verdict.Verdict;
+import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,7 +3,7 @@ package io.waveline.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.ClusterClient;
+import io.waveline.protocol.client.ClusterClient;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;

@@ -1,15 +1,15 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.cluster.blob.BlobStore;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.InputLoader;
-import io.waveline.cluster.segment.SegmentId;
-import io.waveline.cluster.segment.SegmentStore;
-import io.waveline.cluster.segment.SegmentUsage;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
+import io.waveline.storage.segment.SegmentId;
+import io.waveline.storage.segment.SegmentStore;
+import io.waveline.storage.segment.SegmentUsage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.localizer.LocalizerWatchdog;
 import io.waveline.cluster.pipeline.localizer.SkipPolicy;
 import io.waveline.cluster.pipeline.localizer.WindowScheduler;
@@ -14,6 +13,7 @@ import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

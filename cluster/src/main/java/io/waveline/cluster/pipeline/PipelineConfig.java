@@ -1,8 +1,8 @@
 package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.pipeline.node.StepFactory;
-import io.waveline.cluster.segment.Retention;
 import io.waveline.runtime.Endpoint;
+import io.waveline.storage.segment.Retention;
 
 /**
  * The node-local settings of the data path.

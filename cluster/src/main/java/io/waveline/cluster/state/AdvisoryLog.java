@@ -1,12 +1,12 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.AdvisoryChange;
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AdvisoryFeed;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AdvisoryFeed;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.AlarmFeed;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.AlarmFeed;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

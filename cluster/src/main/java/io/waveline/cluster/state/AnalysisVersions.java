@@ -1,7 +1,7 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.control.LiveMember;
-import io.waveline.cluster.control.Membership;
+import io.waveline.consensus.LiveMember;
+import io.waveline.consensus.Membership;
 import io.waveline.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.List;

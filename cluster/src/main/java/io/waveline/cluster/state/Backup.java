@@ -1,6 +1,5 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.blob.BlobFiles;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
@@ -8,6 +7,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.Disk;
+import io.waveline.storage.blob.BlobFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,8 +1,8 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.blob.BlobStore;
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;

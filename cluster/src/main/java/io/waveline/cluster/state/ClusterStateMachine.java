@@ -1,6 +1,6 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.control.StateMachine;
+import io.waveline.consensus.StateMachine;
 import io.waveline.runtime.EventLoop;
 
 /**

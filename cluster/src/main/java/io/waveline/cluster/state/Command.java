@@ -1,12 +1,12 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.verdict.AdvisoryChange;
-import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 
 /**

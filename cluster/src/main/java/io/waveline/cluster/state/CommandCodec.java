@@ -1,16 +1,16 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.verdict.AdvisoryChange;
-import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.fabric.routes.WriterStamp;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 
 /** The log entry format: a version byte, a type byte, then the record's components in order. */

@@ -1,10 +1,10 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.control.ControlLog;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
+import io.waveline.consensus.ControlLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
+import io.waveline.window.verdict.WindowLine;
 
 /** A published window, and the blobs of its checkpoint, verdict and segment manifest. */
 public record CommittedWindow(

@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.blob.BlobStore;
-import io.waveline.cluster.control.Membership;
 import io.waveline.common.ContentHash;
+import io.waveline.consensus.Membership;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;

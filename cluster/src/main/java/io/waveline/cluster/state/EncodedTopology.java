@@ -1,10 +1,10 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.blob.BlobStore;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
+import io.waveline.storage.blob.BlobStore;
 
 /** A topology, its blob and the hash by which the control log names it. */
 public record EncodedTopology(Topology topology, byte[] blob, ContentHash blobHash) {

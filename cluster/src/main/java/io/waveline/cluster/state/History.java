@@ -1,13 +1,13 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.cluster.blob.BlobStore;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.Verdict;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.cluster.control.Membership;
+import io.waveline.consensus.Membership;
 import io.waveline.runtime.EventLoop;
+import io.waveline.window.AnalysisSettings;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.window.Maintenance;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.AlarmEvent;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmEvent;
 import java.util.Objects;
 
 /**

@@ -1,10 +1,10 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.control.Member;
-import io.waveline.cluster.control.Membership;
-import io.waveline.cluster.peer.Channel;
-import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryWriter;
+import io.waveline.consensus.Member;
+import io.waveline.consensus.Membership;
+import io.waveline.consensus.peer.Channel;
+import io.waveline.consensus.peer.PeerMessenger;
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Comparator;

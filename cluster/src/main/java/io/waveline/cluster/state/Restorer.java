@@ -1,6 +1,6 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.control.Membership;
+import io.waveline.consensus.Membership;
 import io.waveline.runtime.Environment;
 import java.io.IOException;
 import java.util.Optional;

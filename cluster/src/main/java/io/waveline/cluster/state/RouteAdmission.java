@@ -1,6 +1,6 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.control.ControlLog;
+import io.waveline.consensus.ControlLog;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.fabric.routes.WriterStatus;

@@ -2,7 +2,6 @@ package io.waveline.cluster.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
@@ -11,6 +10,7 @@ import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.WriterStamp;
 import io.waveline.fabric.routes.WriterStatus;
+import io.waveline.window.AnalysisSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.WindowContext;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.runtime.EventLoop;
+import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.WindowContext;
-import io.waveline.cluster.blob.BlobStore;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
+import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

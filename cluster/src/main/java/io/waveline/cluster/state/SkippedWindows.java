@@ -1,11 +1,11 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.SkipReason;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.protocol.SkippedSpan;
+import io.waveline.window.verdict.SkipReason;
+import io.waveline.window.verdict.WindowLine;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.cluster.blob.BlobStore;
-import io.waveline.cluster.control.ControlLog;
-import io.waveline.cluster.control.Lease;
+import io.waveline.consensus.ControlLog;
+import io.waveline.consensus.Lease;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,10 +1,10 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.step.IdleWindows;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.IdleWindows;
+import io.waveline.window.verdict.WindowLine;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

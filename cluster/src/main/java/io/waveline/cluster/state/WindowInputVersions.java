@@ -1,9 +1,9 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.maintenance.WindowMaintenance;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.WindowMaintenance;
 
 /**
  * What a window's context depends on. While it is equal on one node, the context only gains later

@@ -1,8 +1,8 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.window.verdict.WindowLine;
 
 /** Sums over all windows that the cluster has published. */
 public record WindowTotals(long completeWindowCount, long incompleteWindowCount, long recordCount) {

@@ -1,12 +1,11 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
-import static io.waveline.client.protocol.Frame.Outcome.EXPIRED;
-import static io.waveline.client.protocol.Frame.Outcome.LATE;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
+import static io.waveline.protocol.Frame.Outcome.EXPIRED;
+import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
@@ -17,6 +16,7 @@ import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.LeaseToken;
+import io.waveline.protocol.Frame;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;

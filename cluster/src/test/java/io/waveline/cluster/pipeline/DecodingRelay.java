@@ -1,15 +1,15 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.client.sender.MessageBatch;
-import io.waveline.client.sender.Sender;
-import io.waveline.client.sender.SenderListener;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.LeaseToken;
 import io.waveline.flow.MessageId;
 import io.waveline.flow.admission.Admission;
 import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.protocol.sender.MessageBatch;
+import io.waveline.protocol.sender.Sender;
+import io.waveline.protocol.sender.SenderListener;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import java.util.ArrayList;

@@ -1,15 +1,15 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.analysis.Parallelism;
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.checkpoint.Checkpoint;
-import io.waveline.analysis.detection.shard.CounterPool;
-import io.waveline.analysis.step.Localizer;
-import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.node.StepFactory;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.Disk;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.common.Windows;
+import io.waveline.protocol.Frame.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
-import static io.waveline.client.protocol.Frame.Outcome.LATE;
 import static io.waveline.cluster.pipeline.PipelineCluster.getHost;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
+import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.pipeline.localizer.SenderTracker;

@@ -1,21 +1,21 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
-import static io.waveline.client.protocol.Frame.Outcome.EXPIRED;
-import static io.waveline.client.protocol.Frame.Outcome.LATE;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
+import static io.waveline.protocol.Frame.Outcome.EXPIRED;
+import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
-import io.waveline.cluster.segment.Retention;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.History;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
+import io.waveline.storage.segment.Retention;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,17 +2,17 @@ package io.waveline.cluster.pipeline;
 
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.DecodingRelay.Answer;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.Windows;
+import io.waveline.consensus.Member;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.MessageId;
 import io.waveline.flow.encoding.ExportEncoder;
 import io.waveline.flow.encoding.ExportFormat;
+import io.waveline.protocol.Frame.Outcome;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.ByteArrayOutputStream;

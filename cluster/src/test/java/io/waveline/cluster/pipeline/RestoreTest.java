@@ -3,8 +3,8 @@ package io.waveline.cluster.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.protocol.Frame.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

@@ -4,10 +4,10 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getHost;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.cluster.state.Command;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.window.AnalysisSettings;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

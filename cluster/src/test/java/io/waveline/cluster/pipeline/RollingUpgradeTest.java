@@ -2,9 +2,9 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.window.AnalysisSettings;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

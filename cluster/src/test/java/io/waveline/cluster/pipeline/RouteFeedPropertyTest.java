@@ -5,7 +5,6 @@ import static io.waveline.cluster.pipeline.TestFabric.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.sender.Sender;
 import io.waveline.cluster.state.Command;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.GroupTimeline;
@@ -13,6 +12,7 @@ import io.waveline.fabric.forwarding.HistoryExport;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.protocol.sender.Sender;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import java.io.ByteArrayInputStream;

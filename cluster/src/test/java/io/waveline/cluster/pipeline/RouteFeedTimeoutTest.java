@@ -3,7 +3,6 @@ package io.waveline.cluster.pipeline;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.ClusterState;
@@ -12,6 +11,7 @@ import io.waveline.cluster.state.RoutePayload;
 import io.waveline.common.Windows;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
+import io.waveline.window.verdict.WindowLine;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

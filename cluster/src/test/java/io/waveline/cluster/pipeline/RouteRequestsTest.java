@@ -4,8 +4,6 @@ import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.WindowContext;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.Command;
@@ -20,6 +18,8 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.WindowContext;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;

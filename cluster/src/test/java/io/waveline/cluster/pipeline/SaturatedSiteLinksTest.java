@@ -1,14 +1,14 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.common.Windows;
 import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame.Outcome;
 import io.waveline.runtime.simulation.SimulatedNetwork;
 import io.waveline.runtime.simulation.Simulation;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.protocol.Frame;
+import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
-import static io.waveline.client.protocol.Frame.Outcome.LATE;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
+import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.window.verdict.WindowLine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

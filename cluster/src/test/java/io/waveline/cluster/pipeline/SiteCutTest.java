@@ -1,8 +1,8 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;

@@ -1,19 +1,19 @@
 package io.waveline.cluster.pipeline;
 
-import static io.waveline.client.protocol.Frame.Outcome.ACKED;
-import static io.waveline.client.protocol.Frame.Outcome.LATE;
 import static io.waveline.cluster.pipeline.PipelineCluster.getWindowStartMs;
 import static io.waveline.cluster.pipeline.TestFabric.RACK_COUNT;
+import static io.waveline.protocol.Frame.Outcome.ACKED;
+import static io.waveline.protocol.Frame.Outcome.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.checkpoint.Checkpoint;
-import io.waveline.analysis.checkpoint.Section;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.StepFailures.Remedy;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -1,12 +1,12 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.client.sender.MessageBatch;
-import io.waveline.client.sender.Sender;
-import io.waveline.client.sender.SenderListener;
 import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.protocol.sender.MessageBatch;
+import io.waveline.protocol.sender.Sender;
+import io.waveline.protocol.sender.SenderListener;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import java.util.ArrayList;

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 import static org.assertj.core.api.Assertions.within;
 
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.cluster.peer.Channel;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Windows;
+import io.waveline.consensus.peer.Channel;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.protocol.Frame.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,15 +1,15 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.control.ControlConfig;
-import io.waveline.cluster.control.ControlLog;
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.PipelineConfig;
-import io.waveline.cluster.segment.Retention;
+import io.waveline.consensus.ControlConfig;
+import io.waveline.consensus.ControlLog;
+import io.waveline.consensus.Member;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.simulation.SimulatedMachine;
+import io.waveline.storage.segment.Retention;
+import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

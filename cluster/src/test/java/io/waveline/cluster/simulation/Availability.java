@@ -1,8 +1,8 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.pipeline.localizer.RouteFeedTimer;
 import io.waveline.common.Windows;
+import io.waveline.window.verdict.WindowLine;
 
 /** Compares publication with whether a majority of the analyzers is reachable. */
 final class Availability {

@@ -1,10 +1,10 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.runtime.simulation.Simulation;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;

@@ -2,10 +2,10 @@ package io.waveline.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.cluster.pipeline.RelayPairRun;
 import io.waveline.cluster.simulation.ClusterRun.Options;
 import io.waveline.cluster.simulation.ClusterRun.Result;
+import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

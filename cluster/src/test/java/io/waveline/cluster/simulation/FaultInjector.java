@@ -1,12 +1,12 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.FailingSteps;
 import io.waveline.cluster.simulation.Partitions.Direction;
 import io.waveline.cluster.simulation.Partitions.Partition;
 import io.waveline.cluster.state.Command;
 import io.waveline.common.Windows;
+import io.waveline.window.AnalysisSettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

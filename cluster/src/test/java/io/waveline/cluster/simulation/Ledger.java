@@ -1,7 +1,7 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.simulation.Workload.Message;
+import io.waveline.protocol.Frame.Outcome;
 import java.util.List;
 
 /** What the senders were told about each message. */

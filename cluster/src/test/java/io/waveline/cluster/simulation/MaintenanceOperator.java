@@ -1,9 +1,9 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
+import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.AlarmEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,6 +1,6 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.cluster.control.ControlLog;
+import io.waveline.consensus.ControlLog;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

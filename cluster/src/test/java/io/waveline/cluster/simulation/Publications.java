@@ -1,11 +1,11 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.Windows;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

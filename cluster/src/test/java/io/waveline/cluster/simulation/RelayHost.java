@@ -1,10 +1,10 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.client.sender.MessageBatch;
-import io.waveline.client.sender.Sender;
 import io.waveline.cluster.simulation.Workload.Message;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.protocol.sender.MessageBatch;
+import io.waveline.protocol.sender.Sender;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.client.sender.RouteFeedOptions;
-import io.waveline.client.sender.Sender;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.protocol.sender.RouteFeedOptions;
+import io.waveline.protocol.sender.Sender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -1,11 +1,11 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.client.protocol.Placement;
-import io.waveline.client.sender.MessageBatch;
-import io.waveline.client.sender.Sender;
-import io.waveline.client.sender.SenderListener;
-import io.waveline.cluster.control.Member;
+import io.waveline.consensus.Member;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.protocol.Placement;
+import io.waveline.protocol.sender.MessageBatch;
+import io.waveline.protocol.sender.Sender;
+import io.waveline.protocol.sender.SenderListener;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.simulation.SimulatedMachine;

@@ -1,8 +1,8 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.FailingSteps;
 import io.waveline.cluster.state.EncodedTopology;
+import io.waveline.consensus.Member;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
 import java.util.ArrayList;

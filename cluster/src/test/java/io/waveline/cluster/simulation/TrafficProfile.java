@@ -1,6 +1,6 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.cluster.peer.Channel;
+import io.waveline.consensus.peer.Channel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

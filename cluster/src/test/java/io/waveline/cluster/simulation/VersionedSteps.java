@@ -1,12 +1,12 @@
 package io.waveline.cluster.simulation;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.Parallelism;
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.detection.shard.CounterPool;
-import io.waveline.analysis.step.Localizer;
-import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.node.StepFactory;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.WindowWorker;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
 
 /** Gives each analysis version its own digests, by adding the version to one of the settings. */
 record VersionedSteps(StepFactory delegate, int version) implements StepFactory {

@@ -9,13 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.AlarmReason;
-import io.waveline.analysis.verdict.Findings;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.AlarmReason;
+import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.WindowLine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,13 +1,5 @@
 package io.waveline.cluster.state;
 
-import io.waveline.analysis.verdict.AdvisoryCause;
-import io.waveline.analysis.verdict.AdvisoryChange;
-import io.waveline.analysis.verdict.AdvisoryReason;
-import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.AlarmReason;
-import io.waveline.analysis.verdict.Evidence;
-import io.waveline.analysis.verdict.Findings;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
@@ -17,6 +9,14 @@ import io.waveline.fabric.Link;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AdvisoryReason;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmReason;
+import io.waveline.window.verdict.Evidence;
+import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.WindowLine;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,7 +2,7 @@ package io.waveline.cluster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.maintenance.Maintenance;
+import io.waveline.window.Maintenance;
 import org.junit.jupiter.api.Test;
 
 class MaintenanceLogTest {

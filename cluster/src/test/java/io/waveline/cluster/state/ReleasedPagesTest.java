@@ -3,9 +3,9 @@ package io.waveline.cluster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.common.Json;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.io.InputStream;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,8 @@ package io.waveline.cluster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.AnalysisSettings;
 import io.waveline.common.ContentHash;
+import io.waveline.window.AnalysisSettings;
 import org.junit.jupiter.api.Test;
 
 class RevisionTest {

@@ -4,22 +4,14 @@ import static io.waveline.cluster.state.Fixtures.createCommit;
 import static io.waveline.cluster.state.Fixtures.getWindowMs;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmChange;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.cluster.blob.BlobStore;
-import io.waveline.cluster.blob.ReplicatedBlobStore;
-import io.waveline.cluster.control.ControlConfig;
-import io.waveline.cluster.control.ControlLog;
-import io.waveline.cluster.control.Member;
-import io.waveline.cluster.control.RaftControlLog;
-import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.Compression;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
+import io.waveline.consensus.ControlConfig;
+import io.waveline.consensus.ControlLog;
+import io.waveline.consensus.Member;
+import io.waveline.consensus.RaftControlLog;
+import io.waveline.consensus.peer.PeerMessenger;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.routes.RouteBatch;
@@ -28,6 +20,14 @@ import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
+import io.waveline.storage.blob.BlobStore;
+import io.waveline.storage.blob.ReplicatedBlobStore;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -392,7 +392,7 @@ class StateRecoveryTest {
     ControlLog<CommandResult> log =
         RaftControlLog.start(
             environment,
-            new ControlConfig("test", member, MEMBERS),
+            new ControlConfig("test", member, MEMBERS, AnalysisSettings.ANALYSIS_VERSION),
             messenger,
             new ClusterStateMachine(environment.loop(), state));
     if (nodes[id] == null) {

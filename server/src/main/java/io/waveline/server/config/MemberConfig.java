@@ -2,7 +2,7 @@ package io.waveline.server.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waveline.cluster.control.Member;
+import io.waveline.consensus.Member;
 import io.waveline.runtime.Endpoint;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,9 +1,9 @@
 package io.waveline.server.config;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.client.relay.RelayConfig;
-import io.waveline.cluster.control.Member;
 import io.waveline.common.InvalidInputException;
+import io.waveline.consensus.Member;
+import io.waveline.relay.RelayConfig;
+import io.waveline.window.AnalysisSettings;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,15 +2,15 @@ package io.waveline.server.config;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waveline.analysis.AnalysisSettings;
-import io.waveline.cluster.control.ControlConfig;
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.PipelineConfig;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
+import io.waveline.consensus.ControlConfig;
+import io.waveline.consensus.Member;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Permission;
 import io.waveline.runtime.security.Credentials;
+import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,7 +53,8 @@ public record NodeSettings(Path file, NodeConfig config, Member localMember) {
   }
 
   public ControlConfig getControlConfig() {
-    return new ControlConfig(config.clusterId(), localMember, config.toMembers());
+    return new ControlConfig(
+        config.clusterId(), localMember, config.toMembers(), AnalysisSettings.ANALYSIS_VERSION);
   }
 
   public PipelineConfig getPipelineConfig() {

@@ -2,8 +2,8 @@ package io.waveline.server.config;
 
 import io.waveline.cluster.pipeline.PipelineConfig;
 import io.waveline.cluster.pipeline.node.StepFactory;
-import io.waveline.cluster.segment.Retention;
 import io.waveline.runtime.Endpoint;
+import io.waveline.storage.segment.Retention;
 import org.jspecify.annotations.Nullable;
 
 /** The limits on a node's memory and disk for flow records. None of them changes a verdict. */

@@ -1,14 +1,14 @@
 package io.waveline.server.delivery;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.common.Json;
 import io.waveline.server.monitoring.Monitoring;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.EventViews.Description;
 import io.waveline.server.views.FabricViews.LinkView;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.waveline.server.delivery;
 
 import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.control.Member;
-import io.waveline.cluster.control.Membership;
 import io.waveline.cluster.state.Command;
+import io.waveline.consensus.Member;
+import io.waveline.consensus.Membership;
 import io.waveline.server.NodeAccess;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.waveline.server.delivery;
 
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.FeedOffsets;
@@ -9,6 +7,8 @@ import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.Feed;
 import io.waveline.server.views.RestoreEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.http.HttpClient;

@@ -5,7 +5,7 @@ import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.UnauthorizedResponse;
-import io.waveline.cluster.control.Member;
+import io.waveline.consensus.Member;
 import io.waveline.runtime.Permission;
 import io.waveline.runtime.security.Credentials;
 import java.net.InetAddress;

@@ -2,13 +2,13 @@ package io.waveline.server.http;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.common.Json;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.views.EventViews;
 import io.waveline.server.views.Feed;
 import io.waveline.server.views.PastEvents;
 import io.waveline.server.views.RestoreEvent;
+import io.waveline.window.verdict.FeedEvent;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.waveline.server.http;
 
 import io.javalin.Javalin;
-import io.waveline.client.relay.RelayStatus;
+import io.waveline.relay.RelayStatus;
 import io.waveline.runtime.Endpoint;
 import io.waveline.server.metrics.NodeMetrics;
 import io.waveline.server.metrics.RelayMetrics;

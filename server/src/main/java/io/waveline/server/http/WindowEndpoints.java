@@ -3,12 +3,12 @@ package io.waveline.server.http;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
-import io.waveline.analysis.verdict.Verdict;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.History;
 import io.waveline.server.NodeAccess;
+import io.waveline.window.verdict.Verdict;
 import java.io.IOException;
 
 /** Published windows and their verdicts. */

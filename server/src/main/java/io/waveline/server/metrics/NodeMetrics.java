@@ -1,20 +1,20 @@
 package io.waveline.server.metrics;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.waveline.analysis.verdict.SkipReason;
-import io.waveline.analysis.verdict.WindowLine;
-import io.waveline.client.relay.Relay;
 import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.control.ControlLog;
-import io.waveline.cluster.peer.Channel;
-import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.PeerClocks;
+import io.waveline.consensus.ControlLog;
+import io.waveline.consensus.peer.Channel;
+import io.waveline.consensus.peer.PeerMessenger;
+import io.waveline.relay.Relay;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.delivery.FeedDelivery;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.ExpiredRouteFeed;
+import io.waveline.window.verdict.SkipReason;
+import io.waveline.window.verdict.WindowLine;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

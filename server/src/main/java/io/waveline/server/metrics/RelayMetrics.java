@@ -1,7 +1,7 @@
 package io.waveline.server.metrics;
 
-import io.waveline.client.relay.RelayStatus;
-import io.waveline.client.sender.OutcomeCounts.Count;
+import io.waveline.protocol.sender.OutcomeCounts.Count;
+import io.waveline.relay.RelayStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

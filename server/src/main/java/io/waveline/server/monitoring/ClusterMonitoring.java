@@ -1,6 +1,5 @@
 package io.waveline.server.monitoring;
 
-import io.waveline.analysis.verdict.Verdict;
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
@@ -8,6 +7,7 @@ import io.waveline.cluster.state.RouteLog;
 import io.waveline.fabric.Topology;
 import io.waveline.server.NodeAccess;
 import io.waveline.server.PublicationTracker;
+import io.waveline.window.verdict.Verdict;
 import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.waveline.server.monitoring;
 
-import io.waveline.analysis.maintenance.Maintenance;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.RouteLog;
+import io.waveline.window.Maintenance;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.waveline.server.monitoring;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.waveline.analysis.verdict.UnmonitoredLinks;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.analysis.verdict.WindowLine;
+import io.waveline.window.verdict.UnmonitoredLinks;
+import io.waveline.window.verdict.Verdict;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

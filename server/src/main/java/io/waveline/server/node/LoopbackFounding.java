@@ -2,8 +2,8 @@ package io.waveline.server.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waveline.cluster.control.ControlLog;
-import io.waveline.cluster.peer.HistoryIds;
+import io.waveline.consensus.ControlLog;
+import io.waveline.consensus.peer.HistoryIds;
 import io.waveline.runtime.EventLoop;
 import io.waveline.runtime.system.FileDisk;
 import io.waveline.server.config.NodeSettings;

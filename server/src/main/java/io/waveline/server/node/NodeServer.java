@@ -1,13 +1,13 @@
 package io.waveline.server.node;
 
-import io.waveline.client.ClusterSeeds;
-import io.waveline.client.relay.Relay;
-import io.waveline.client.relay.RelayConfig;
 import io.waveline.cluster.Analyzer;
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.state.Backup;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.common.InvalidInputException;
+import io.waveline.consensus.Member;
+import io.waveline.protocol.client.ClusterSeeds;
+import io.waveline.relay.Relay;
+import io.waveline.relay.RelayConfig;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.security.Credentials;
 import io.waveline.runtime.system.FileDisk;

@@ -2,16 +2,16 @@ package io.waveline.server.views;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.Evidence;
-import io.waveline.analysis.verdict.FeedEvent;
-import io.waveline.analysis.verdict.LinkExplanation;
-import io.waveline.analysis.verdict.Symptom;
 import io.waveline.common.Json;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.server.views.FabricViews.LinkView;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.Evidence;
+import io.waveline.window.verdict.FeedEvent;
+import io.waveline.window.verdict.LinkExplanation;
+import io.waveline.window.verdict.Symptom;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

@@ -1,12 +1,5 @@
 package io.waveline.server.views;
 
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.Findings;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.analysis.verdict.WindowLine;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.MutedAlarm;
@@ -16,6 +9,13 @@ import io.waveline.server.NodeAccess;
 import io.waveline.server.PublicationTracker;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.GapCause;
+import io.waveline.window.Maintenance;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.Findings;
+import io.waveline.window.verdict.Verdict;
+import io.waveline.window.verdict.WindowLine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

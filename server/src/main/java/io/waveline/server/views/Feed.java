@@ -1,11 +1,11 @@
 package io.waveline.server.views;
 
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.FeedOffsets;
 import io.waveline.server.NodeAccess;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.waveline.server.views;
 
-import io.waveline.analysis.maintenance.Maintenance;
-import io.waveline.analysis.maintenance.MaintenanceTarget;
-import io.waveline.analysis.maintenance.MaintenanceTarget.Scope;
 import io.waveline.fabric.Topology;
+import io.waveline.window.Maintenance;
+import io.waveline.window.MaintenanceTarget;
+import io.waveline.window.MaintenanceTarget.Scope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.waveline.server.views;
 
-import io.waveline.analysis.verdict.AdvisoryEvent;
-import io.waveline.analysis.verdict.AlarmEvent;
-import io.waveline.analysis.verdict.FeedEvent;
 import io.waveline.server.NodeAccess;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.FeedEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

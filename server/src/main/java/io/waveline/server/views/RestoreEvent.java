@@ -1,7 +1,7 @@
 package io.waveline.server.views;
 
-import io.waveline.analysis.verdict.AlarmEvent;
 import io.waveline.cluster.state.FeedOffsets;
+import io.waveline.window.verdict.AlarmEvent;
 
 /**
  * Supersedes the events of one feed that were published after a restored backup. The cluster knows

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.net.httpserver.HttpServer;
-import io.waveline.analysis.verdict.Details;
-import io.waveline.analysis.verdict.UnmonitoredLinks;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
 import io.waveline.server.TestCluster;
@@ -13,6 +11,8 @@ import io.waveline.server.config.NodeSettings;
 import io.waveline.server.monitoring.ClusterMonitoring;
 import io.waveline.server.monitoring.GapCause;
 import io.waveline.server.monitoring.Monitoring;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.UnmonitoredLinks;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;

@@ -1,18 +1,18 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.client.protocol.Frame.Outcome;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
-import io.waveline.cluster.segment.FetchResult;
-import io.waveline.cluster.segment.SegmentContent;
-import io.waveline.cluster.segment.SegmentId;
-import io.waveline.cluster.segment.SegmentKind;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.storage.segment.FetchResult;
+import io.waveline.storage.segment.SegmentContent;
+import io.waveline.storage.segment.SegmentId;
+import io.waveline.storage.segment.SegmentKind;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
+import io.waveline.protocol.Frame;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;

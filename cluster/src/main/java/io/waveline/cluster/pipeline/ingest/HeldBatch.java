@@ -1,13 +1,13 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.analysis.step.RejectedMessages;
-import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.Frame.Outcome;
-import io.waveline.client.protocol.FrameCodec;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.step.RejectedMessages;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.protocol.FrameCodec;
 import io.waveline.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,5 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.FrameCodec;
-import io.waveline.client.protocol.Placement;
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Attempt;
@@ -12,7 +8,11 @@ import io.waveline.cluster.state.RouteAdmission;
 import io.waveline.cluster.state.RouteSubmission;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Windows;
+import io.waveline.consensus.Member;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.FrameCodec;
+import io.waveline.protocol.Placement;
 import io.waveline.runtime.Connection;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Network;

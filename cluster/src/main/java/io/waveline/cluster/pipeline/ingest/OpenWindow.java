@@ -1,15 +1,15 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.analysis.step.RejectedMessages;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
-import io.waveline.cluster.segment.SegmentContent;
-import io.waveline.cluster.segment.SegmentKind;
-import io.waveline.cluster.segment.SegmentReplication;
-import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.cluster.state.CommittedWindow;
+import io.waveline.detector.step.RejectedMessages;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.segment.SegmentContent;
+import io.waveline.storage.segment.SegmentKind;
+import io.waveline.storage.segment.SegmentReplication;
+import io.waveline.storage.segment.StoredSegment;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;

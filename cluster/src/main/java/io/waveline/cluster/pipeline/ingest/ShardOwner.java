@@ -1,13 +1,13 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.analysis.step.RejectedMessages;
-import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Attempt;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.RejectedMessages;
+import io.waveline.protocol.Frame;
 import io.waveline.runtime.Connection;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,9 +1,9 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.analysis.coverage.StreamKey;
-import io.waveline.client.protocol.Frame;
 import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.StreamKey;
 import io.waveline.flow.FlowMessage;
+import io.waveline.protocol.Frame;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.control.LiveMember;
 import io.waveline.cluster.pipeline.leader.AttemptPlanner.Plan;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -17,6 +16,7 @@ import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
+import io.waveline.consensus.LiveMember;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

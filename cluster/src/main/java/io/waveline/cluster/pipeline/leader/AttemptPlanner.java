@@ -1,12 +1,12 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.control.LiveMember;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.Assignment.Node;
 import io.waveline.cluster.pipeline.protocol.Assignment.Shard;
 import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.common.ContentHash;
+import io.waveline.consensus.LiveMember;
 import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;

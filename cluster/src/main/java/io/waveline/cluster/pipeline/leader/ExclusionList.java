@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.control.LiveMember;
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.protocol.Assignment.Node;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Cause;
 import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
+import io.waveline.consensus.LiveMember;
+import io.waveline.consensus.Member;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

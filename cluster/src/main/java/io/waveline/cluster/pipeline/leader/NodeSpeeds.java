@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.control.LiveMember;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.Assignment.Node;
 import io.waveline.cluster.pipeline.protocol.ShardLoad;
 import io.waveline.common.Windows;
+import io.waveline.consensus.LiveMember;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.control.LiveMember;
+import io.waveline.consensus.LiveMember;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,7 @@
 package io.waveline.cluster.pipeline.leader;
 
-import io.waveline.cluster.control.LiveMember;
-import io.waveline.cluster.control.Member;
+import io.waveline.consensus.LiveMember;
+import io.waveline.consensus.Member;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

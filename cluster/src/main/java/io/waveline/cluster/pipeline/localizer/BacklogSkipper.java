@@ -1,7 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.SkippedSpan;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
@@ -9,6 +7,8 @@ import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.SkippedWindows;
 import io.waveline.common.Windows;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.SkippedSpan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.analysis.step.IdleWindows;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
@@ -10,6 +9,7 @@ import io.waveline.cluster.state.CommandResult;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.IdleWindows;
 
 /**
  * Publishes a backlog of idle windows with one log entry. They need no freeze: a batch that reaches

@@ -1,11 +1,11 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.cluster.segment.SegmentContent;
-import io.waveline.cluster.segment.SegmentKind;
-import io.waveline.cluster.segment.SegmentReplication;
-import io.waveline.cluster.segment.SegmentStore;
-import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.storage.segment.SegmentContent;
+import io.waveline.storage.segment.SegmentKind;
+import io.waveline.storage.segment.SegmentReplication;
+import io.waveline.storage.segment.SegmentStore;
+import io.waveline.storage.segment.StoredSegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

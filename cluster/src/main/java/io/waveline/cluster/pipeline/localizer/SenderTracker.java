@@ -1,12 +1,12 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import static io.waveline.client.protocol.Frame.NO_TIME;
+import static io.waveline.protocol.Frame.NO_TIME;
 
-import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.Frame.Heartbeat;
-import io.waveline.client.protocol.Frame.SenderState;
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.common.Windows;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.Frame.Heartbeat;
+import io.waveline.protocol.Frame.SenderState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -1,21 +1,21 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.analysis.Parallelism;
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.checkpoint.Checkpoint;
-import io.waveline.analysis.step.Localizer;
-import io.waveline.analysis.step.WindowResult;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.StepFailures;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.TreeNode;
-import io.waveline.cluster.segment.SegmentContent;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Compression;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.WindowResult;
+import io.waveline.storage.segment.SegmentContent;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,19 +1,19 @@
 package io.waveline.cluster.pipeline.localizer;
 
-import io.waveline.analysis.step.RejectedMessages;
-import io.waveline.analysis.step.WindowResult;
-import io.waveline.analysis.verdict.Verdict;
-import io.waveline.cluster.blob.BlobStore;
-import io.waveline.cluster.control.Lease;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.FrozenMessages;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.protocol.WindowManifest.Part;
-import io.waveline.cluster.segment.SegmentContent;
-import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommandResult;
 import io.waveline.common.Compression;
+import io.waveline.consensus.Lease;
+import io.waveline.detector.step.RejectedMessages;
+import io.waveline.detector.step.WindowResult;
+import io.waveline.storage.blob.BlobStore;
+import io.waveline.storage.segment.SegmentContent;
+import io.waveline.storage.segment.StoredSegment;
+import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

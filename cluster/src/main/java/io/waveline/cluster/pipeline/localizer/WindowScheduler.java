@@ -3,7 +3,6 @@ package io.waveline.cluster.pipeline.localizer;
 import static io.waveline.cluster.pipeline.node.NodeServices.TICK_MS;
 import static io.waveline.cluster.state.ClusterState.NO_WINDOW;
 
-import io.waveline.client.protocol.Frame;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -20,6 +19,7 @@ import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
+import io.waveline.protocol.Frame;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,15 +1,15 @@
 package io.waveline.cluster.pipeline.node;
 
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.detection.shard.CounterPool;
-import io.waveline.cluster.blob.BlobStore;
-import io.waveline.cluster.control.Membership;
-import io.waveline.cluster.peer.PeerMessenger;
-import io.waveline.cluster.segment.SegmentStore;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.RoutingReplica;
 import io.waveline.cluster.state.StateLog;
+import io.waveline.consensus.Membership;
+import io.waveline.consensus.peer.PeerMessenger;
+import io.waveline.detector.shard.CounterPool;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.blob.BlobStore;
+import io.waveline.storage.segment.SegmentStore;
+import io.waveline.window.WindowContext;
 import java.util.function.Consumer;
 
 /** The parts of a node that the data path builds on. */

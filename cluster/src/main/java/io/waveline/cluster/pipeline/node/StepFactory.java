@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.node;
 
-import io.waveline.analysis.Parallelism;
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.detection.shard.CounterPool;
-import io.waveline.analysis.step.Localizer;
-import io.waveline.analysis.step.WindowWorker;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.WindowWorker;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
 
 /** Creates the two sides of a window's step. Called on the compute pool. */
 public interface StepFactory {

@@ -1,7 +1,7 @@
 package io.waveline.cluster.pipeline.node;
 
-import io.waveline.cluster.control.Member;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
+import io.waveline.consensus.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.waveline.cluster.pipeline.protocol;
 
-import io.waveline.client.protocol.Placement;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
+import io.waveline.protocol.Placement;
 import io.waveline.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.waveline.cluster.pipeline.protocol;
 
-import io.waveline.client.protocol.Placement;
+import io.waveline.protocol.Placement;
 import java.util.stream.IntStream;
 
 /**

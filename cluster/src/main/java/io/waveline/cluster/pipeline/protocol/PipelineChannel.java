@@ -1,13 +1,13 @@
 package io.waveline.cluster.pipeline.protocol;
 
-import io.waveline.client.protocol.Frame;
-import io.waveline.client.protocol.FrameCodec;
-import io.waveline.cluster.peer.Channel;
-import io.waveline.cluster.peer.PeerMessage;
-import io.waveline.cluster.peer.PeerMessenger;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.InvalidInputException;
+import io.waveline.consensus.peer.Channel;
+import io.waveline.consensus.peer.PeerMessage;
+import io.waveline.consensus.peer.PeerMessenger;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.FrameCodec;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.protocol;
 
-import io.waveline.analysis.step.RejectedMessages;
-import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.step.RejectedMessages;
 import io.waveline.flow.FlowMessage;
+import io.waveline.storage.segment.StoredSegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

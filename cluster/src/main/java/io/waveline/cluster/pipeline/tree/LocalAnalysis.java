@@ -1,13 +1,13 @@
 package io.waveline.cluster.pipeline.tree;
 
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.step.Summaries;
 import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.OwnerLoad;
 import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.WindowInputVersions;
 import io.waveline.common.Windows;
+import io.waveline.detector.step.Summaries;
+import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.waveline.cluster.pipeline.tree;
 
-import io.waveline.analysis.step.WindowWorker;
+import io.waveline.detector.step.WindowWorker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

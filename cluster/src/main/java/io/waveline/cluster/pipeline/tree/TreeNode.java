@@ -1,7 +1,5 @@
 package io.waveline.cluster.pipeline.tree;
 
-import io.waveline.analysis.step.Localizer;
-import io.waveline.analysis.step.Summaries;
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.Assignment;
@@ -10,6 +8,8 @@ import io.waveline.cluster.pipeline.protocol.AttemptReport.Suspicion;
 import io.waveline.cluster.pipeline.protocol.PipelineChannel;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.Summaries;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,10 +1,10 @@
 package io.waveline.cluster.pipeline.tree;
 
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.ingest.HeldBatch;
 import io.waveline.cluster.pipeline.node.NodeServices;
+import io.waveline.detector.step.WindowWorker;
 import io.waveline.flow.FlowMessage;
+import io.waveline.window.WindowContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

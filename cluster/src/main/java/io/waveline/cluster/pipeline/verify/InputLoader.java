@@ -2,14 +2,14 @@ package io.waveline.cluster.pipeline.verify;
 
 import io.waveline.cluster.pipeline.protocol.MessageIndex;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
-import io.waveline.cluster.segment.FetchResult;
-import io.waveline.cluster.segment.SegmentStore;
-import io.waveline.cluster.segment.StoredSegment;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.flow.FlowMessage;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.segment.FetchResult;
+import io.waveline.storage.segment.SegmentStore;
+import io.waveline.storage.segment.StoredSegment;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;

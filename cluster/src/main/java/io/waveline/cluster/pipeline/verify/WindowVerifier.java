@@ -1,16 +1,16 @@
 package io.waveline.cluster.pipeline.verify;
 
-import io.waveline.analysis.Parallelism;
-import io.waveline.analysis.WindowContext;
-import io.waveline.analysis.step.Localizer;
-import io.waveline.analysis.step.WindowResult;
-import io.waveline.analysis.step.WindowWorker;
 import io.waveline.cluster.pipeline.node.NodeServices;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.cluster.pipeline.verify.Verification.Status;
 import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.Compression;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.WindowResult;
+import io.waveline.detector.step.WindowWorker;
 import io.waveline.runtime.EventLoop;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

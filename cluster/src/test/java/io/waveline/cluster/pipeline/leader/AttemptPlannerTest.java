@@ -2,12 +2,12 @@ package io.waveline.cluster.pipeline.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.cluster.control.ControlCluster;
-import io.waveline.cluster.control.LiveMember;
 import io.waveline.cluster.pipeline.TestFabric;
 import io.waveline.cluster.pipeline.protocol.Assignment;
 import io.waveline.cluster.pipeline.protocol.Assignment.Shard;
 import io.waveline.common.ContentHash;
+import io.waveline.consensus.ControlCluster;
+import io.waveline.consensus.LiveMember;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

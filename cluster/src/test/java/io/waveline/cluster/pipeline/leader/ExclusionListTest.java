@@ -2,8 +2,8 @@ package io.waveline.cluster.pipeline.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.cluster.control.ControlCluster;
-import io.waveline.cluster.control.LiveMember;
+import io.waveline.consensus.ControlCluster;
+import io.waveline.consensus.LiveMember;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -2,10 +2,10 @@ package io.waveline.cluster.pipeline.localizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waveline.client.protocol.Frame.Heartbeat;
-import io.waveline.client.protocol.Frame.SenderState;
 import io.waveline.cluster.pipeline.protocol.SenderDelay;
 import io.waveline.common.Windows;
+import io.waveline.protocol.Frame.Heartbeat;
+import io.waveline.protocol.Frame.SenderState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;

@@ -1,2 +1,0 @@
-/** The causes that a link fault is compared with, one class each. */
-package io.waveline.analysis.detection.attribution.causes;

@@ -1,2 +1,0 @@
-/** The likelihood of a link's flow durations under a mechanism that slows or blocks flows. */
-package io.waveline.analysis.detection.attribution.model;

@@ -1,2 +1,0 @@
-/** The recent flows and load of a suspected link: the state from which every cause is computed. */
-package io.waveline.analysis.detection.attribution.sample;

@@ -1,2 +1,0 @@
-/** What is normal for the fabric and for each link, and the sequential screen against it. */
-package io.waveline.analysis.detection.baseline;

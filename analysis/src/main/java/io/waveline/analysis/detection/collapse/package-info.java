@@ -1,2 +1,0 @@
-/** Blackholes under packet sampling, found from the records that stop arriving. */
-package io.waveline.analysis.detection.collapse;

@@ -1,5 +1,0 @@
-/**
- * Learns from each switch's own records how it exports. The results reach the workers as {@link
- * io.waveline.analysis.detection.rounds.ExporterCorrection}s for later windows.
- */
-package io.waveline.analysis.detection.exporters;

@@ -1,2 +1,0 @@
-/** Competition among the causes of outliers, the alarm gate and the alarm life cycle. */
-package io.waveline.analysis.detection.inference;

@@ -1,2 +1,0 @@
-/** Raises and supersedes alarms and advisories, given each candidate's cause and location. */
-package io.waveline.analysis.detection.lifecycle;

@@ -1,2 +1,0 @@
-/** Shares a window's slow flows among the candidates, and finds where each impairment is. */
-package io.waveline.analysis.detection.localization;

@@ -1,2 +1,0 @@
-/** Runs the window step in a loop in one process. */
-package io.waveline.analysis.offline;

@@ -1,2 +1,0 @@
-/** The deterministic analysis step of one window. */
-package io.waveline.analysis;

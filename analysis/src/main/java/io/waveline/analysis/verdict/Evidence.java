@@ -1,4 +1,0 @@
-package io.waveline.analysis.verdict;
-
-/** The counts behind an alarm event. They may reach back before the event's window. */
-public record Evidence(long flows, long outlierFlows, double expectedOutlierFlows) {}

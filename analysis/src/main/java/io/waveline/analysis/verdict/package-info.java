@@ -1,2 +1,0 @@
-/** What the analysis publishes: window lines, alarm events and their supporting detail. */
-package io.waveline.analysis.verdict;

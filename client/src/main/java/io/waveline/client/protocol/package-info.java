@@ -1,2 +1,0 @@
-/** The frames of the acknowledged protocol, as specified in {@code docs/internals/protocol.md}. */
-package io.waveline.client.protocol;

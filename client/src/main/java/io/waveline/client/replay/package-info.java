@@ -1,2 +1,0 @@
-/** Sends recorded or simulated traffic to a cluster with its original timestamps. */
-package io.waveline.client.replay;

@@ -1,2 +1,0 @@
-/** Best-effort messages and requests between analyzers, over lazily opened connections. */
-package io.waveline.cluster.peer;

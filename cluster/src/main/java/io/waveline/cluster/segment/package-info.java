@@ -1,2 +1,0 @@
-/** Immutable, content-named segments: storage on three nodes, retention and repair. */
-package io.waveline.cluster.segment;

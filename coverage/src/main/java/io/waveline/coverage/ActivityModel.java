@@ -1,0 +1,454 @@
+package io.waveline.coverage;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * When and how much one {@link Source} usually sends. The probability of a message is learned for
+ * each second of a 10 s cycle, so the pauses of an exporter that flushes on a timer are not
+ * silence.
+ */
+final class ActivityModel {
+  static final int WINDOW_SECONDS = (int) (Windows.LENGTH_MS / 1000);
+  static final int CYCLE_SECONDS = 10;
+  private static final int MAX_SAMPLE_COUNT = 15;
+  private static final int PRIOR_SAMPLE_COUNT = 10;
+  private static final int FULL_ACTIVITY = 255;
+  static final double VOLUME_WEIGHT = 0.25;
+  static final double LONG_TERM_WEIGHT = 0.1;
+
+  /**
+   * Hidden loss may be a lasting fall of the traffic, so one such window in this many is learned.
+   * The number is odd, to reach both halves of the cycle.
+   */
+  private static final int HIDDEN_LOSS_LEARNING_PERIOD = 11;
+
+  /** Follows the bits of the phases in the encoding. The first release never set it. */
+  private static final int SHORTFALL_BIT = 1 << CYCLE_SECONDS;
+
+  /** Bounds of a volume in records per second, which keep every ratio of volumes finite. */
+  private static final double MIN_VOLUME = 1e-3;
+
+  private static final double MAX_VOLUME = 1e9;
+
+  /** A disproved truncation is remembered for this many windows. */
+  private static final int DIP_WINDOW_COUNT = 60;
+
+  /** A volume above this multiple of {@link #baseVolume} is a surge. */
+  static final double SURGE_FACTOR = 2;
+
+  /** Per window, so that a lasting tenfold rise becomes the base in about two hours. */
+  private static final double BASE_GROWTH_IN_SURGE = 1.001;
+
+  /** The documented template interval, which is assumed until a longer one is observed. */
+  private static final int MIN_REFRESH_SECONDS = 60;
+
+  /** A flush that is not paced has messages in at most this many seconds. */
+  private static final int MAX_FLUSH_SECONDS = 2;
+
+  final Source source;
+
+  /** Share of the samples of each phase that had a message, scaled to {@link #FULL_ACTIVITY}. */
+  private final int[] activity = new int[CYCLE_SECONDS];
+
+  private final int[] sampleCounts = new int[CYCLE_SECONDS];
+  float recordsPerActiveSecond;
+  float longTermRecords;
+  float messagesPerActiveSecond;
+
+  /** The long-term volume outside of surges. */
+  float baseVolume;
+
+  /** Probability that the exporter's messages were not arriving at the end of the last window. */
+  float silenceProbability;
+
+  /** Whether {@link HiddenLoss} found too few records in the latest window. */
+  boolean hasShortfall;
+
+  /** Seconds from the last message to the end of the last window. */
+  int idleSeconds;
+
+  /** Records after the last message, given that the source fell silent there. */
+  private float unseenRecords;
+
+  /** Whether {@link LastSecondLoss} found too few records in the latest window. */
+  private boolean wasTruncated;
+
+  /** Rises with each truncation that the next sequence number disproves; falls by 1 a window. */
+  private int dipScore;
+
+  /** Whether the traffic of hosts was ever routed through the switch. */
+  boolean wasRouted;
+
+  /** The seconds for which it is still taken as idle without further evidence. */
+  private int idleTimeoutSeconds;
+
+  /** The records that its exporter has yet to send in the cycle after this source's last ones. */
+  float exporterBalance;
+
+  ActivityModel(Source source) {
+    this.source = source;
+  }
+
+  boolean hasVolume() {
+    return longTermRecords > 0;
+  }
+
+  /** Returns whether no records are expected, because it is new or known to have none to send. */
+  boolean isIdle() {
+    return messagesPerActiveSecond == 0 || idleTimeoutSeconds > 0;
+  }
+
+  boolean isSilent() {
+    return silenceProbability > 0.5;
+  }
+
+  /**
+   * Returns whether its volume falls in a window's last second repeatedly, as a paced flush does.
+   */
+  boolean hasRecurringDips() {
+    return dipScore > DIP_WINDOW_COUNT;
+  }
+
+  /** Corrects the model by what the window's first sequence numbers show of earlier windows. */
+  void checkEarlierLoss(ExporterObservation observation) {
+    if (wasTruncated && observation.isReporting) {
+      wasTruncated = false;
+      if (observation.leadingGapRecords < unseenRecords / 2) {
+        dipScore = Math.min(2 * DIP_WINDOW_COUNT, dipScore + DIP_WINDOW_COUNT);
+      }
+    }
+    boolean isGapless =
+        observation.hasGaplessStart && !observation.hasLeadingGap && !observation.hidesLoss();
+    if (isIdle()
+        ? observation.isReporting && !observation.hasLeadingGap
+        : isGapless && isSilent()) {
+      // Its export can be lost while it is idle, but one missing template may be random loss.
+      markIdle(2 * Math.max(MIN_REFRESH_SECONDS, idleSeconds + WINDOW_SECONDS));
+    }
+  }
+
+  /** Expects no records for {@code seconds} and one more cycle after the present window. */
+  void markIdle(int seconds) {
+    idleTimeoutSeconds = seconds + CYCLE_SECONDS + WINDOW_SECONDS;
+    silenceProbability = 0;
+  }
+
+  /** Like {@link #markIdle} for 0 seconds, but keeps a longer period. */
+  void extendIdlePeriod() {
+    markIdle(Math.max(0, idleTimeoutSeconds - CYCLE_SECONDS - WINDOW_SECONDS));
+  }
+
+  void endIdlePeriod() {
+    idleTimeoutSeconds = 0;
+  }
+
+  double getRecordsPerCycle() {
+    return getUsualRecords(0) + getUsualRecords(WINDOW_SECONDS);
+  }
+
+  /** Returns the records of the window at {@code windowSecond} by its own history alone. */
+  double getUsualRecords(long windowSecond) {
+    double activeSeconds = 0;
+    for (int second = 0; second < WINDOW_SECONDS; second++) {
+      activeSeconds += getActivity(windowSecond + second);
+    }
+    return recordsPerActiveSecond * activeSeconds;
+  }
+
+  /** Returns the share of seconds like {@code epochSecond} in which the exporter sent a message. */
+  double getActivity(long epochSecond) {
+    return isIdle()
+        ? 0
+        : (double) activity[Math.floorMod(epochSecond, CYCLE_SECONDS)] / FULL_ACTIVITY;
+  }
+
+  /**
+   * Like {@link #getActivity}, but an unsampled phase follows the other half of the cycle, and is
+   * active if that is unsampled too.
+   */
+  double getAssumedActivity(long epochSecond) {
+    long second = isSampled(epochSecond) ? epochSecond : epochSecond + WINDOW_SECONDS;
+    return isSampled(second) || isIdle() ? getActivity(second) : 1;
+  }
+
+  private boolean isSampled(long epochSecond) {
+    return sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)] > 0;
+  }
+
+  /** Returns the probability that the working exporter sends nothing in {@code epochSecond}. */
+  double getIdleProbability(long epochSecond, FabricTrend trend) {
+    if (getActivity(epochSecond) == 0) {
+      return 1;
+    }
+    double pooled =
+        (countIdleSamples() + PRIOR_SAMPLE_COUNT * trend.idleShare())
+            / (countPooledSamples() + PRIOR_SAMPLE_COUNT);
+    if (sendsContinuously(trend)) {
+      return pooled;
+    }
+    // Pooling leaves out phases that were idle by chance, which matters while samples are few.
+    int sampleCount = sampleCounts[Math.floorMod(epochSecond, CYCLE_SECONDS)];
+    return Math.min(1, pooled + 0.8 / (sampleCount * sampleCount * sampleCount));
+  }
+
+  /**
+   * Returns whether it has sent in every observed second, and not by chance: for a whole cycle,
+   * with several messages a second, or like nearly all other sources.
+   */
+  boolean sendsContinuously(FabricTrend trend) {
+    long phaseCount = Arrays.stream(sampleCounts).filter(count -> count > 0).count();
+    return !hasPaused()
+        && (phaseCount == CYCLE_SECONDS
+            || (phaseCount > MAX_FLUSH_SECONDS
+                && (hasDivisibleSeconds() || trend.arePausesRare())));
+  }
+
+  boolean hasPaused() {
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      if (sampleCounts[phase] > 0 && activity[phase] < FULL_ACTIVITY) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the share of seconds without a message, in the phases that were ever active. */
+  static double estimateIdleShare(List<ActivityModel> models) {
+    double idleSamples = 0.5;
+    double pooledSamples = 1;
+    for (ActivityModel model : models) {
+      idleSamples += model.countIdleSamples();
+      pooledSamples += model.countPooledSamples();
+    }
+    return idleSamples / pooledSamples;
+  }
+
+  /**
+   * Returns the share of its own seconds without a message, in the phases that were ever active.
+   */
+  double getIdleShare() {
+    return countIdleSamples() / (countPooledSamples() + 1);
+  }
+
+  /** Returns whether a second has several messages, so that a part of it can be lost. */
+  boolean hasDivisibleSeconds() {
+    return messagesPerActiveSecond >= 2;
+  }
+
+  /** One phase has too few samples for a likelihood, so all that were ever active are pooled. */
+  private int countPooledSamples() {
+    int count = 0;
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      count += activity[phase] > 0 ? sampleCounts[phase] : 0;
+    }
+    return count;
+  }
+
+  private double countIdleSamples() {
+    int activeSamples = 0;
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      activeSamples += sampleCounts[phase] * activity[phase];
+    }
+    return countPooledSamples() - (double) activeSamples / FULL_ACTIVITY;
+  }
+
+  /**
+   * Returns how many records fewer than usual arrived in an active {@code second}. The result is
+   * signed, so that its noise cancels over exporters.
+   */
+  double estimateShortfall(ExporterObservation observation, int second) {
+    return isIdle() || !hasDivisibleSeconds()
+        ? 0
+        : observation.getExpectedVolume(second) - observation.recordsBySecond[second];
+  }
+
+  /** Returns the records expected up to the second of the last message. */
+  double predictRecords(ExporterObservation observation, long windowSecond) {
+    double activeSeconds = 0;
+    for (int second = 0; second < observation.getTailSecond(); second++) {
+      activeSeconds += getActivity(windowSecond + second);
+    }
+    return observation.expectedVolume * activeSeconds;
+  }
+
+  /** Returns the part of an outage's sequence gap that lies in the window in which it ended. */
+  double estimateOutageRecords(ExporterObservation observation, long windowSecond) {
+    if (observation.outageRecords == 0 || observation.messageCount == 0) {
+      return 0;
+    }
+    if (idleSeconds < CYCLE_SECONDS && !isIdle() && !isSilent()) {
+      // Most of the gap lies in this window, so it is more exact than a forecast.
+      return Math.min(
+          Math.max(0, observation.outageRecords - unseenRecords),
+          new OutageEstimate(this, observation, windowSecond).getMaxRecords());
+    }
+    double records =
+        isIdle() ? 0 : new OutageEstimate(this, observation, windowSecond).getRecords();
+    return Math.min(
+        observation.outageRecords,
+        records * (observation.resumedRecordCount + 1.0) / (observation.recordCount + 1.0));
+  }
+
+  /** Returns whether the window's deliveries may be learned, which hidden loss would distort. */
+  boolean isLearnable(long windowSecond) {
+    return !hasShortfall
+        || Math.floorMod(windowSecond / WINDOW_SECONDS, HIDDEN_LOSS_LEARNING_PERIOD) == 0;
+  }
+
+  void learn(ExporterObservation observation, TailEstimate tail, long windowSecond) {
+    if (observation.messageCount > 0) {
+      if (isLearnable(windowSecond) && !observation.isDrained && !observation.isInMaintenance) {
+        learnActivity(observation, windowSecond);
+      }
+      idleSeconds = WINDOW_SECONDS - observation.getTailSecond();
+      unseenRecords = 0;
+    } else {
+      idleSeconds = isIdle() && observation.isReporting ? 0 : idleSeconds + WINDOW_SECONDS;
+    }
+    unseenRecords =
+        idleSeconds < CYCLE_SECONDS ? unseenRecords + (float) tail.getUnseenRecords() : 0;
+    silenceProbability = (float) tail.getSilenceProbability();
+    wasTruncated |= observation.isTruncated;
+    idleTimeoutSeconds = Math.max(0, idleTimeoutSeconds - WINDOW_SECONDS);
+    dipScore = Math.max(0, dipScore - 1);
+  }
+
+  /**
+   * Learns from the seconds up to the last message. Later ones are learned when the next message
+   * proves that nothing was lost in them.
+   */
+  private void learnActivity(ExporterObservation observation, long windowSecond) {
+    boolean isNew = isIdle();
+    if (isNew) {
+      Arrays.fill(activity, 0);
+      Arrays.fill(sampleCounts, 0);
+      idleTimeoutSeconds = 0;
+    }
+    int firstSecond =
+        isNew
+            ? Integer.numberOfTrailingZeros(observation.activeSeconds)
+            : observation.hasLeadingGap ? 0 : -Math.min(idleSeconds, 3 * CYCLE_SECONDS);
+    for (int second = firstSecond; second < observation.getTailSecond(); second++) {
+      int secondBit = second < 0 ? 0 : 1 << second;
+      boolean isActive = (observation.activeSeconds & secondBit) != 0;
+      if (isActive || (observation.gapSeconds & secondBit) == 0) {
+        addSample(Math.floorMod(windowSecond + second, CYCLE_SECONDS), isActive);
+      }
+    }
+    double weight = isNew ? 1 : VOLUME_WEIGHT;
+    messagesPerActiveSecond +=
+        (float) (weight * (observation.messageRate - messagesPerActiveSecond));
+  }
+
+  /**
+   * Must precede {@link #learn}: the first volume after an idle period replaces the earlier ones.
+   */
+  void learnVolume(double volume) {
+    if (isIdle() || baseVolume == 0) {
+      baseVolume = (float) volume;
+    }
+    baseVolume =
+        (float)
+            (volume > SURGE_FACTOR * baseVolume
+                ? BASE_GROWTH_IN_SURGE * baseVolume
+                : computeNextMean(baseVolume, volume, LONG_TERM_WEIGHT));
+    setVolumes(computeNextRecent(volume), computeNextLongTerm(volume));
+  }
+
+  boolean isUnobserved(ExporterObservation observation) {
+    return isSilent() || observation.messageCount == 0;
+  }
+
+  double computeNextRecent(double volume) {
+    return computeNextMean(recordsPerActiveSecond, volume, VOLUME_WEIGHT);
+  }
+
+  double computeNextLongTerm(double volume) {
+    return computeNextMean(longTermRecords, volume, LONG_TERM_WEIGHT);
+  }
+
+  private double computeNextMean(double mean, double volume, double weight) {
+    return isIdle() || !hasVolume() ? volume : mean + weight * (volume - mean);
+  }
+
+  void setVolumes(double recent, double longTerm) {
+    recordsPerActiveSecond = (float) Math.clamp(recent, MIN_VOLUME, MAX_VOLUME);
+    longTermRecords = (float) Math.clamp(longTerm, MIN_VOLUME, MAX_VOLUME);
+  }
+
+  private void addSample(int phase, boolean isActive) {
+    sampleCounts[phase] = Math.min(MAX_SAMPLE_COUNT, sampleCounts[phase] + 1);
+    // Rounding toward the sample lets the mean reach both ends of its range.
+    activity[phase] +=
+        isActive
+            ? Math.ceilDiv(FULL_ACTIVITY - activity[phase], sampleCounts[phase])
+            : Math.floorDiv(-activity[phase], sampleCounts[phase]);
+  }
+
+  void writeTo(BinaryWriter writer) {
+    StreamKey.writeAddress(source.address(), writer);
+    writer.writeByte(source.index());
+    // Most exporters send in every second, so a phase is written only if it differs from the last.
+    int changedPhases = 0;
+    for (int phase = 1; phase < CYCLE_SECONDS; phase++) {
+      boolean isSame =
+          activity[phase] == activity[phase - 1] && sampleCounts[phase] == sampleCounts[phase - 1];
+      changedPhases |= isSame ? 0 : 1 << phase;
+    }
+    writer.writeVarLong(changedPhases | (hasShortfall ? SHORTFALL_BIT : 0));
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      if (phase == 0 || (changedPhases & 1 << phase) != 0) {
+        writer.writeByte(activity[phase]).writeByte(sampleCounts[phase]);
+      }
+    }
+    writer
+        .writeFloat(recordsPerActiveSecond)
+        .writeFloat(longTermRecords)
+        .writeFloat(messagesPerActiveSecond)
+        .writeFloat(silenceProbability)
+        .writeVarLong(idleSeconds)
+        .writeFloat(baseVolume)
+        .writeFloat(unseenRecords)
+        .writeFloat(exporterBalance)
+        .writeVarLong(idleTimeoutSeconds)
+        .writeBoolean(wasRouted)
+        .writeBoolean(wasTruncated)
+        .writeByte(dipScore);
+  }
+
+  /** Version 1 has one source for each address, and its volumes can be infinite or NaN. */
+  static ActivityModel readFrom(BinaryReader reader, int version) {
+    ActivityModel model =
+        new ActivityModel(
+            new Source(StreamKey.readAddress(reader), version == 1 ? 0 : reader.readByte()));
+    int changedPhases = reader.readVarInt() | 1;
+    model.hasShortfall = (changedPhases & SHORTFALL_BIT) != 0;
+    for (int phase = 0; phase < CYCLE_SECONDS; phase++) {
+      boolean isChanged = (changedPhases & 1 << phase) != 0;
+      model.activity[phase] = isChanged ? reader.readByte() : model.activity[phase - 1];
+      model.sampleCounts[phase] = isChanged ? reader.readByte() : model.sampleCounts[phase - 1];
+    }
+    float recent = reader.readFloat();
+    float longTerm = reader.readFloat();
+    if (longTerm > 0 && Math.max(recent, longTerm) <= MAX_VOLUME) {
+      model.setVolumes(recent, longTerm);
+    }
+    model.messagesPerActiveSecond = reader.readFloat();
+    model.silenceProbability = reader.readFloat();
+    model.idleSeconds = reader.readVarInt();
+    if (version > 1) {
+      model.baseVolume = reader.readFloat();
+      model.unseenRecords = reader.readFloat();
+      model.exporterBalance = reader.readFloat();
+      model.idleTimeoutSeconds = reader.readVarInt();
+      model.wasRouted = reader.readBoolean();
+      model.wasTruncated = reader.readBoolean();
+      model.dipScore = reader.readByte();
+    }
+    return model;
+  }
+}

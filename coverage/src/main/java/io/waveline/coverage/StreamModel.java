@@ -1,0 +1,425 @@
+package io.waveline.coverage;
+
+import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.StreamTally.SequenceUnit;
+import java.util.Arrays;
+import java.util.List;
+
+/** What the checkpoint remembers of one stream, and the loss that its sequence gaps prove. */
+final class StreamModel {
+  /** Match counts are scaled down above this, so that a replaced exporter's rule is relearned. */
+  private static final int MAX_MATCH_COUNT = 32;
+
+  /** A gap above this multiple of the stream's rate is a sequence reset, not loss. */
+  private static final double MAX_RATE_FACTOR = 50;
+
+  /** A gap of more messages than this is an outage and does not enter the datagram loss rate. */
+  static final double MAX_RANDOM_GAP_MESSAGES = 16;
+
+  private static final int MAX_REORDER_SECONDS = 5;
+
+  /** Gaps of an irregular stream up to this size may be messages that a load balancer diverted. */
+  private static final int MAX_BALANCED_GAP_MESSAGES = 8;
+
+  // The irregularity rises by 1 with each pair of adjacent messages, and falls if a rule fits it.
+  private static final int MATCH_WEIGHT = 10;
+  private static final int MIN_REPORTED_IRREGULARITY = 10;
+  private static final int MAX_IRREGULARITY = 50;
+
+  /** A stream that reaches this value keeps it, so that heavy loss is still measured. */
+  private static final int MIN_IRREGULARITY = -100;
+
+  /** A source port or a domain that appears in fewer windows may be a proxy's or a transient. */
+  private static final int ESTABLISHED_WINDOW_COUNT = 3;
+
+  /**
+   * The sequence numbers that a window lacks.
+   *
+   * @param random the part in short gaps
+   */
+  private record MissingUnits(double total, double random) {}
+
+  StreamKey key;
+
+  /** See {@link SourceAssignment}. */
+  int sourceIndex;
+
+  /** Export second of the last record, relative to the present window's start. */
+  int lastRecordSecond;
+
+  /** The windows in which it had records, up to {@link #ESTABLISHED_WINDOW_COUNT}. */
+  private int recordWindowCount;
+
+  /** The recent {@link StreamTally#matchCounts}, with the pairs that span two windows. */
+  private final int[] matchCounts = new int[SequenceRule.COUNT];
+
+  private final SeparateCounters counters = new SeparateCounters();
+  private int irregularity;
+  private int lastSequence;
+  private int lastSize;
+
+  /** Export second of the last message, relative to the present window's start. */
+  private int lastSecond;
+
+  /** Mean sequence increment per second, or 0 before the first message. */
+  private float unitsPerSecond;
+
+  /** Runs counted in the last window and the one before; only for untimed streams. */
+  private List<SequenceRun> latestRuns = List.of();
+
+  private List<SequenceRun> earlierRuns = List.of();
+
+  StreamModel(StreamKey key) {
+    this.key = key;
+  }
+
+  /** Returns a model of the same source with new sequence numbers. */
+  StreamModel createSuccessor(StreamKey newKey) {
+    StreamModel successor = new StreamModel(newKey);
+    successor.sourceIndex = sourceIndex;
+    successor.lastRecordSecond = lastRecordSecond;
+    successor.recordWindowCount = recordWindowCount;
+    return successor;
+  }
+
+  Source getSource() {
+    return new Source(key.exporter(), sourceIndex);
+  }
+
+  boolean hasCarriedRecords() {
+    return recordWindowCount > 0;
+  }
+
+  boolean isEstablished() {
+    return recordWindowCount == ESTABLISHED_WINDOW_COUNT;
+  }
+
+  /**
+   * Adds the deliveries and gaps of {@code tally} to {@code observation}.
+   *
+   * @param representsSource whether a gapless start proves that the whole source has been idle
+   */
+  void observe(StreamTally tally, boolean representsSource, ExporterObservation observation) {
+    SequenceRule rule = learnRule(tally);
+    SequenceRule standardRule = tally.unit.standardRule;
+    SeparateCounters.Gaps gaps =
+        counters.advanceCounters(tally.counters.values(), computeMaxRate(tally, standardRule));
+    boolean hasSeparateCounters = learnNumbering(tally, gaps);
+    rule = hasSeparateCounters ? standardRule : rule;
+    MissingUnits missing =
+        hasSeparateCounters
+            ? observeCounters(tally, gaps, representsSource, observation)
+            : observeRuns(tally, rule, representsSource, observation);
+    float windowRate =
+        (float) Math.max(0.01, (double) countReceivedUnits(tally, rule) / WINDOW_SECONDS);
+    unitsPerSecond = Math.max(windowRate, 0.75f * unitsPerSecond + 0.25f * windowRate);
+
+    if (tally.activeMessageCount > 0) {
+      lastRecordSecond = tally.getLastActiveSecond();
+      observation.mayBeTruncated |= !tally.hasWholeLastSecond;
+      observation.endsWithFullMessage |=
+          lastSize >= Math.max(2, tally.recordCount / tally.activeMessageCount);
+      recordWindowCount = Math.min(ESTABLISHED_WINDOW_COUNT, recordWindowCount + 1);
+    }
+
+    observation.isReporting = true;
+    observation.messageCount += tally.activeMessageCount;
+    observation.droppedSampleCount += tally.droppedSampleCount;
+    observation.hasConstantSequence |= rule == SequenceRule.CONSTANT;
+    observation.hasIrregularSequence |= isIrregular() && !hasSeparateCounters;
+    observation.recordCount += tally.recordCount;
+    observation.activeSeconds |= tally.activeSeconds;
+    for (int second = 0; second < WINDOW_SECONDS; second++) {
+      observation.recordsBySecond[second] += tally.recordsBySecond[second];
+    }
+    observation.lostMessages +=
+        Math.max(0, missing.random)
+            / tally.estimateUnitsPerMessage(rule)
+            * tally.activeMessageCount
+            / tally.messageCount;
+    double undecodedRecords = tally.estimateUndecodedRecords();
+    // Where numbers count records, undecoded ones also leave a gap.
+    observation.missingRecords +=
+        rule != SequenceRule.MESSAGES
+            ? Math.max(missing.total, undecodedRecords)
+            : Math.max(0, missing.total) * tally.estimateRecordsPerMessage() + undecodedRecords;
+    if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS) {
+      latestRuns = tally.listRuns(rule);
+    }
+  }
+
+  /** Returns whether each counter id has its own numbers in this window. */
+  private boolean learnNumbering(StreamTally tally, SeparateCounters.Gaps gaps) {
+    SequenceRule rule = tally.unit.standardRule;
+    int leadingGap = unitsPerSecond > 0 ? measureGap(tally, rule) : 0;
+    long sharedUnits = Math.max(0, leadingGap);
+    List<SequenceRun> runs = tally.listRuns(rule);
+    for (int index = 1; index < runs.size(); index++) {
+      sharedUnits +=
+          Math.max(0, runs.get(index).startSequence() - runs.get(index - 1).endSequence());
+    }
+    // The jump from the numbers after a reset to those before it is no loss.
+    long unitsAfterReset = leadingGap < 0 ? tally.sumOrderedGaps(rule, true) : -1;
+    return counters.learnNumbering(
+        gaps,
+        unitsAfterReset < 0 ? sharedUnits : unitsAfterReset,
+        leadingGap >= 0 && tally.sumOrderedGaps(rule, false) >= 0);
+  }
+
+  /**
+   * Much of a counter's loss follows its last message in a window. The part of its leading gap that
+   * lies in the window before stands for that, and {@link CounterLoss} adds any rise.
+   */
+  private MissingUnits observeCounters(
+      StreamTally tally,
+      SeparateCounters.Gaps gaps,
+      boolean representsSource,
+      ExporterObservation observation) {
+    double unitsPerMessage = tally.estimateUnitsPerMessage(tally.unit.standardRule);
+    double recordsPerUnit = tally.estimateRecordsPerUnit(tally.unit.standardRule);
+    int firstSecond =
+        tally.runs.stream()
+            .mapToInt(run -> Math.min(run.firstSecond(), run.lastSecond()))
+            .min()
+            .orElseThrow();
+    firstSecond = Math.min(firstSecond, Integer.numberOfTrailingZeros(tally.activeSeconds));
+    observation.isContinuous |= gaps.continuedCount() > 0;
+    observation.hasGaplessStart |= gaps.gaplessCount() > 0 && representsSource;
+    observation.leadingGapRecords += (double) gaps.leadingUnits() * recordsPerUnit;
+    double missingUnits = (double) gaps.innerUnits();
+    if (firstSecond - lastSecond > 1
+        && gaps.leadingUnits() > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
+      observation.addOutage(
+          (double) gaps.leadingUnits() * recordsPerUnit, tally.recordCount, firstSecond);
+    } else {
+      missingUnits += (double) gaps.leadingUnits();
+    }
+    lastSecond =
+        tally.counters.values().stream().mapToInt(CounterTally::lastSecond).max().orElseThrow();
+    if (gaps.leadingUnits() + gaps.innerUnits() > 0) {
+      observation.addGap(gaps.leadingUnits() > 0 ? -1 : firstSecond, lastSecond);
+      observation.addGapRecords(0, lastSecond, missingUnits * recordsPerUnit);
+    }
+    observation.counterRecords += tally.counters.size() * tally.estimateRecordsPerMessage();
+    lastSequence = tally.runs.getLast().lastSequence();
+    lastSize = tally.runs.getLast().lastSize();
+    return new MissingUnits(missingUnits, missingUnits);
+  }
+
+  private MissingUnits observeRuns(
+      StreamTally tally,
+      SequenceRule rule,
+      boolean representsSource,
+      ExporterObservation observation) {
+    List<SequenceRun> runs = tally.listRuns(rule);
+    double recordsPerUnit = tally.estimateRecordsPerUnit(rule);
+    double unitsPerMessage = tally.estimateUnitsPerMessage(rule);
+    double maxRate = computeMaxRate(tally, rule);
+    // The share of a second's messages that follow, or precede, one that arrived.
+    double partialSecond =
+        0.01 + 0.5 * (1 - (double) Integer.bitCount(tally.activeSeconds) / tally.messageCount);
+    boolean countsGaps =
+        !isIrregular() || hasSmallGaps(runs, MAX_BALANCED_GAP_MESSAGES * unitsPerMessage);
+    double missingUnits = 0;
+    double randomMissingUnits = 0;
+    boolean hasPredecessor = unitsPerSecond > 0;
+    int nextSequence = rule.getEnd(lastSequence, lastSize);
+    MessageRun latestRun = null;
+    for (int index = 0; index < runs.size(); index++) {
+      SequenceRun run = runs.get(index);
+      int gap = run.startSequence() - nextSequence;
+      if (tally.unit == SequenceUnit.UNTIMED_DATAGRAMS
+          && hasPredecessor
+          && gap < 0
+          && run.endSequence() - nextSequence <= 0
+          && -(double) gap < MAX_REORDER_SECONDS * unitsPerSecond + MAX_RANDOM_GAP_MESSAGES) {
+        // A delayed datagram of the window before is not a point from which to measure gaps.
+        continue;
+      }
+      latestRun =
+          latestRun == null || run.lastSecond() >= latestRun.lastSecond()
+              ? tally.runs.get(index)
+              : latestRun;
+      int elapsedSeconds = run.firstSecond() - lastSecond;
+      // Small negative gaps cancel positive ones while the rule is being learned. A higher number
+      // with an earlier time was sent before a reset.
+      if (hasPredecessor
+          && countsGaps
+          && elapsedSeconds >= 0
+          && gap >= -4 * unitsPerMessage
+          && gap <= maxRate * (elapsedSeconds + 1.0)) {
+        observation.isContinuous |= lastSecond < 0;
+        observation.hasGaplessStart |= lastSecond < 0 && gap == 0 && representsSource;
+        observation.leadingGapRecords += lastSecond < 0 ? gap * recordsPerUnit : 0;
+        observation.hasLongGap |= gap > MAX_RANDOM_GAP_MESSAGES * unitsPerMessage;
+        double earlierMissingUnits = missingUnits;
+        double shareInWindow =
+            lastSecond >= 0
+                ? 1
+                : (run.firstSecond() + partialSecond) / (elapsedSeconds - 1 + 2 * partialSecond);
+        if (gap <= MAX_RANDOM_GAP_MESSAGES * unitsPerMessage) {
+          randomMissingUnits += gap * shareInWindow;
+          missingUnits += gap * shareInWindow;
+        } else if (lastSecond < 0) {
+          observation.addOutage(gap * recordsPerUnit, tally.recordCount, run.firstSecond());
+        } else {
+          missingUnits += gap * shareInWindow;
+        }
+        if (gap > 0) {
+          observation.addGap(lastSecond, run.firstSecond());
+          observation.addGapRecords(
+              lastSecond, run.firstSecond(), (missingUnits - earlierMissingUnits) * recordsPerUnit);
+        }
+      }
+      nextSequence = run.endSequence();
+      lastSecond = run.lastSecond();
+      hasPredecessor = true;
+    }
+    if (latestRun != null) {
+      lastSequence = latestRun.lastSequence();
+      lastSize = latestRun.lastSize();
+      lastSecond = latestRun.lastSecond();
+    }
+    return new MissingUnits(missingUnits, randomMissingUnits);
+  }
+
+  private boolean isIrregular() {
+    return irregularity >= MIN_REPORTED_IRREGULARITY;
+  }
+
+  /** Returns the units a second above which a gap is a reset. */
+  private double computeMaxRate(StreamTally tally, SequenceRule rule) {
+    double currentRate =
+        (double) countReceivedUnits(tally, rule)
+            / Math.max(1, Integer.bitCount(tally.activeSeconds));
+    return MAX_RATE_FACTOR
+        * Math.max(Math.max(currentRate, unitsPerSecond), tally.estimateUnitsPerMessage(rule));
+  }
+
+  private static long countReceivedUnits(StreamTally tally, SequenceRule rule) {
+    long receivedUnits = 0;
+    for (MessageRun messages : tally.runs) {
+      SequenceRun run = messages.applyRule(rule);
+      receivedUnits += Integer.toUnsignedLong(run.endSequence() - run.startSequence());
+    }
+    return receivedUnits;
+  }
+
+  private static boolean hasSmallGaps(List<SequenceRun> runs, double maxMeanGap) {
+    double sum = 0;
+    for (int index = 1; index < runs.size(); index++) {
+      sum +=
+          (double)
+              Integer.toUnsignedLong(
+                  runs.get(index).startSequence() - runs.get(index - 1).endSequence());
+    }
+    return sum < maxMeanGap * (runs.size() - 1);
+  }
+
+  private SequenceRule learnRule(StreamTally tally) {
+    MessageRun run = tally.runs.getFirst();
+    int[] windowCounts = tally.matchCounts.clone();
+    int pairCount = tally.messageCount - 1;
+    if (unitsPerSecond > 0) {
+      SequenceRule.countMatches(
+          lastSequence, lastSize, run.firstSequence(), run.firstSize(), windowCounts);
+      pairCount++;
+    }
+    int maxCount = 0;
+    for (int code = 0; code < matchCounts.length; code++) {
+      matchCounts[code] += windowCounts[code];
+      maxCount = Math.max(maxCount, matchCounts[code]);
+    }
+    SequenceRule rule = tally.unit.standardRule.selectBest(matchCounts, 1);
+    for (int code = 0; maxCount > MAX_MATCH_COUNT && code < matchCounts.length; code++) {
+      matchCounts[code] /= Math.ceilDiv(maxCount, MAX_MATCH_COUNT);
+    }
+    if (irregularity > MIN_IRREGULARITY) {
+      irregularity =
+          Math.clamp(
+              (long) irregularity + pairCount - (long) MATCH_WEIGHT * windowCounts[rule.code],
+              MIN_IRREGULARITY,
+              MAX_IRREGULARITY);
+    }
+    return tally.restrictRule(rule);
+  }
+
+  /** Returns the signed distance from the last message to the first of {@code tally}. */
+  int measureGap(StreamTally tally, SequenceRule rule) {
+    return tally.runs.getFirst().applyRule(rule).startSequence()
+        - rule.getEnd(lastSequence, lastSize);
+  }
+
+  /** Moves the time origin to the next window's start. */
+  void advanceWindow() {
+    lastSecond -= WINDOW_SECONDS;
+    lastRecordSecond -= hasCarriedRecords() ? WINDOW_SECONDS : 0;
+    counters.advanceWindow();
+    earlierRuns = latestRuns;
+    latestRuns = List.of();
+  }
+
+  int getIdleSeconds() {
+    return WINDOW_SECONDS - 1 - lastSecond;
+  }
+
+  void addCountedRuns(CountedSequences counted) {
+    counted.addRuns(key, earlierRuns);
+    counted.addRuns(key, latestRuns);
+  }
+
+  void writeTo(BinaryWriter writer) {
+    key.writeTo(writer);
+    writer
+        .writeInt(lastSequence)
+        .writeSignedVarLong(lastSecond)
+        .writeFloat(unitsPerSecond)
+        .writeList(latestRuns, SequenceRun::writeTo)
+        .writeList(earlierRuns, SequenceRun::writeTo)
+        .writeVarLong(lastSize)
+        .writeSignedVarLong(irregularity);
+    for (int count : matchCounts) {
+      writer.writeByte(count);
+    }
+    writer.writeByte(sourceIndex).writeByte(recordWindowCount).writeSignedVarLong(lastRecordSecond);
+    counters.writeTo(writer);
+  }
+
+  /**
+   * Version 1 has the next sequence number and no rule, version 2 has no source, version 3 has one
+   * counter, and version 4 has counters without ids, which are learned again.
+   */
+  static StreamModel readFrom(BinaryReader reader, int version) {
+    StreamModel model = new StreamModel(StreamKey.readFrom(reader));
+    model.lastSequence = reader.readInt();
+    model.lastSecond = (int) reader.readSignedVarLong();
+    model.unitsPerSecond = reader.readFloat();
+    model.latestRuns = reader.readList(SequenceRun::readFrom);
+    model.earlierRuns = reader.readList(SequenceRun::readFrom);
+    if (version == 1) {
+      // A message of size 1 advances the number by 1 under both standard rules.
+      model.lastSequence--;
+      model.lastSize = 1;
+    } else {
+      model.lastSize = reader.readVarInt();
+      model.irregularity = (int) reader.readSignedVarLong();
+      Arrays.setAll(model.matchCounts, _ -> reader.readByte());
+    }
+    if (version >= 3) {
+      model.sourceIndex = reader.readByte();
+      model.recordWindowCount = reader.readByte();
+      model.lastRecordSecond = (int) reader.readSignedVarLong();
+    }
+    if (version == 4) {
+      for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+        var _ = reader.readInt() + reader.readSignedVarLong();
+      }
+    } else if (version > 4) {
+      model.counters.readPositions(reader);
+    }
+    return model;
+  }
+}

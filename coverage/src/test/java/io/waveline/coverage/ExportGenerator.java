@@ -1,0 +1,269 @@
+package io.waveline.coverage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.IpAddress;
+import io.waveline.coverage.StreamTally.SequenceUnit;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.StarFabric;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Feeds the estimator from configurable export streams, and records each window's true coverage.
+ */
+final class ExportGenerator {
+  private static final int RECORDS_PER_MESSAGE = 20;
+
+  static final class ExportStream {
+    StreamKey key;
+    SequenceUnit unit = SequenceUnit.RECORDS;
+
+    /** Mean records by second. */
+    IntToDoubleFunction recordRate;
+
+    /** By time in seconds; a second's messages are evenly spaced. */
+    DoubleUnaryOperator lossProbability = _ -> 0;
+
+    /** Seconds between messages without records: templates or counter samples. */
+    int refreshSeconds = 60;
+
+    /** The second in which the sequence number is reset and the source port changes. */
+    int rebootSecond = -1;
+
+    private int sequence;
+
+    ExportStream(StreamKey key, IntToDoubleFunction recordRate) {
+      this.key = key;
+      this.recordRate = recordRate;
+    }
+
+    void addLoss(double fromSecond, double toSecond, double probability) {
+      DoubleUnaryOperator previous = lossProbability;
+      lossProbability =
+          time ->
+              time >= fromSecond && time < toSecond ? probability : previous.applyAsDouble(time);
+    }
+
+    void scaleRate(int fromSecond, int toSecond, double factor) {
+      IntToDoubleFunction previous = recordRate;
+      recordRate =
+          second ->
+              previous.applyAsDouble(second)
+                  * (second >= fromSecond && second < toSecond ? factor : 1);
+    }
+  }
+
+  record Result(int startSecond, double trueCoverage, double coverage) {
+    boolean hasWrongStatus() {
+      return coverage >= WindowCoverage.MIN_COMPLETE_COVERAGE
+          ? trueCoverage < 0.93
+          : trueCoverage > 0.97;
+    }
+  }
+
+  final SplittableRandom random;
+  final List<ExportStream> streams = new ArrayList<>();
+  final List<Result> results = new ArrayList<>();
+
+  /** The share of a rack's flows whose other end may be in another region. */
+  double globalShare = 1;
+
+  /** The sampled flows lead only to this many racks, as in an incast. */
+  int maxPeerCount = Integer.MAX_VALUE;
+
+  private final SplittableRandom peerRandom = new SplittableRandom(1);
+  private final Topology topology;
+  private final RoutingHistory history = new RoutingHistory();
+  private CoverageEstimator estimator = new CoverageEstimator();
+
+  /** The exporters from {@code eastCount} on are in a second region, and one more is a spine. */
+  ExportGenerator(long seed, int eastCount, int westCount) {
+    random = new SplittableRandom(seed);
+    TopologyBuilder builder = new TopologyBuilder();
+    builder.addDevice(
+        new Device(
+            "spine",
+            "spine",
+            "east",
+            StarFabric.getExporter(eastCount + westCount),
+            EcmpHash.MURMUR3,
+            0,
+            SamplingMode.FLOW,
+            1));
+    for (int index = 0; index < eastCount + westCount; index++) {
+      String region = index < eastCount ? "east" : "west";
+      builder.addDevice(
+          new Device(
+              "s" + index,
+              "tor",
+              region,
+              StarFabric.getExporter(index),
+              EcmpHash.MURMUR3,
+              index,
+              SamplingMode.FLOW,
+              1));
+      builder.addDevice(Device.ofHost("h" + index, region, IpAddress.ofIpv4(0x0a000001 + index)));
+      builder.addLink(new Link("edge" + index, "h" + index, 1, "s" + index, 1, 25));
+      builder.addLink(new Link("up" + index, "s" + index, 2, "spine", index + 1, 100));
+    }
+    topology = builder.build();
+  }
+
+  /** A drained spine keeps its routes, and the first rack's route for its own prefix. */
+  void addRoute(int second, boolean isViaSpine) {
+    long timeMs = StarFabric.START_MS + 1000L * second;
+    Prefix defaultPrefix = Prefix.parse("0.0.0.0/0");
+    int[] nextHops = {2};
+    history.apply(
+        RouteBatch.of(
+            List.of(
+                new RouteUpdate(timeMs, "s0", defaultPrefix, isViaSpine ? nextHops : new int[0]),
+                new RouteUpdate(timeMs, "s0", Prefix.parse("10.0.0.1/32"), nextHops),
+                new RouteUpdate(timeMs, "spine", defaultPrefix, nextHops)),
+            timeMs));
+  }
+
+  ExportStream addStream(int exporter, int domain, IntToDoubleFunction recordRate) {
+    ExportStream stream =
+        new ExportStream(
+            new StreamKey(StarFabric.getExporter(exporter), 1, domain, streams.size()), recordRate);
+    stream.sequence = random.nextInt();
+    streams.add(stream);
+    return stream;
+  }
+
+  void runUntil(int endSecond) {
+    history.apply(RouteBatch.of(List.of(), StarFabric.START_MS + 86_400_000));
+    for (int startSecond = 5 * results.size(); startSecond < endSecond; startSecond += 5) {
+      List<StreamTally> tallies = new ArrayList<>();
+      long[] emittedByRack = new long[topology.getSwitchCount()];
+      for (ExportStream stream : streams) {
+        for (int second = startSecond; second < startSecond + 5; second++) {
+          if (second == stream.rebootSecond) {
+            stream.key = stream.key.withSourcePort(stream.key.sourcePort() + 10_000);
+            stream.sequence = 0;
+          }
+          if (second == startSecond || second == stream.rebootSecond) {
+            tallies.add(new StreamTally(stream.key, stream.unit));
+          }
+          emittedByRack[topology.findSwitch(stream.key.exporter())] +=
+              emitSecond(stream, second, tallies.getLast());
+        }
+      }
+      tallies.removeIf(tally -> tally.messageCount == 0);
+      tallies.forEach(StreamTally::finish);
+      tallies.sort(Comparator.comparing(StreamTally::getKey));
+      WindowCoverage coverage =
+          estimator.advance(
+              WindowContext.create(
+                  StarFabric.START_MS + 1000L * startSecond,
+                  topology,
+                  topology,
+                  history,
+                  AnalysisSettings.DEFAULT),
+              tallies,
+              sampleRemoteRecords(tallies, emittedByRack));
+      results.add(
+          new Result(
+              startSecond,
+              (double) coverage.recordCount() / LongStream.of(emittedByRack).sum(),
+              coverage.coverage()));
+      Checkpoint checkpoint = new Checkpoint(0);
+      estimator.writeTo(checkpoint);
+      estimator = CoverageEstimator.readFrom(Checkpoint.decode(checkpoint.encode()));
+    }
+  }
+
+  void assertStatusIsRight(int endSecond) {
+    assertStatusIsRight(endSecond, _ -> true);
+  }
+
+  /** Checks E9 in the windows whose start second {@code isChecked} accepts. */
+  void assertStatusIsRight(int endSecond, IntPredicate isChecked) {
+    runUntil(endSecond);
+    assertThat(
+            results.stream()
+                .filter(result -> isChecked.test(result.startSecond) && result.hasWrongStatus())
+                .limit(10))
+        .as("windows with a wrong status")
+        .isEmpty();
+  }
+
+  /** The other end of each flow is the host of a random rack that has emitted records. */
+  private RemoteRecords sampleRemoteRecords(List<StreamTally> tallies, long[] emittedByRack) {
+    int[] hosts =
+        IntStream.range(0, topology.getDeviceCount())
+            .filter(
+                device ->
+                    topology.isHost(device)
+                        && emittedByRack[topology.getAttachedSwitch(device)] > 0)
+            .toArray();
+    RemoteRecords records = new RemoteRecords();
+    for (StreamTally tally : tallies) {
+      int exporter = topology.findSwitch(tally.key.exporter());
+      long sampleSize = Math.min(tally.recordCount, RemoteRecords.SAMPLE_SIZE);
+      for (long remaining = sampleSize; remaining > 0; ) {
+        int host = hosts[peerRandom.nextInt(Math.min(hosts.length, maxPeerCount))];
+        if (topology.getRegionIndex(topology.getAttachedSwitch(host))
+                == topology.getRegionIndex(exporter)
+            || peerRandom.nextDouble() < globalShare) {
+          remaining--;
+          records.addRecord(
+              topology,
+              exporter,
+              host,
+              peerRandom.nextLong(),
+              RemoteRecords.computeWeight(remaining, sampleSize, tally.recordCount));
+        }
+      }
+    }
+    return records;
+  }
+
+  private int emitSecond(ExportStream stream, int second, StreamTally tally) {
+    if ((second + 7 * stream.key.sourcePort()) % stream.refreshSeconds == 0) {
+      emitMessage(stream, second, 0, tally);
+    }
+    double mean = stream.recordRate.applyAsDouble(second);
+    int recordCount =
+        (int)
+            Math.max(
+                0,
+                mean
+                    + random.nextDouble()
+                    + (mean < 1 ? 0 : random.nextGaussian() * Math.sqrt(mean)));
+    for (int sentCount = 0; sentCount < recordCount; sentCount += RECORDS_PER_MESSAGE) {
+      int size = Math.min(RECORDS_PER_MESSAGE, recordCount - sentCount);
+      emitMessage(stream, second + (sentCount + size / 2.0) / recordCount, size, tally);
+    }
+    return recordCount;
+  }
+
+  private void emitMessage(ExportStream stream, double time, int size, StreamTally tally) {
+    int increment = stream.unit == SequenceUnit.RECORDS ? size : 1;
+    if (random.nextDouble() >= stream.lossProbability.applyAsDouble(time)) {
+      tally.addMessage(stream.sequence, increment, (int) time % 5, size, 0);
+    }
+    stream.sequence += increment;
+  }
+}

@@ -1,0 +1,481 @@
+package io.waveline.detector;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.coverage.WindowCoverage;
+import io.waveline.detector.baseline.CandidateFilter;
+import io.waveline.detector.baseline.ExportProfile;
+import io.waveline.detector.baseline.FabricRates;
+import io.waveline.detector.baseline.LearnedWindow;
+import io.waveline.detector.baseline.NullModel;
+import io.waveline.detector.exporters.ExporterModels;
+import io.waveline.detector.exporters.SliceLatencies;
+import io.waveline.detector.inference.Inference;
+import io.waveline.detector.inference.Reports;
+import io.waveline.detector.inference.Watchlist;
+import io.waveline.detector.lifecycle.Lifecycle;
+import io.waveline.detector.localization.Positions;
+import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.LocalCoverage;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.observation.UnknownRoutes;
+import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CountSummary;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.EvidenceQuery;
+import io.waveline.detector.rounds.EvidenceSummary;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.Round;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.scoring.GroupHistograms;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import io.waveline.window.verdict.Details;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.Findings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The localizer side of the detector for one window. */
+public final class Detector {
+  /** No alarm is raised before this many windows with scored records have been learned. */
+  private static final int WARM_UP_WINDOWS = 5;
+
+  /**
+   * Peer groups and rates do not learn from a window with fewer flows that avoid suspected links.
+   */
+  private static final double MIN_HEALTHY_SHARE = 0.5;
+
+  /** Dispersion is learned while this share of the healthy hosts' flows avoids suspected links. */
+  private static final double MIN_STABLE_FRACTION = 0.95;
+
+  /** Peer groups do not learn from a window with more {@link Statistic#EXCLUDED_UNTRACED}. */
+  private static final double MAX_UNTRACED_SHARE = 0.25;
+
+  /** In an incomplete window, the fabric's traffic is estimated from pods with this coverage. */
+  private static final double MIN_POD_COVERAGE = 0.8;
+
+  /** The encoded {@link CountQuery} of the next window, with a lag of two windows. */
+  private static final Section NEXT_MODEL =
+      new Section("next_model", AnalysisSettings.ANALYSIS_VERSION);
+
+  private final Parallelism parallelism;
+  private final AlarmPolicy policy;
+  private final DetectorState state;
+  private final NullModel model;
+  private final OutsideLoad outsideLoad;
+
+  private final BitSet slowHostLinks;
+  private final byte[] firstQuery;
+  private final Optional<byte[]> nextModel;
+  private WindowContext context;
+  private CountQuery countQuery;
+
+  /**
+   * An incomplete window adds evidence and can raise advisories, but nothing is learned from it.
+   */
+  private boolean isComplete;
+
+  private boolean hasLearnedTraffic;
+  private @Nullable CountedWindow counted;
+  private @Nullable Detection detection;
+
+  private record ScreenedCounts(LinkCounts counts, List<CandidateFilter.Hit> hits) {}
+
+  private record ExporterEstimates(Capacities capacities, SliceLatencies sliceLatencies) {}
+
+  /** What the last round needs from the count round. */
+  private record CountedWindow(
+      Observation observation,
+      CounterMap statistics,
+      GroupHistograms histograms,
+      EvidenceQuery query) {}
+
+  public Detector(
+      WindowContext context, Checkpoint previous, Parallelism parallelism, AlarmPolicy policy) {
+    this.policy = policy;
+    this.parallelism = parallelism;
+    this.context = context;
+    this.state = DetectorState.readFrom(previous, context);
+    model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
+    slowHostLinks = model.findSlowHostLinks();
+    outsideLoad = OutsideLoad.readFrom(previous);
+    CountQuery latestQuery = createCountQuery();
+    byte[] latestModel = latestQuery.encode();
+    // Each window of the warm-up changes the model so much that the next one must have it.
+    boolean isDelayed =
+        context.settings().selectModelLag(state.traffic().getRecordCount()) == 2
+            && !isWarmingUp()
+            && !latestQuery.isSampleOnly();
+    nextModel = isDelayed ? Optional.of(latestModel) : Optional.empty();
+    Optional<byte[]> earlierModel =
+        previous
+            .readSection(NEXT_MODEL, BinaryReader::readBytes)
+            .filter(_ -> !context.hasNewTopology());
+    firstQuery = earlierModel.orElse(latestModel);
+    countQuery = earlierModel.map(CountQuery::decode).orElse(latestQuery);
+  }
+
+  /** Replaces the context by one with more routes. */
+  public void setContext(WindowContext context) {
+    this.context = context;
+  }
+
+  public byte[] getFirstQuery() {
+    return firstQuery;
+  }
+
+  /** Returns the first query of the next window, if it does not depend on this window. */
+  public Optional<byte[]> getNextModel() {
+    return nextModel;
+  }
+
+  /** Consumes a round's summaries and returns the next query, or null after the last round. */
+  public byte @Nullable [] accept(List<BinaryReader> summaries, WindowCoverage coverage) {
+    Round round = Round.readFrom(summaries);
+    if (coverage.recordCount() == 0 || (!coverage.isComplete() && isWarmingUp())) {
+      // Such a window feeds neither evidence, baselines nor recovery.
+      state.watchlist().lastEmptyWindowEndMs = context.getEndMs();
+      state
+          .exports()
+          .getExporters()
+          .learnUnknownLoads(CountSummary.readStatistics(summaries), context.topology());
+      detection =
+          new Detection(
+              List.of(),
+              List.of(),
+              Findings.NONE,
+              new Details(List.of(), 0, 0, createDiagnostics(coverage.recordCount() > 0, null)));
+      return null;
+    }
+    isComplete = coverage.isComplete();
+    return switch (round) {
+      case COUNT -> {
+        CounterMap statistics = CountSummary.readStatistics(summaries);
+        if (!hasLearnedTraffic) {
+          learnTraffic(statistics, coverage);
+        }
+        if (countQuery.isSampleOnly()) {
+          countQuery = createCountQuery();
+          yield countQuery.encode();
+        }
+        counted = screenLinks(statistics, summaries, coverage);
+        yield counted.query.encode();
+      }
+      case EVIDENCE -> {
+        detection =
+            concludeWindow(
+                EvidenceSummary.merge(summaries),
+                SwitchSummary.merge(summaries),
+                Objects.requireNonNull(
+                    counted, "the evidence summary arrived before the count summary"));
+        yield null;
+      }
+    };
+  }
+
+  public Detection getDetection() {
+    return Objects.requireNonNull(detection, "the detector has rounds left");
+  }
+
+  public void writeTo(Checkpoint checkpoint) {
+    state.writeTo(checkpoint, parallelism);
+    outsideLoad.writeTo(checkpoint);
+    nextModel.ifPresent(
+        encoded -> checkpoint.writeSection(NEXT_MODEL, writer -> writer.writeBytes(encoded)));
+  }
+
+  private void learnTraffic(CounterMap statistics, WindowCoverage coverage) {
+    hasLearnedTraffic = true;
+    state.traffic().learnWindow(statistics, coverage);
+    if (isComplete) {
+      int[] countsByPort = new int[1 << 16];
+      statistics.forEachCounter(
+          (key, count) -> {
+            if (Statistic.SAMPLED_PORT.isKindOf(key)) {
+              countsByPort[(int) key] = (int) count;
+            }
+          });
+      state.ports().learnWindow(countsByPort, statistics.get(Statistic.SAMPLED_RECORDS.getKey()));
+    }
+  }
+
+  private CountQuery createCountQuery() {
+    Topology topology = context.topology();
+    ExportProfile exports = state.exports();
+    BitSet maskedLinks = state.watchlist().findEstablishedCauses();
+    maskedLinks.or(slowHostLinks);
+    return new CountQuery(
+        state.traffic().getMessageStride(topology.getHostCount()),
+        state.traffic().isUnknown(),
+        state.hosts().quantizeOffsets(),
+        exports.getExporters().createCorrections(topology),
+        state.ports().selectPorts(),
+        state.peers().createThresholds(),
+        maskedLinks,
+        state.watchlist().findSampledHostLinks(topology),
+        exports.findDistrustedSwitches(),
+        exports.usesLaterEvidence(),
+        exports.usesLaterLoad(),
+        exports.isLonePacketStalled(),
+        state.traffic().getSketchShift(),
+        state.traffic().selectTraceSample(topology),
+        state.watchlist().switches.getQuery());
+  }
+
+  private CountedWindow screenLinks(
+      CounterMap statistics, List<BinaryReader> summaries, WindowCoverage coverage) {
+    GroupHistograms histograms = CountSummary.readHistograms(summaries);
+    LocalCoverage localCoverage = new LocalCoverage(context.topology(), coverage);
+    return parallelism.combineResults(
+        () -> screenCounts(summaries, localCoverage),
+        () -> {
+          state.peers().measureShifts(histograms);
+          return learnExporters(statistics, coverage);
+        },
+        (screened, exporters) -> {
+          Observation observation =
+              new Observation(
+                  context,
+                  screened.counts,
+                  model,
+                  state.baselines(),
+                  state.peers(),
+                  countQuery.hostOffsets(),
+                  countQuery.maskedLinks(),
+                  countQuery.watchedLinks(),
+                  localCoverage,
+                  new UnknownRoutes(context, statistics),
+                  exporters.capacities,
+                  exporters.sliceLatencies,
+                  isWarmingUp(),
+                  parallelism);
+          List<CandidateFilter.Hit> hits = new ArrayList<>(screened.hits);
+          hits.addAll(state.watchlist().switches.listHits(observation));
+          return new CountedWindow(
+              observation,
+              statistics,
+              histograms,
+              state.watchlist().selectCandidates(hits, observation));
+        });
+  }
+
+  private ScreenedCounts screenCounts(List<BinaryReader> summaries, LocalCoverage coverage) {
+    Topology topology = context.topology();
+    LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample().stride());
+    model.adaptToWindow(
+        counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
+    return new ScreenedCounts(
+        counts,
+        CandidateFilter.screenLinks(topology, counts, model, state.baselines(), parallelism));
+  }
+
+  private ExporterEstimates learnExporters(CounterMap statistics, WindowCoverage coverage) {
+    Topology topology = context.topology();
+    ExporterModels exporters = state.exports().getExporters();
+    if (isComplete) {
+      state.exports().learnWindow(statistics, coverage.recordCount());
+      exporters.learnWindow(statistics, context);
+    }
+    exporters.learnUnknownLoads(statistics, topology);
+    return new ExporterEstimates(
+        new Capacities(
+            topology,
+            state.baselines(),
+            exporters.findUnknownLoadSwitches(topology),
+            exporters.findTransitSwitches(topology),
+            state.watchlist().switches.ports.findOverstatedLinks(topology)),
+        exporters.estimateSliceLatencies(
+            topology, coverage.constantSequenceSwitches(), coverage.coverage()));
+  }
+
+  private Detection concludeWindow(
+      EvidenceSummary summary, SwitchSummary switches, CountedWindow window) {
+    Observation observation = window.observation;
+    observation.counts().setDeferredCounts(window.query.links(), summary.getDeferredCounts());
+    // The few flows that a route change makes ambiguous stay in the exposure of the fabric's rates.
+    CounterMap exclusions = observation.hasExcludedFlows() ? window.statistics : new CounterMap();
+    double untracedCount = (double) exclusions.get(Statistic.EXCLUDED_UNTRACED.getKey());
+    double scoredCount =
+        Math.max(0, (double) window.statistics.get(Statistic.SCORED.getKey()) - untracedCount);
+    double recordCount =
+        scoredCount
+            + (double)
+                (window.statistics.get(Statistic.UNSCORABLE.getKey())
+                    - exclusions.get(Statistic.EXCLUDED.getKey())
+                    - exclusions.get(Statistic.AMBIGUOUS_UNSCORABLE.getKey()));
+    BitSet suspectedLinks = (BitSet) countQuery.maskedLinks().clone();
+    suspectedLinks.or(window.query.excludedLinks());
+    double healthyShare = Watchlist.estimateHealthyShare(suspectedLinks, observation, recordCount);
+    double[] outlierCounts = new double[Severity.LEVEL_COUNT];
+    Arrays.setAll(outlierCounts, level -> (double) summary.getLevelCounts().get(level));
+    double exposureShare = Math.max(healthyShare, MIN_HEALTHY_SHARE);
+    // The level counts keep the mild outliers that only may have crossed a suspected link.
+    double mildShare =
+        Math.max(
+            exposureShare,
+            Watchlist.estimateUnimplicatedShare(suspectedLinks, observation, recordCount));
+    for (int level = 1; Severity.getBand(level) == Severity.MILD; level++) {
+      outlierCounts[level] *= exposureShare / mildShare;
+    }
+    model.setLevelRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
+
+    state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());
+    state
+        .attachments()
+        .learnWindow(
+            window.statistics,
+            observation.counts(),
+            state.watchlist().ports.findContradictedSwitches().keySet(),
+            context.topology());
+    Positions positions =
+        new Positions(
+            context.routing(), state.watchlist().ports, state.attachments(), window.statistics);
+    state
+        .watchlist()
+        .switches
+        .advanceWindow(
+            switches.records(),
+            switches.ports(),
+            state.exports().findDistrustedSwitches(),
+            state.watchlist(),
+            observation);
+    Lifecycle lifecycle = new Lifecycle(state.watchlist(), observation, positions, isComplete);
+    Map.Entry<Inference, Diagnostics> results =
+        parallelism.combineResults(
+            () ->
+                new Inference(
+                    state.watchlist(), lifecycle, policy, observation, window.query, summary),
+            () -> createDiagnostics(true, window),
+            Map::entry);
+    Inference inference = results.getKey();
+    inference.clearHostBaselines();
+    Reports reports = inference.createReports();
+    BitSet slowHostLinks = listSlowHostLinks();
+    Findings allFindings = reports.createFindings(slowHostLinks);
+    Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
+    Details details =
+        reports.createDetails(results.getValue()).withFindings(allFindings, slowHostLinks);
+
+    outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
+    Detection result =
+        new AlarmAnnotator(
+                observation, new DrainLoads(observation, outsideLoad), lifecycle::isImpaired)
+            .annotateDetection(
+                new Detection(
+                    lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
+
+    // The fault of a link that left the inventory may go on under another id or on a wrong path.
+    if (!isComplete
+        || state.exports().getExporters().hasOverstatedLoad()
+        || !state.watchlist().removedAlarms.listLinkIds().isEmpty()) {
+      return result;
+    }
+    window.histograms.removeRecords(summary.getExcludedHistograms());
+    boolean isDisturbed =
+        state.rates().trackDisturbance(outlierCounts, exposureShare * scoredCount)
+            && !model.isTrafficShifted();
+    boolean isHealthy = (healthyShare >= MIN_HEALTHY_SHARE && !isDisturbed) || isWarmingUp();
+    // The histograms lack the outliers of excluded paths, but have their untraced records.
+    if (isHealthy && untracedCount <= MAX_UNTRACED_SHARE * scoredCount) {
+      state
+          .peers()
+          .learnWindow(
+              window.histograms, 1 - FabricRates.getLearningRate(state.rates().getAge() + 1));
+    }
+    if (state.rates().getAge() > 0 || scoredCount > 0 || window.histograms.isEmpty()) {
+      LearnedWindow learned = inference.describeLearning(state.hosts());
+      lifecycle.getAdvisedLinks().stream()
+          .filter(lifecycle::keepsBaseline)
+          .forEach(learned.frozenLinks()::set);
+      learnLinks(observation, learned);
+      state
+          .watchlist()
+          .retainSlowHosts(state.references(), state.baselines(), lifecycle.getAdvisedLinks());
+      if (isHealthy) {
+        if (isWarmingUp()
+            || healthyShare
+                >= MIN_STABLE_FRACTION
+                    * Watchlist.estimateHealthyShare(slowHostLinks, observation, recordCount)) {
+          model.learnDispersion(observation.counts(), suspectedLinks);
+        }
+        state
+            .rates()
+            .learnRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
+      }
+    }
+    return result;
+  }
+
+  /**
+   * A drained link keeps its baseline for its return, and begins one with its first scored flows.
+   */
+  private void learnLinks(Observation observation, LearnedWindow learned) {
+    BitSet frozenLinks = learned.frozenLinks();
+    observation.listUnobservedLinks().forEach(frozenLinks::set);
+
+    for (int link = context.topology().getHostCount();
+        link < context.topology().getLinkCount();
+        link++) {
+      LinkCounts counts = observation.counts();
+      if (state.baselines().getAge(link) == 0
+          ? counts.getExposure(link, 0, Severity.MILD) + counts.getExposure(link, 1, Severity.MILD)
+              == 0
+          : isWithdrawn(2 * link) || isWithdrawn(2 * link + 1)) {
+        frozenLinks.set(link);
+      }
+    }
+    BitSet restoredLinks = state.references().advanceWindow(context.topology(), learned);
+    state.watchlist().restartCandidates(restoredLinks);
+    learned.offsetFalls().keySet().forEach(state.watchlist()::discardEvidence);
+    frozenLinks.or(restoredLinks);
+    state
+        .watchlist()
+        .audits
+        .startAudits(context.topology(), context.getEndMs(), learned, state.references());
+    state
+        .hosts()
+        .learnWindow(observation.counts(), model, state.baselines(), frozenLinks, parallelism);
+    state
+        .baselines()
+        .learnWindow(context.topology(), observation.counts(), model, frozenLinks, parallelism);
+  }
+
+  /** Returns whether a direction that had flows has lost its routes. */
+  private boolean isWithdrawn(int directedLink) {
+    return !context.routing().isRouted(directedLink)
+        && state.baselines().getMeanExposure(directedLink, Severity.MILD) > 0;
+  }
+
+  private BitSet listSlowHostLinks() {
+    BitSet links = state.hosts().findSlowHostLinks();
+    links.or(slowHostLinks);
+    return links;
+  }
+
+  private boolean isWarmingUp() {
+    return state.rates().getAge() < WARM_UP_WINDOWS;
+  }
+
+  private Diagnostics createDiagnostics(boolean hasRecords, @Nullable CountedWindow window) {
+    return DiagnosticsBuilder.createDiagnostics(
+        context,
+        state,
+        hasRecords,
+        window == null ? null : window.observation,
+        window == null ? new CounterMap() : window.statistics,
+        listSlowHostLinks(),
+        isWarmingUp());
+  }
+}

@@ -1,0 +1,181 @@
+package io.waveline.detector;
+
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.baseline.ExportProfile;
+import io.waveline.detector.baseline.FabricRates;
+import io.waveline.detector.baseline.HostOffsets;
+import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.baseline.RecentTraffic;
+import io.waveline.detector.baseline.ReferenceBaselines;
+import io.waveline.detector.baseline.RemovedBaselines;
+import io.waveline.detector.inference.HostAudits;
+import io.waveline.detector.inference.SlowHosts;
+import io.waveline.detector.inference.SwitchEvidence;
+import io.waveline.detector.inference.Watchlist;
+import io.waveline.detector.lifecycle.Advisories;
+import io.waveline.detector.localization.HostAttachments;
+import io.waveline.detector.scoring.PeerModel;
+import io.waveline.detector.scoring.ServicePorts;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.OpenAlarms;
+import io.waveline.window.checkpoint.Section;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The detector's part of the checkpoint. Its components are mutable. */
+record DetectorState(
+    RecentTraffic traffic,
+    ServicePorts ports,
+    PeerModel peers,
+    FabricRates rates,
+    ExportProfile exports,
+    Watchlist watchlist,
+    HostOffsets hosts,
+    LinkBaselines baselines,
+    ReferenceBaselines references,
+    RemovedBaselines removed,
+    StoppedLinks stopped,
+    HostAttachments attachments) {
+
+  private static final Section PORTS = new Section("service_ports", 1);
+  private static final Section TRAFFIC = new Section("recent_traffic", 1);
+  private static final Section PEERS = new Section("peer_groups", 2);
+  private static final Section FIRST_PEERS = new Section("peer_groups", 1);
+  private static final Section RATES = new Section("fabric_rates", 1);
+  private static final Section EXPORTS = new Section("export_profile", 6);
+  private static final int OLDEST_EXPORTS_VERSION = 2;
+  private static final Section WATCHLIST = new Section("watchlist", 5);
+
+  private static final Section HOSTS = new Section("host_offsets", 1);
+  private static final Section REFERENCES = new Section("reference_baselines", 2);
+  private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
+  private static final Section ATTACHMENTS = new Section("host_attachments", 1);
+  private static final Section AUDITS = new Section("host_audits", 1);
+  private static final Section REMOVED = new Section("removed_baselines", 1);
+  private static final Section STOPPED = new Section("stopped_links", 3);
+
+  /** A new version must migrate it, or the open advisories would never be superseded. */
+  private static final Section ADVISORIES = new Section("advisories", 1);
+
+  /** A new version must migrate it, or a fault that is under way would be learned as normal. */
+  private static final Section BASELINES = new Section("link_baselines", 1);
+
+  /** Decodes the state for the context's topology. A component without its section starts anew. */
+  static DetectorState readFrom(Checkpoint checkpoint, WindowContext context) {
+    Topology topology = context.topology();
+    Topology previous = context.previousTopology();
+    HostOffsets hosts =
+        checkpoint
+            .readSection(HOSTS, HostOffsets::readFrom)
+            .orElseGet(() -> new HostOffsets(previous.getHostCount()));
+    DetectorState state =
+        new DetectorState(
+            checkpoint.readSection(TRAFFIC, RecentTraffic::readFrom).orElseGet(RecentTraffic::new),
+            checkpoint.readSection(PORTS, ServicePorts::readFrom).orElseGet(ServicePorts::new),
+            checkpoint
+                .readSection(PEERS, PeerModel::readFrom)
+                .or(() -> checkpoint.readSection(FIRST_PEERS, PeerModel::readFirstVersion))
+                .orElseGet(PeerModel::new),
+            checkpoint.readSection(RATES, FabricRates::readFrom).orElseGet(FabricRates::new),
+            readExports(checkpoint),
+            checkpoint
+                .readAnyVersion(WATCHLIST, Watchlist::readFrom)
+                .or(
+                    () ->
+                        checkpoint
+                            .readSection(OpenAlarms.SECTION, OpenAlarms::readFrom)
+                            .map(Watchlist::restoreAlarms))
+                .orElseGet(Watchlist::new),
+            hosts,
+            checkpoint
+                .readSection(BASELINES, LinkBaselines::readFrom)
+                .orElseGet(() -> new LinkBaselines(previous.getLinkCount())),
+            checkpoint
+                .readAnyVersion(REFERENCES, ReferenceBaselines::readFrom)
+                .orElseGet(() -> ReferenceBaselines.create(hosts)),
+            checkpoint
+                .readSection(REMOVED, RemovedBaselines::readFrom)
+                .orElseGet(RemovedBaselines::new),
+            checkpoint
+                .readAnyVersion(STOPPED, StoppedLinks::readFrom)
+                .orElseGet(() -> new StoppedLinks(new BitSet(), new BitSet())),
+            checkpoint
+                .readSection(ATTACHMENTS, HostAttachments::readFrom)
+                .orElseGet(HostAttachments::new));
+    state.removed.removeExpired(context.startMs());
+    state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
+    state.watchlist.slowHosts =
+        checkpoint.readSection(SLOW_HOSTS, SlowHosts::readFrom).orElseGet(SlowHosts::new);
+    state.watchlist.audits =
+        checkpoint.readSection(AUDITS, HostAudits::readFrom).orElseGet(HostAudits::new);
+    state.watchlist.advisories =
+        checkpoint.readSection(ADVISORIES, Advisories::readFrom).orElseGet(Advisories::new);
+    return previous.getContentHash().equals(topology.getContentHash())
+        ? state
+        : state.changeTopology(previous, topology, context.startMs());
+  }
+
+  private static ExportProfile readExports(Checkpoint checkpoint) {
+    return IntStream.rangeClosed(OLDEST_EXPORTS_VERSION, EXPORTS.version())
+        .mapToObj(
+            version ->
+                checkpoint.readSection(
+                    new Section(EXPORTS.name(), version),
+                    reader -> ExportProfile.readFrom(reader, version)))
+        .flatMap(Optional::stream)
+        .findFirst()
+        .orElseGet(ExportProfile::new);
+  }
+
+  void writeTo(Checkpoint checkpoint, Parallelism parallelism) {
+    checkpoint.writeSection(TRAFFIC, traffic::writeTo);
+    checkpoint.writeSection(PORTS, ports::writeTo);
+    checkpoint.writeSection(PEERS, peers::writeTo);
+    checkpoint.writeSection(RATES, rates::writeTo);
+
+    checkpoint.writeSection(OpenAlarms.SECTION, watchlist.listOpenAlarms()::writeTo);
+    checkpoint.writeSection(ADVISORIES, watchlist.advisories::writeTo);
+    checkpoint.writeSection(SLOW_HOSTS, watchlist.slowHosts::writeTo);
+    checkpoint.writeSection(AUDITS, watchlist.audits::writeTo);
+    watchlist.switches.writeTo(checkpoint);
+    checkpoint.writeSection(REMOVED, removed::writeTo);
+    checkpoint.writeSection(STOPPED, stopped::writeTo);
+    checkpoint.writeSection(ATTACHMENTS, attachments::writeTo);
+    checkpoint.writeSection(HOSTS, hosts::writeTo);
+    checkpoint.writeSection(REFERENCES, references::writeTo);
+    parallelism.runTasks(
+        () -> checkpoint.writeSection(EXPORTS, exports::writeTo),
+        () -> checkpoint.writeSection(WATCHLIST, watchlist::writeTo),
+        () ->
+            checkpoint.writeSection(
+                BASELINES, new BinaryWriter(baselines.getEncodedSize()), baselines::writeTo));
+  }
+
+  private DetectorState changeTopology(Topology previous, Topology current, long timeMs) {
+    RemovedBaselines.Tables moved =
+        removed.changeTopology(
+            new RemovedBaselines.Tables(baselines, hosts), previous, current, timeMs);
+    TopologyChange change = new TopologyChange(previous, current);
+    exports.renumberSwitches(change::mapSwitch);
+    watchlist.changeTopology(change);
+    attachments.changeTopology(change);
+    return new DetectorState(
+        traffic,
+        ports,
+        peers,
+        rates,
+        exports,
+        watchlist,
+        moved.hosts(),
+        moved.baselines(),
+        references.changeTopology(previous, current, moved.hosts()),
+        removed,
+        stopped.changeTopology(previous, current),
+        attachments);
+  }
+}

@@ -1,0 +1,131 @@
+package io.waveline.detector;
+
+import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.exporters.ExporterModels;
+import io.waveline.detector.localization.Positions;
+import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.fabric.Topology;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.Diagnostics;
+import io.waveline.window.verdict.Diagnostics.Contradiction;
+import io.waveline.window.verdict.Diagnostics.LongTimeout;
+import io.waveline.window.verdict.Diagnostics.RecordCounts;
+import io.waveline.window.verdict.Diagnostics.UncoveredLink;
+import io.waveline.window.verdict.InputProblem;
+import io.waveline.window.verdict.Rounding;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Collects what limits the detector in a window, for {@code waveline doctor}. */
+final class DiagnosticsBuilder {
+  private static final int MAX_LIST_LENGTH = 20;
+
+  private DiagnosticsBuilder() {}
+
+  static Diagnostics createDiagnostics(
+      WindowContext context,
+      DetectorState state,
+      boolean hasRecords,
+      @Nullable Observation observation,
+      CounterMap statistics,
+      BitSet slowHostLinks,
+      boolean isWarmingUp) {
+    Topology topology = context.topology();
+    RecordCounts records =
+        new RecordCounts(
+            statistics.get(Statistic.SCORED.getKey()),
+            statistics.get(Statistic.UNSCORABLE.getKey())
+                - statistics.get(Statistic.EXCLUDED.getKey()),
+            statistics.get(Statistic.REDUNDANT.getKey()),
+            statistics.get(Statistic.UNKNOWN_HOST.getKey()),
+            statistics.get(Statistic.UNTRACEABLE.getKey()),
+            statistics.get(Statistic.AMBIGUOUS.getKey()),
+            statistics.get(Statistic.OPAQUE.getKey()));
+    Map<Integer, Double> shares = state.exports().getContradictionShares();
+    List<Contradiction> contradictions =
+        shares.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(MAX_LIST_LENGTH)
+            .map(
+                entry ->
+                    new Contradiction(
+                        topology.getDeviceName(entry.getKey()),
+                        Rounding.roundFigure(entry.getValue())))
+            .toList();
+    ExporterModels exporters = state.exports().getExporters();
+    List<LongTimeout> longTimeouts = exporters.listLongTimeouts(topology);
+    InputProblem.Collector problems = new InputProblem.Collector();
+    exporters.addProblems(topology, problems);
+    IntStream.range(0, topology.getSwitchCount())
+        .filter(
+            device ->
+                context.routing().hasUnknownRoute(device)
+                    && !context.getMaintainedLinks().containsDevice(device))
+        .forEach(
+            device ->
+                problems.addSubject(
+                    InputProblem.Kind.UNKNOWN_ROUTES, topology.getDeviceName(device), 0));
+    new Capacities(
+            topology,
+            state.baselines(),
+            new BitSet(),
+            new BitSet(),
+            state.watchlist().switches.ports.findOverstatedLinks(topology))
+        .addProblems(problems);
+    Positions positions =
+        new Positions(context.routing(), state.watchlist().ports, state.attachments(), statistics);
+    if (observation != null) {
+      positions.addProblems(problems);
+    }
+    LinkBaselines baselines = state.baselines();
+    int[] uncovered =
+        IntStream.range(0, isWarmingUp ? 0 : topology.getLinkCount())
+            .filter(
+                link ->
+                    LinkClassifier.getRecordsPerMinute(baselines, link)
+                            < LinkClassifier.MIN_RECORDS_PER_MINUTE
+                        && context.routing().isRouted(2 * link))
+            .toArray();
+    List<UncoveredLink> uncoveredLinks =
+        Arrays.stream(uncovered)
+            .mapToLong(
+                link ->
+                    (long) (LinkClassifier.getRecordsPerMinute(baselines, link) * 1000)
+                            << Integer.SIZE
+                        | link)
+            .sorted()
+            .limit(MAX_LIST_LENGTH)
+            .mapToObj(
+                packed ->
+                    new UncoveredLink(
+                        topology.getLinkId((int) packed), (packed >> Integer.SIZE) / 1000.0))
+            .toList();
+    List<String> slowHosts =
+        slowHostLinks.stream()
+            .limit(MAX_LIST_LENGTH)
+            .mapToObj(link -> topology.getDeviceName(topology.getSourceDevice(2 * link)))
+            .toList();
+    return new Diagnostics(
+        isWarmingUp,
+        records,
+        exporters.estimateTimeoutSeconds(),
+        shares.size(),
+        contradictions,
+        longTimeouts.size(),
+        longTimeouts.stream().limit(MAX_LIST_LENGTH).toList(),
+        uncovered.length,
+        uncoveredLinks,
+        slowHostLinks.cardinality(),
+        slowHosts,
+        problems.listProblems(),
+        LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions));
+  }
+}

@@ -1,0 +1,332 @@
+package io.waveline.detector;
+
+import io.waveline.common.Windows;
+import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.localization.Positions;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import io.waveline.window.WindowContext;
+import io.waveline.window.verdict.Diagnostics.RecordCounts;
+import io.waveline.window.verdict.LinkSet;
+import io.waveline.window.verdict.UnmonitoredLinks;
+import io.waveline.window.verdict.UnmonitoredLinks.Cause;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the links that cannot raise an alarm in a complete window. One window has too few records
+ * to measure a link's rate, so its baseline stands for it, unless this window's records have all
+ * but vanished from the link or from its group: the host links, or the uplinks, of one switch. Each
+ * direction is judged by itself, and stays in {@link StoppedLinks} until its records return.
+ */
+final class LinkClassifier {
+  /** Fewer scorable records than this cannot reach the alarm threshold within a minute. */
+  static final double MIN_RECORDS_PER_MINUTE = 10;
+
+  private static final double WINDOWS_PER_MINUTE = 60_000.0 / Windows.LENGTH_MS;
+  private static final int MAX_EXAMPLE_COUNT = 20;
+
+  /** A Poisson count is below a tenth of its mean with a probability of at most exp(-0.67 mean). */
+  private static final double STOP_EVIDENCE_PER_RECORD = 0.67;
+
+  /** The chance that any link of a healthy fabric appears stopped in a window. */
+  private static final double FALSE_STOP_PROBABILITY = 0.05;
+
+  private static final double STOPPED_SHARE = 0.1;
+
+  /** A smaller share of unusable records does not explain why links lack records. */
+  private static final double MIN_EXPLAINING_SHARE = 0.05;
+
+  private final WindowContext context;
+  private final Topology topology;
+  private final Observation observation;
+  private final RecordCounts records;
+  private final BitSet distrustedSwitches;
+  private final Positions positions;
+  private final BitSet stoppedLinks;
+  private final BitSet busyLinks;
+  private final Int2DoubleMap missingCounts;
+  private final SilentLinks silentLinks;
+
+  /** The links with an open alarm or advisory. */
+  private final BitSet impairedLinks = new BitSet();
+
+  /** The devices with a masked link, whose other links have many records without a score. */
+  private final BitSet maskedDevices = new BitSet();
+
+  private final float[] expectedByGroup;
+  private final float[] observedByGroup;
+  private final double minExpectedCount;
+  private final @Nullable Cause dominantCause;
+  private final Cause stoppedCause;
+
+  private LinkClassifier(
+      Observation observation, RecordCounts records, DetectorState state, Positions positions) {
+    this.observation = observation;
+    this.records = records;
+    this.positions = positions;
+    distrustedSwitches = state.exports().findDistrustedSwitches();
+    state.watchlist().ports.findContradictedSwitches().keySet().forEach(distrustedSwitches::set);
+    stoppedLinks = state.stopped().directedLinks();
+    busyLinks = state.stopped().busyLinks();
+    missingCounts = state.stopped().missingCounts();
+    silentLinks = state.stopped().silentLinks();
+    context = observation.context();
+    topology = context.topology();
+    state.watchlist().listOpenAlarms().alarms().forEach(alarm -> impairedLinks.set(alarm.link()));
+    state.watchlist().advisories.listLeadingLinks(topology).forEach(impairedLinks::set);
+    observation.maskedLinks().stream()
+        .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
+        .map(topology::getSourceDevice)
+        .forEach(maskedDevices::set);
+    expectedByGroup = new float[4 * topology.getSwitchCount()];
+    observedByGroup = new float[4 * topology.getSwitchCount()];
+    minExpectedCount =
+        computeMinExpectedCount(topology.getDirectedLinkCount())
+            * observation.counts().getTraceStride();
+    dominantCause = findUnusableCause(0.5);
+    stoppedCause =
+        Objects.requireNonNullElse(findUnusableCause(MIN_EXPLAINING_SHARE), Cause.STOPPED_RECORDS);
+  }
+
+  /**
+   * Updates the stopped links of {@code state}. {@code observation} is null for a window that is
+   * not analyzed.
+   */
+  static UnmonitoredLinks classifyLinks(
+      Topology topology,
+      boolean hasRecords,
+      @Nullable Observation observation,
+      RecordCounts records,
+      DetectorState state,
+      Positions positions) {
+    if (topology.getHostCount() == 0) {
+      return UnmonitoredLinks.ofAll(topology.getLinkCount(), Cause.NO_HOSTS);
+    }
+    if (observation == null || !observation.coverage().isComplete()) {
+      return UnmonitoredLinks.ofAll(
+          topology.getLinkCount(), hasRecords ? Cause.INCOMPLETE_WINDOW : Cause.NO_RECORDS);
+    }
+    return new LinkClassifier(observation, records, state, positions).groupLinks();
+  }
+
+  /** Returns the least mean count from which one window can show that records have stopped. */
+  static double computeMinExpectedCount(int directedLinkCount) {
+    return StrictMath.log(directedLinkCount / FALSE_STOP_PROBABILITY) / STOP_EVIDENCE_PER_RECORD;
+  }
+
+  static double getRecordsPerMinute(LinkBaselines baselines, int link) {
+    return (baselines.getMeanExposure(2 * link, Severity.MILD)
+            + baselines.getMeanExposure(2 * link + 1, Severity.MILD))
+        * WINDOWS_PER_MINUTE;
+  }
+
+  private UnmonitoredLinks groupLinks() {
+    for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
+      // The flows of a drained link move to the others of its group.
+      int group = getGroup(directedLink);
+      expectedByGroup[group] +=
+          observation.isUnobserved(directedLink >> 1) ? 0 : getMeanCount(directedLink);
+      observedByGroup[group] += getObservedCount(directedLink);
+    }
+    Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      Cause cause = findCause(link);
+      if (cause != null) {
+        linksByCause.computeIfAbsent(cause, _ -> new BitSet()).set(link);
+      }
+    }
+    List<UnmonitoredLinks.Group> groups = new ArrayList<>();
+    linksByCause.forEach(
+        (cause, links) ->
+            groups.add(
+                new UnmonitoredLinks.Group(
+                    cause,
+                    links.cardinality(),
+                    links.stream()
+                        .limit(MAX_EXAMPLE_COUNT)
+                        .mapToObj(topology::getLinkId)
+                        .toList())));
+    BitSet allLinks = new BitSet();
+    linksByCause.values().forEach(allLinks::or);
+    return new UnmonitoredLinks(topology.getLinkCount(), groups, LinkSet.encodeLinks(allLinks));
+  }
+
+  private @Nullable Cause findCause(int link) {
+    if (observation.isUnobserved(link)) {
+      return context.getMaintainedLinks().containsLink(link)
+          ? Cause.MAINTENANCE
+          : Cause.UNKNOWN_ROUTES;
+    }
+    float observedCount = getObservedCount(2 * link) + getObservedCount(2 * link + 1);
+    // A sample of the traces can miss all records of a link between switches.
+    boolean isSampled = !topology.isHostLink(link) && observation.counts().getTraceStride() > 1;
+    silentLinks.addWindow(link, context.startMs(), observedCount > 0 || isSampled);
+    if (observedCount == 0 && !context.routing().isRoutedEitherWay(link)) {
+      return stoppedCause == Cause.UNTRACEABLE ? Cause.UNTRACEABLE : Cause.UNROUTED_LINKS;
+    }
+    if (observation.isWarmingUp() || records.scored() == 0) {
+      return Objects.requireNonNullElse(
+          dominantCause, observation.isWarmingUp() ? Cause.WARM_UP : Cause.SCORABLE_RECORDS);
+    }
+    if (!observation.coverage().isCovered(link)) {
+      return Cause.LOCAL_COVERAGE;
+    }
+
+    updateStopped(2 * link);
+    updateStopped(2 * link + 1);
+    // An impairment that lets few flows start is no defect of the export.
+    if (impairedLinks.get(link)
+        && topology.isHostLink(link)
+        && isExported(2 * link)
+        && isExported(2 * link + 1)) {
+      return null;
+    }
+    if (stoppedLinks.get(2 * link)
+        || stoppedLinks.get(2 * link + 1)
+        || hasStopped(observedCount, getMeanCount(2 * link) + getMeanCount(2 * link + 1))) {
+      return hasOnlyExcludedFlows(link) ? Cause.MAINTENANCE : stoppedCause;
+    }
+    if (!topology.isHostLink(link) && distrustedSwitches.get(topology.getSourceDevice(2 * link))) {
+      return Cause.CONTRADICTIONS;
+    }
+    if (getRecordsPerMinute(observation.baselines(), link) < MIN_RECORDS_PER_MINUTE) {
+      // Records that were never usable leave the whole group without any.
+      return stoppedCause != Cause.STOPPED_RECORDS
+              && observedByGroup[getGroup(2 * link)] + observedByGroup[getGroup(2 * link + 1)] == 0
+          ? stoppedCause
+          : Objects.requireNonNullElse(dominantCause, Cause.UNCOVERED_LINKS);
+    }
+    if (lacksRecords(2 * link) || lacksRecords(2 * link + 1)) {
+      return Cause.ONE_DIRECTION;
+    }
+    if (silentLinks.isSilent(link)) {
+      // Its baseline would take minutes to fall below the limit.
+      return Cause.UNCOVERED_LINKS;
+    }
+    return positions.isIndistinguishable(link) ? Cause.LINK_SETS : null;
+  }
+
+  /** Flows that cross a link in maintenance leave only their load on the other links. */
+  private boolean hasOnlyExcludedFlows(int link) {
+    return stoppedCause == Cause.STOPPED_RECORDS
+        && !context.getMaintainedLinks().isEmpty()
+        && IntStream.of(2 * link, 2 * link + 1)
+            .allMatch(
+                directedLink ->
+                    observation.getUtilization(directedLink)
+                        > STOPPED_SHARE
+                            * observation.capacities().getUsualUtilization(directedLink));
+  }
+
+  private boolean isExported(int directedLink) {
+    int group = getGroup(directedLink);
+    return getObservedCount(directedLink) > 0
+        && !hasStopped(observedByGroup[group], expectedByGroup[group]);
+  }
+
+  private void updateStopped(int directedLink) {
+    float observedCount = getObservedCount(directedLink);
+    float meanCount = getMeanCount(directedLink);
+    int group = getGroup(directedLink);
+    boolean isCovered = 2 * meanCount * WINDOWS_PER_MINUTE >= MIN_RECORDS_PER_MINUTE;
+    // A route change can move all flows of a core link to the others of its group.
+    if ((topology.isHostLink(directedLink >> 1) && hasStopped(observedCount, meanCount))
+        || hasStopped(observedByGroup[group], expectedByGroup[group])) {
+      if (isCovered) {
+        stoppedLinks.set(directedLink);
+      }
+    } else if (observedCount >= (isCovered ? meanCount / 2 : minExpectedCount)) {
+      stoppedLinks.clear(directedLink);
+    }
+    updateFaded(directedLink, isCovered);
+  }
+
+  /** A baseline follows fading records until no single window can show that they have stopped. */
+  private void updateFaded(int directedLink, boolean isCovered) {
+    float meanCount = getMeanCount(directedLink);
+    if (meanCount >= minExpectedCount) {
+      busyLinks.set(directedLink);
+    }
+    if (!busyLinks.get(directedLink)) {
+      return;
+    }
+    double missingCount = missingCounts.remove(directedLink) + meanCount;
+    float observedCount =
+        topology.isHostLink(directedLink >> 1)
+            ? getObservedCount(directedLink)
+            : observedByGroup[getGroup(directedLink)];
+    if (observedCount > 0 || stoppedLinks.get(directedLink)) {
+      return;
+    }
+    if (!isCovered || missingCount >= minExpectedCount) {
+      stoppedLinks.set(directedLink);
+    } else {
+      missingCounts.put(directedLink, missingCount);
+    }
+  }
+
+  /** Returns whether a direction has lost its records, or has few and the opposite one far more. */
+  private boolean lacksRecords(int directedLink) {
+    float meanCount = getMeanCount(directedLink);
+    float oppositeCount = getMeanCount(directedLink ^ 1);
+    if (hasStopped(getObservedCount(directedLink), meanCount)) {
+      return true;
+    }
+    return 2 * meanCount * WINDOWS_PER_MINUTE < MIN_RECORDS_PER_MINUTE
+        && meanCount < STOPPED_SHARE * oppositeCount
+        && oppositeCount * observation.baselines().getAge(directedLink >> 1) >= minExpectedCount;
+  }
+
+  private boolean hasStopped(float observedCount, float expectedCount) {
+    return expectedCount >= minExpectedCount
+        && observedCount < Math.min(STOPPED_SHARE * expectedCount, minExpectedCount);
+  }
+
+  private @Nullable Cause findUnusableCause(double minShare) {
+    long largestCount =
+        Math.max(records.unknownHost(), Math.max(records.untraceable(), records.ambiguous()));
+    long totalCount = records.scored() + records.unscorable() + records.unknownHost();
+    if ((double) largestCount <= minShare * (double) totalCount) {
+      return null;
+    }
+    if (largestCount == records.untraceable()) {
+      return Cause.UNTRACEABLE;
+    }
+    if (largestCount == records.unknownHost()) {
+      return Cause.UNKNOWN_HOSTS;
+    }
+    return observation.unknownRoutes().hasRecentSpan() ? Cause.UNKNOWN_ROUTES : Cause.AMBIGUOUS;
+  }
+
+  private int getGroup(int directedLink) {
+    int link = directedLink >> 1;
+    int upwardGroup =
+        topology.isHostLink(link)
+            ? 4 * topology.getTargetDevice(2 * link)
+            : 4 * topology.getSourceDevice(2 * link) + 2;
+    return upwardGroup + (directedLink & 1);
+  }
+
+  private float getObservedCount(int directedLink) {
+    boolean isNearMask =
+        maskedDevices.get(topology.getSourceDevice(directedLink))
+            || maskedDevices.get(topology.getTargetDevice(directedLink));
+    return observation
+        .counts()
+        .getExposure(
+            directedLink >> 1, directedLink & 1, isNearMask ? Severity.STALLED : Severity.MILD);
+  }
+
+  private float getMeanCount(int directedLink) {
+    return observation.baselines().getMeanExposure(directedLink, Severity.MILD);
+  }
+}

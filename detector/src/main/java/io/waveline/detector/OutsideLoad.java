@@ -1,0 +1,114 @@
+package io.waveline.detector;
+
+import static io.waveline.detector.rounds.OutsideTraffic.ENTERING;
+import static io.waveline.detector.rounds.OutsideTraffic.FROM_HOSTS;
+import static io.waveline.detector.rounds.OutsideTraffic.KIND_COUNT;
+import static io.waveline.detector.rounds.OutsideTraffic.METERING_POINT_COUNT;
+import static io.waveline.detector.rounds.OutsideTraffic.TO_HOSTS;
+import static io.waveline.detector.rounds.OutsideTraffic.TRANSIT;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.detector.rounds.Codecs;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.fabric.Topology;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The load of the flows with an address outside the inventory, which no link's counts include. */
+final class OutsideLoad {
+  private static final Section SECTION = new Section("outside_load", 1);
+  private static final float LEARNING_RATE = 0.05f;
+
+  /** TCP's acknowledgements are at least this share of the bytes of the other direction. */
+  private static final double MIN_REVERSE_SHARE = 0.01;
+
+  /** By switch name and {@code OutsideTraffic}: the mean bytes of a window. */
+  private final Map<String, float[]> means = new TreeMap<>();
+
+  /** Like {@link #means}, for this window. */
+  private final Map<String, float[]> latest = new TreeMap<>();
+
+  static OutsideLoad readFrom(Checkpoint checkpoint) {
+    return checkpoint.readSection(SECTION, OutsideLoad::readMeans).orElseGet(OutsideLoad::new);
+  }
+
+  private static OutsideLoad readMeans(BinaryReader reader) {
+    OutsideLoad load = new OutsideLoad();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      Codecs.readFloats(reader, getRow(load.means, reader.readString()));
+    }
+    return load;
+  }
+
+  void writeTo(Checkpoint checkpoint) {
+    if (!means.isEmpty()) {
+      checkpoint.writeSection(
+          SECTION,
+          writer ->
+              writer.writeList(
+                  means.entrySet(),
+                  (entry, _) ->
+                      Codecs.writeFloats(writer.writeString(entry.getKey()), entry.getValue())));
+    }
+  }
+
+  void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
+    statistics.forEachCounter(
+        (key, bytes) -> {
+          if (Statistic.OUTSIDE_LOAD_BYTES.isKindOf(key)) {
+            int cell = (int) key / METERING_POINT_COUNT;
+            float[] row = getRow(latest, topology.getDeviceName(cell / KIND_COUNT));
+            row[cell % KIND_COUNT] = Math.max(row[cell % KIND_COUNT], (float) bytes);
+          }
+        });
+    means.keySet().removeIf(name -> topology.findDevice(name) == Topology.NONE);
+    if (isComplete) {
+      latest.forEach((name, row) -> means.putIfAbsent(name, row.clone()));
+      means.forEach(
+          (name, mean) -> {
+            float[] row = getRow(latest, name);
+            for (int column = 0; column < KIND_COUNT; column++) {
+              mean[column] += LEARNING_RATE * (row[column] - mean[column]);
+            }
+          });
+    }
+  }
+
+  /**
+   * Returns by switch the bytes of a window that it sends into the fabric, or with {@code
+   * isDownward} receives from it. Hosts' flows are assumed to leave where their replies enter.
+   */
+  double[] estimateBytes(Topology topology, boolean isDownward) {
+    double[][] rows = new double[topology.getSwitchCount()][KIND_COUNT];
+    double[] totals = new double[KIND_COUNT];
+    float[] emptyRow = new float[KIND_COUNT];
+    for (int device = 0; device < rows.length; device++) {
+      float[] mean = means.getOrDefault(topology.getDeviceName(device), emptyRow);
+      float[] row = latest.getOrDefault(topology.getDeviceName(device), emptyRow);
+      for (int column = 0; column < KIND_COUNT; column++) {
+        rows[device][column] = Math.max(mean[column], row[column]);
+        totals[column] += rows[device][column];
+      }
+    }
+    double leavingRatio =
+        Math.min(
+            1 / MIN_REVERSE_SHARE,
+            totals[FROM_HOSTS.getColumn()] / Math.max(1, totals[ENTERING.getColumn()]));
+    double[] bytes = new double[rows.length];
+    for (int device = 0; device < rows.length; device++) {
+      double[] row = rows[device];
+      bytes[device] =
+          row[TRANSIT.getColumn()]
+              + row[(isDownward ? TO_HOSTS : FROM_HOSTS).getColumn()]
+              + row[ENTERING.getColumn()] * (isDownward ? leavingRatio : 1);
+    }
+    return bytes;
+  }
+
+  private static float[] getRow(Map<String, float[]> rows, String switchName) {
+    return rows.computeIfAbsent(switchName, _ -> new float[KIND_COUNT]);
+  }
+}

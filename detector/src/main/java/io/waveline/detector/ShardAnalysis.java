@@ -1,0 +1,150 @@
+package io.waveline.detector;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.deficit.DeficitSample;
+import io.waveline.detector.ports.PortCollector;
+import io.waveline.detector.rounds.CountSummary;
+import io.waveline.detector.rounds.EvidenceQuery;
+import io.waveline.detector.rounds.EvidenceSummary;
+import io.waveline.detector.rounds.Round;
+import io.waveline.detector.shard.CountScan;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.shard.IncrementalScan;
+import io.waveline.flow.FlowMessage;
+import io.waveline.window.MessageList;
+import io.waveline.window.WindowContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The worker side of the detector for one window, over a growing list of messages. */
+public final class ShardAnalysis {
+  private final MessageList messages;
+  private final CounterPool pool;
+  private WindowContext context;
+  private MessageList sflowMessages = new MessageList();
+  private @Nullable IncrementalScan scan;
+  private @Nullable CountedShard counted;
+  private @Nullable PartialCounts partial;
+
+  /** The counts that were taken from {@code scan} before the query. */
+  private record PartialCounts(CountSummary summary, IncrementalScan scan) {}
+
+  /** What the evidence round needs from the count round. */
+  private record CountedShard(
+      List<CountSummary> summaries, IncrementalScan scan, DeficitSample sample) {
+    byte[] collectEvidence(EvidenceQuery query, MessageList sflowMessages, PortCollector ports) {
+      EvidenceSummary evidence = scan.collectEvidence(query, sflowMessages);
+      summaries.forEach(
+          summary -> summary.addDeferredCounts(query.links(), evidence.getDeferredCounts()));
+      BinaryWriter writer = new BinaryWriter().writeRaw(evidence.encode());
+      new SwitchSummary(sample, ports.createSummary(query.links())).writeTo(writer);
+      return writer.toByteArray();
+    }
+  }
+
+  public ShardAnalysis(WindowContext context, MessageList messages, CounterPool pool) {
+    this.context = context;
+    this.messages = messages;
+    this.pool = pool;
+  }
+
+  /** Starts to count with an encoded {@link CountQuery}, unless that is under way. */
+  public void setModel(byte[] model) {
+    if (scan == null || !scan.hasModel(model)) {
+      scan = new IncrementalScan(context, messages, model, pool);
+    }
+  }
+
+  public void extendRoutes(WindowContext newContext) {
+    context = newContext;
+    if (scan != null) {
+      scan.extendRoutes(context);
+    }
+  }
+
+  /** Counts the new messages, and those that waited for the present routes. */
+  public void countReadyMessages() {
+    if (scan != null) {
+      scan.countReadyMessages();
+    }
+  }
+
+  /**
+   * Handles the replacement of a message by a {@code copy} with other records. Counts cannot be
+   * withdrawn, so all messages are counted again when the query arrives.
+   */
+  public void handleReplacement(FlowMessage copy) {
+    if (scan != null && scan.isReady(copy)) {
+      scan = null;
+    }
+  }
+
+  /** Sets the sFlow messages that count, which are known only when the window is frozen. */
+  public void setSflowMessages(MessageList sflowMessages) {
+    this.sflowMessages = sflowMessages;
+  }
+
+  /** Returns a summary of the links' counts so far, which the next answer leaves out; only once. */
+  public Optional<byte[]> takePartialSummary() {
+    if (scan == null || partial != null) {
+      return Optional.empty();
+    }
+    partial = new PartialCounts(scan.takeLinkCounts(), scan);
+    return Optional.of(partial.summary.encode());
+  }
+
+  public byte[] answer(byte[] query) {
+    BinaryReader reader = new BinaryReader(query);
+    return switch (Round.readFrom(reader)) {
+      case COUNT -> finishCounts(query);
+      case EVIDENCE -> {
+        CountedShard shard =
+            Objects.requireNonNull(counted, "the evidence query must follow a count query");
+        counted = null;
+        yield shard.collectEvidence(EvidenceQuery.readFrom(reader), sflowMessages, collectPorts());
+      }
+    };
+  }
+
+  private byte[] finishCounts(byte[] query) {
+    setModel(query);
+    IncrementalScan finished = Objects.requireNonNull(scan);
+    CountScan counts = finished.countRemainingMessages(sflowMessages);
+    CountSummary summary = counts.createSummary();
+    PartialCounts taken = partial;
+    scan = null;
+    partial = null;
+    counted =
+        new CountedShard(
+            taken != null && taken.scan.equals(finished)
+                ? List.of(taken.summary, summary)
+                : List.of(summary),
+            finished,
+            counts.getDeficitSample());
+    if (taken == null || taken.scan.equals(finished)) {
+      return summary.encode();
+    }
+    // The messages were counted again, so the partial summary is withdrawn.
+    BinaryWriter writer = new BinaryWriter();
+    DetectorSummaries.merge(
+        Stream.of(summary, taken.summary.negateRows())
+            .map(part -> new BinaryReader(part.encode()))
+            .toList(),
+        writer);
+    return writer.toByteArray();
+  }
+
+  private PortCollector collectPorts() {
+    PortCollector ports = new PortCollector(context.topology());
+    FlowMessage message = new FlowMessage();
+    for (int index = 0; index < sflowMessages.size(); index++) {
+      ports.addMessage(
+          sflowMessages.getMessage(index, message), sflowMessages.getExporterSwitch(index));
+    }
+    return ports;
+  }
+}

@@ -1,0 +1,24 @@
+package io.waveline.detector;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.deficit.DeficitSample;
+import io.waveline.detector.ports.PortSummary;
+import java.util.List;
+
+/** The switches' own counts of packets. It follows the summary of the evidence round. */
+record SwitchSummary(DeficitSample records, PortSummary ports) {
+  static SwitchSummary merge(List<BinaryReader> readers) {
+    SwitchSummary merged = new SwitchSummary(new DeficitSample(), new PortSummary());
+    for (BinaryReader reader : readers) {
+      merged.records.addFrom(reader);
+      merged.ports.addFrom(reader);
+    }
+    return merged;
+  }
+
+  void writeTo(BinaryWriter writer) {
+    records.writeTo(writer);
+    ports.writeTo(writer);
+  }
+}

@@ -1,0 +1,236 @@
+package io.waveline.detector.attribution;
+
+import io.waveline.detector.attribution.Attribution.Alternative;
+import io.waveline.detector.attribution.causes.AttributionInput;
+import io.waveline.detector.attribution.causes.Cause;
+import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.attribution.model.FlowSelection;
+import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.attribution.model.Parameter;
+import io.waveline.detector.attribution.model.Scope;
+import io.waveline.detector.attribution.model.ServiceFactors;
+import io.waveline.detector.attribution.sample.Interruption;
+import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.detector.scoring.FastLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Tests whether a link's fault has ended although another cause keeps its flows slow. */
+public final class RepairEvidence {
+  /** A fault that blocks flows or is intermittent may hurt only this share of them over time. */
+  private static final double MIN_ACTIVE_SHARE = 0.1;
+
+  private static final double MAX_HARM_EVIDENCE = -FastLog.log(Cause.MIN_ODDS);
+
+  /** A harm that a slow host hides can be opposed by this many nats of model error. */
+  private static final double MODEL_ERROR_PER_FLOW = 0.03;
+
+  /** Slow start sends this many octets in three round trips. */
+  private static final double MAX_SMALL_FLOW_OCTETS = 100_000;
+
+  private static final int TESTED_SIZE_COUNT = 6;
+
+  /** The outages of one sample that are set aside. More frequent ones count as a fault. */
+  private static final int MAX_OUTAGE_COUNT = 4;
+
+  private RepairEvidence() {}
+
+  /** What the flows of a link with an open alarm show about its fault. */
+  public enum Review {
+    /** No other cause accounts for the slow flows. */
+    PRESENT,
+    /** Another cause accounts for the slow flows, and could hide the fault. */
+    HIDDEN,
+    REPAIRED
+  }
+
+  public static Review reviewFlows(AttributionInput suspect, FlowSelection flows, Impairment harm) {
+    if (isRepaired(suspect, flows, harm)) {
+      return Review.REPAIRED;
+    }
+    return (isHiddenByOutages(suspect, flows, harm) || isHiddenByCongestion(suspect, flows, harm))
+        ? Review.HIDDEN
+        : Review.PRESENT;
+  }
+
+  /** A host that pauses and a link that has begun to flap leave the flows between them healthy. */
+  private static boolean isHiddenByOutages(
+      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+    if (!suspect.isHostLink() || harm.isIntermittent() || harm.getValue(Parameter.BLOCKING) > 0) {
+      return false;
+    }
+    FlowSelection others = flows;
+    for (int remaining = MAX_OUTAGE_COUNT; remaining > 0; remaining--) {
+      Optional<Interruption> outage = Interruption.findLongest(others.listFlows());
+      if (outage.isEmpty() || outage.get().isOngoing()) {
+        break;
+      }
+      others = others.filterFlows(flow -> !outage.get().explainsFlow(flow));
+    }
+    return others.indexes().length < flows.indexes().length
+        && computeHarmEvidence(others, harm) <= MAX_HARM_EVIDENCE
+        && !showsFault(others);
+  }
+
+  /**
+   * The flows are too fast for {@code harm}, and what still slows them is confined to a direction
+   * with a surge of flows, or fits congestion better than a milder fault.
+   */
+  private static boolean isHiddenByCongestion(
+      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+    boolean isUpLoaded = suspect.load().directions().get(0).hasArrivalSurge();
+    boolean isDownLoaded = suspect.load().directions().get(1).hasArrivalSurge();
+    if (computeHarmEvidence(flows, harm) > MAX_HARM_EVIDENCE) {
+      return false;
+    }
+    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    if (attribution.isLinkFault() || attribution.fault().blocksFlows()) {
+      return false;
+    }
+    return attribution
+            .findFirst(
+                other ->
+                    other.comparison().category() == Category.CONGESTION
+                        && other.computeLogOdds() < 0)
+            .isPresent()
+        || (isUpLoaded != isDownLoaded
+            && !showsFault(flows.filterFlows((isUpLoaded ? Scope.DOWN : Scope.UP)::reachesData)));
+  }
+
+  /** Returns whether flows that would have shown {@code harm} show no fault at all. */
+  private static boolean isRepaired(
+      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+    return (suspect.isHostLink() && isRepairedBesideSlowHost(flows, harm))
+        || isRepairedBesideService(suspect, flows, harm)
+        || isRepairedBesideCongestion(suspect, flows, harm);
+  }
+
+  /**
+   * A queue only adds to a fault's harm, so flows that are faster than {@code harm} allows refute
+   * it. A fault of one direction can have been fitted as one of both, so each must refute it.
+   */
+  private static boolean isRepairedBesideCongestion(
+      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+    List<Scope> scopes =
+        harm.scope() == Scope.BOTH_DIRECTIONS
+            ? List.of(Scope.UP, Scope.DOWN)
+            : List.of(harm.scope());
+    if (!scopes.stream()
+        .allMatch(scope -> refutesAnySize(flows.filterFlows(scope::reachesData), harm))) {
+      return false;
+    }
+    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    return !attribution.isLinkFault()
+        && !attribution.fault().blocksFlows()
+        && attribution.findLeadingAlternative().comparison().category() == Category.CONGESTION;
+  }
+
+  /** The fault may have become milder since its harm was fitted. */
+  private static boolean refutesAnySize(FlowSelection flows, Impairment harm) {
+    return Stream.iterate(harm, RepairEvidence::halveHarm)
+        .limit(TESTED_SIZE_COUNT)
+        .distinct()
+        .allMatch(size -> refutesHarm(flows, size));
+  }
+
+  private static Impairment halveHarm(Impairment harm) {
+    Impairment halved = harm;
+    for (Parameter parameter :
+        List.of(Parameter.DELAY_MS, Parameter.MS_PER_MEGABYTE, Parameter.TIMEOUT_RATE)) {
+      if (harm.getValue(parameter) > 0) {
+        halved = halved.withValue(parameter, harm.getValue(parameter) / 2);
+      }
+    }
+    return halved;
+  }
+
+  /** A queue's ceiling spares the small flows, and a factor approximates its delay on those. */
+  private static boolean refutesHarm(FlowSelection flows, Impairment harm) {
+    FlowSelection small =
+        flows
+            .filterFlows(flow -> flow.dataOctets() <= MAX_SMALL_FLOW_OCTETS)
+            .rescoreFlows(_ -> 0, _ -> 1);
+    return computeHarmEvidence(flows, harm) <= MAX_HARM_EVIDENCE
+        || refutesHarm(small, ServiceFactors.fitFlows(small).factors(), harm);
+  }
+
+  private static boolean refutesHarm(FlowSelection flows, ServiceFactors factors, Impairment harm) {
+    return computeJointEvidence(flows, factors, harm)
+        <= MAX_HARM_EVIDENCE - MODEL_ERROR_PER_FLOW * flows.indexes().length;
+  }
+
+  /** The cheaper tests come first. */
+  private static boolean isRepairedBesideSlowHost(FlowSelection sampled, Impairment harm) {
+    FlowSelection flows = sampled.rescoreFlows(_ -> 0, _ -> 1);
+    ServiceFactors.Estimate slowdown = ServiceFactors.fitFlows(flows);
+
+    return slowdown.logPosterior() > Math.max(0, flows.computeSteadyEvidence(harm))
+        && refutesHarm(flows, slowdown.factors(), harm)
+        && !showsFault(flows.rescoreFlows(_ -> 0, slowdown.factors()::getFactor))
+        && slowdown.logPosterior() > LinkFault.fitFlows(flows).fit().computeLogPosterior();
+  }
+
+  /**
+   * Returns the evidence for {@code harm} beside a slow host, against the host alone. The fitted
+   * {@code factors} include the harm if it lasts, so each service may have any smaller one.
+   */
+  private static double computeJointEvidence(
+      FlowSelection flows, ServiceFactors factors, Impairment harm) {
+    double evidence = 0;
+    for (FlowSelection service : ServiceFactors.groupByClass(flows).values()) {
+      double maxHostLikelihood = Double.NEGATIVE_INFINITY;
+      double maxJointLikelihood = Double.NEGATIVE_INFINITY;
+      for (double factor : factors.listFactorsUpTo(service.listFlows().getFirst())) {
+        FlowSelection corrected = service.rescoreFlows(_ -> 0, _ -> factor);
+        double logLikelihood = corrected.model().computeHealthyLogLikelihood();
+        maxHostLikelihood = Math.max(maxHostLikelihood, logLikelihood);
+        maxJointLikelihood =
+            Math.max(maxJointLikelihood, logLikelihood + computeHarmEvidence(corrected, harm));
+      }
+      evidence += maxJointLikelihood - maxHostLikelihood;
+    }
+    return evidence;
+  }
+
+  /** An attribution tries thousands of harms, so it runs only if some port could be the service. */
+  private static boolean isRepairedBesideService(
+      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+    double maxPortEvidence =
+        flows.listFlows().stream()
+            .mapToInt(LinkFlow::servicePort)
+            .distinct()
+            .mapToDouble(
+                port ->
+                    computeHarmEvidence(
+                        flows.filterFlows(flow -> flow.servicePort() == port), harm))
+            .reduce(0, Math::max);
+    if (computeHarmEvidence(flows, harm) - maxPortEvidence > MAX_HARM_EVIDENCE) {
+      return false;
+    }
+    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    if (attribution.isLinkFault()) {
+      return false;
+    }
+    Alternative service = attribution.findLeadingAlternative();
+    FlowSelection others =
+        flows.filterFlows(flow -> flow.servicePort() != service.comparison().subject());
+    return service.comparison().category() == Category.SERVICE
+        && service.computeLogOdds() < 0
+        && computeHarmEvidence(others, harm) <= MAX_HARM_EVIDENCE
+        && !showsFault(others);
+  }
+
+  private static double computeHarmEvidence(FlowSelection flows, Impairment harm) {
+    double exposure =
+        harm.isIntermittent() || harm.getValue(Parameter.BLOCKING) > 0
+            ? Math.min(1, MIN_ACTIVE_SHARE / harm.getValue(Parameter.SHARE))
+            : 1;
+    return flows.scaleExposures(_ -> exposure).computeSteadyEvidence(harm);
+  }
+
+  private static boolean showsFault(FlowSelection flows) {
+    return flows.hasExcessOutliers() && LinkFault.fitFlows(flows).isEvident();
+  }
+}

@@ -1,0 +1,160 @@
+package io.waveline.detector.attribution.causes;
+
+import static io.waveline.detector.attribution.model.Parameter.ARBITRARY_SHARE;
+import static io.waveline.detector.attribution.model.Parameter.BLOCKING;
+import static io.waveline.detector.attribution.model.Parameter.DELAY_MS;
+import static io.waveline.detector.attribution.model.Parameter.MS_PER_MEGABYTE;
+import static io.waveline.detector.attribution.model.Parameter.SHARE;
+import static io.waveline.detector.attribution.model.Parameter.TIMEOUT_RATE;
+
+import io.waveline.detector.attribution.model.Fit;
+import io.waveline.detector.attribution.model.FlowSelection;
+import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.attribution.model.Mechanism;
+import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.window.verdict.Symptom;
+import java.util.OptionalLong;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * The most probable fault of a link, given some of its flows. A link knows neither ports nor peers:
+ * it hurts all flows of a direction alike, or a hash of them.
+ *
+ * @param pathFit the best of the {@link PathImpairments}, which is {@code fit} unless flows are
+ *     blocked
+ */
+public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage) {
+  /** An estimate of the link faults of a week in a fabric of 200,000 hosts. */
+  public static final double WEEKLY_COUNT = 200;
+
+  private static final double ONSET_EVIDENCE = 20;
+
+  public static LinkFault fitFlows(FlowSelection flows) {
+    Fit path = PathImpairments.fitFlows(flows);
+    Outage outage = Outage.fitFlows(flows);
+    return new LinkFault(flows, Fit.selectBest(Stream.of(path, outage.fit())), path, outage);
+  }
+
+  /**
+   * Returns whether the flows have both a delay and a ceiling, and no more timeouts than a queue
+   * gives.
+   */
+  boolean hasHarmOfQueue() {
+    return getSymptom() == Symptom.REDUCED_RATE
+        && fit.harm().getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS;
+  }
+
+  public boolean blocksFlows() {
+    return isEvident() && fit.harm().getValue(BLOCKING) > 0;
+  }
+
+  boolean hasPreciseDurations() {
+    return flows.listFlows().stream().anyMatch(flow -> !flow.hasCoarseDuration());
+  }
+
+  boolean isSampledAfter(long timeMs) {
+    return flows.listFlows().stream().allMatch(flow -> flow.getEndMs() > timeMs);
+  }
+
+  boolean sparesFlows() {
+    return fit.harm().getValue(SHARE) < 1;
+  }
+
+  public boolean hurtsMostFlows() {
+    return fit.harm().getValue(SHARE) > 0.5;
+  }
+
+  /** Returns whether the harm fits the flows better than a healthy link does. */
+  public boolean isEvident() {
+    return fit.computeLogPosterior() > 0;
+  }
+
+  public Symptom getSymptom() {
+    if (!isEvident()) {
+      return Symptom.UNKNOWN;
+    }
+    Impairment harm = fit.harm();
+    if (harm.getValue(BLOCKING) > 0) {
+      return harm.isIntermittent() ? Symptom.FLAPPING : Symptom.BLACKHOLE;
+    }
+    return PathImpairments.findSymptom(harm);
+  }
+
+  /** Lets a mechanism leave a few of the flows slow by an arbitrary factor. */
+  static Mechanism addModelError(Mechanism mechanism) {
+    return mechanism.withRange(ARBITRARY_SHARE, 0, 0.25);
+  }
+
+  /** Returns the evidence for this fault against {@code rival}, a fit of the same flows. */
+  double compareWith(Fit rival) {
+    return flows.compareFits(fit, rival);
+  }
+
+  /**
+   * Returns the mean of {@code figure} over the flows, weighted by their evidence for the fault.
+   */
+  double averageOverSlowFlows(ToDoubleFunction<LinkFlow> figure) {
+    double sum = 0;
+    double totalWeight = Double.MIN_NORMAL;
+    for (int index : flows.indexes()) {
+      LinkFlow flow = flows.model().getFlows().get(index);
+      double weight = isEvident() ? fit.logRatios()[index] : flow.crossingProbability();
+      if (weight > 0) {
+        sum += weight * figure.applyAsDouble(flow);
+        totalWeight += weight;
+      }
+    }
+    return sum / totalWeight;
+  }
+
+  /**
+   * Returns the start of the flow with which the evidence for the fault begins to rise for good.
+   */
+  public OptionalLong findOnsetMs() {
+    OptionalLong onsetMs = OptionalLong.empty();
+    double sum = 0;
+    for (int index : flows.indexes()) {
+      onsetMs =
+          sum < ONSET_EVIDENCE / 2
+              ? OptionalLong.of(flows.model().getFlows().get(index).getExposureMs())
+              : onsetMs;
+      sum = Math.max(0, sum + fit.logRatios()[index]);
+      if (sum >= ONSET_EVIDENCE) {
+        return onsetMs;
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns the service port with most evidence for the fault. There must be a flow. */
+  int findSlowestPort() {
+    return flows.findMaxPort(index -> fit.logRatios()[index]);
+  }
+
+  /** Returns what the flows show, as a lowercase sentence for the operator. */
+  public String describeHarm() {
+    Impairment harm = fit.harm();
+    String subject =
+        hurtsMostFlows()
+            ? "flows"
+            : "about " + NumberFormatter.formatPercent(harm.getValue(SHARE)) + " of the flows";
+    return switch (getSymptom()) {
+      case LOSS ->
+          SquareRootLaw.containsHarm(harm)
+              ? "packets are lost: the longer the path of a flow, the lower its throughput"
+              : "packets are lost: about %s of the small flows wait for a retransmission timeout%s"
+                  .formatted(
+                      NumberFormatter.formatPercent(
+                          harm.getValue(TIMEOUT_RATE) * harm.getValue(SHARE)),
+                      harm.getValue(MS_PER_MEGABYTE) > 0 ? ", and large flows are slowed" : "");
+      case LATENCY ->
+          "%s lose about %s ms in each round trip"
+              .formatted(subject, NumberFormatter.formatNumber(harm.getValue(DELAY_MS)));
+      case REDUCED_RATE -> PathImpairments.describeCeiling(harm);
+      case FLAPPING -> subject + " stall and resume again and again";
+      case BLACKHOLE -> subject + " get no answer";
+      case UNKNOWN -> "far more flows are slow than usual";
+    };
+  }
+}

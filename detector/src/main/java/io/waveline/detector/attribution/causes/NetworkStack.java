@@ -1,0 +1,114 @@
+package io.waveline.detector.attribution.causes;
+
+import static io.waveline.detector.attribution.model.Parameter.DELAY_MS;
+import static io.waveline.detector.attribution.model.Parameter.FACTOR;
+import static io.waveline.detector.attribution.model.Parameter.SHARE;
+import static io.waveline.detector.attribution.model.Parameter.SPARES_PACED;
+import static io.waveline.detector.attribution.model.Parameter.WAIT_MS;
+
+import io.waveline.detector.attribution.model.FlowSelection;
+import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.attribution.model.Mechanism;
+import io.waveline.detector.attribution.model.Parameter;
+import io.waveline.detector.attribution.model.Scope;
+import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.window.verdict.Symptom;
+import java.util.Optional;
+
+/**
+ * Packets wait inside the host, which switches cannot tell from a delay on its link: all of them
+ * briefly, as for coalesced interrupts, or those of one overloaded receive queue for longer.
+ */
+public final class NetworkStack implements Cause {
+  private static final double MAX_INTERRUPT_DELAY_MS = 0.45;
+
+  /** A full ring of 4,096 packets, at 160,000 packets a second. */
+  private static final double MAX_RING_DELAY_MS = 25;
+
+  /** A NIC spreads its flows over at least four queues. */
+  private static final double MAX_QUEUE_SHARE = 0.3;
+
+  /**
+   * A delay of about one timestamp tick fits a slow stack better than its factor does, by up to
+   * this many nats for each flow, because the healthy durations of small flows are not resolved.
+   */
+  private static final double BRIEF_DELAY_ERROR = 0.12;
+
+  /** The stack of a busy guest can wait for a scheduler's time slice in each round trip. */
+  private static final double MAX_CHRONIC_DELAY_MS = 15;
+
+  private static final Mechanism SLOW_STACK =
+      LinkFault.addModelError(
+          Mechanism.create(Scope.BOTH_DIRECTIONS)
+              .withRange(FACTOR, 1.1, 20)
+              .withOptional(SPARES_PACED)
+              .withRange(WAIT_MS, 0, 5));
+
+  @Override
+  public String getName() {
+    return "the host's network stack";
+  }
+
+  @Override
+  public double getWeeklyCount() {
+    return 5000;
+  }
+
+  @Override
+  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+    Impairment harm = fault.fit().harm();
+    FlowSelection flows = fault.flows();
+    double resolutionMs =
+        flows.listFlows().stream().mapToDouble(LinkFlow::resolutionMs).min().orElse(0);
+    // A host whose traffic is new has no baseline that shows its stack to have been faster.
+    boolean isNewTraffic =
+        suspect.load().directions().stream().anyMatch(AttributionInput.Direction::hasArrivalSurge);
+    boolean isBrief =
+        fault.getSymptom() == Symptom.LATENCY
+            && harm.getValue(DELAY_MS)
+                <= MAX_INTERRUPT_DELAY_MS + (isNewTraffic ? 1 : Math.min(1, resolutionMs));
+    if (!suspect.isHostLink() || !(isBrief || isReceiveQueue(harm))) {
+      return Optional.empty();
+    }
+    double evidence =
+        isReceiveQueue(harm) || isNewTraffic
+            ? 0
+            : Math.max(
+                0,
+                fault.compareWith(flows.fitMechanism(SLOW_STACK))
+                    - BRIEF_DELAY_ERROR * flows.indexes().length);
+    return Optional.of(
+        new Comparison(
+            evidence,
+            Category.HOST_CEILING,
+            isRuledOut(evidence)
+                ? "a slow stack would slow large flows as much as small ones"
+                : "%s flows lose about %s ms in each round trip"
+                    .formatted(
+                        fault.hurtsMostFlows() ? "its" : "a hash of its",
+                        NumberFormatter.formatNumber(harm.getValue(DELAY_MS)))));
+  }
+
+  /**
+   * Returns whether a host that has always been slow can do the harm of {@code fault}. Its stack
+   * multiplies its delay and divides its rate by one factor, and an application's tail fits
+   * timeouts.
+   */
+  public static boolean canExplainChronicHarm(AttributionInput suspect, LinkFault fault) {
+    Impairment harm = fault.fit().harm();
+    double delayMs = Math.max(harm.getValue(DELAY_MS), PathImpairments.MIN_NOTABLE_DELAY_MS);
+    double factor = harm.getCeilingMsPerMegabyte() / suspect.getMsPerMegabyte();
+    boolean hasLongDelay =
+        fault.getSymptom() == Symptom.LATENCY
+            && delayMs > Math.max(MAX_CHRONIC_DELAY_MS, factor * MAX_INTERRUPT_DELAY_MS);
+    boolean leavesUnanswered = fault.blocksFlows() && harm.getValue(Parameter.RESUMED_SHARE) < 0.5;
+    return !(leavesUnanswered || hasLongDelay);
+  }
+
+  private static boolean isReceiveQueue(Impairment harm) {
+    double delayMs = harm.getValue(DELAY_MS);
+    return harm.getValue(SHARE) <= MAX_QUEUE_SHARE
+        && delayMs > MAX_INTERRUPT_DELAY_MS
+        && delayMs <= MAX_RING_DELAY_MS;
+  }
+}

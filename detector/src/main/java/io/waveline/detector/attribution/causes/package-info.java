@@ -1,0 +1,2 @@
+/** The causes that a link fault is compared with, one class each. */
+package io.waveline.detector.attribution.causes;

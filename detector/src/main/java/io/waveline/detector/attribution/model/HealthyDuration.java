@@ -1,0 +1,138 @@
+package io.waveline.detector.attribution.model;
+
+import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.detector.scoring.GroupKey;
+import io.waveline.detector.scoring.LogThroughput;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.scoring.ThroughputDistribution;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The distribution of the time that one flow would have taken on a healthy path. Peer groups hold
+ * durations with one timestamp tick added, and cannot resolve those below half a tick, which are
+ * taken to be uniform.
+ */
+public final class HealthyDuration {
+  /** Flows beyond this quantile are nearly all outliers of the medium band or a higher one. */
+  private static final float TAIL_SHARE = 1f / 256;
+
+  /** A group is often idle if this share of its records lasts this long, in all and per packet. */
+  private static final float MIN_IDLE_SHARE = 0.3f;
+
+  private static final float MIN_IDLE_MS = 500;
+  private static final float MIN_IDLE_MS_PER_PACKET = 2;
+
+  /** A size class has streams if this share of its records is at least half as long as a slice. */
+  private static final float MIN_STREAM_SHARE = 0.25f;
+
+  private final ThroughputDistribution distribution;
+  private final float octetsPerSecondMs;
+  private final float resolutionMs;
+  private final int correction;
+  private final boolean isStream;
+
+  /** The factor by which the host is known to slow the flow. */
+  final float factor;
+
+  /** Null unless the flow is packet-sampled. */
+  final @Nullable SampledSpan span;
+
+  public HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions) {
+    this(flow, distributions, 1);
+  }
+
+  /**
+   * In its size class, a long record is ranked by its duration alone. Where such durations are
+   * usual, a slice belongs to a stream, and is ranked by its throughput among other slices.
+   */
+  HealthyDuration(LinkFlow flow, LongFunction<ThroughputDistribution> distributions, float factor) {
+    this.factor = factor;
+    ThroughputDistribution sizeClass = distributions.apply(flow.groupKey());
+    float classOctets = Math.scalb(2f, GroupKey.getSizeClass(flow.groupKey()));
+    boolean hasThroughput =
+        !flow.hasTrait(LinkFlow.PACKET_SAMPLED)
+            || flow.sampledPacketCount() >= SampledSpan.PRECISE_SAMPLE_COUNT;
+    isStream =
+        flow.hasTrait(LinkFlow.SLICE)
+            && hasThroughput
+            && sizeClass.getShareBelow(
+                    LogThroughput.encode(2000 * classOctets / flow.durationMs())
+                        + flow.correction())
+                >= MIN_STREAM_SHARE;
+    distribution =
+        isStream
+            ? distributions.apply(
+                GroupKey.withSizeClass(flow.groupKey(), GroupKey.LONG_RECORD_CLASS))
+            : sizeClass;
+    boolean isRankedByDuration = !isStream && flow.hasTrait(LinkFlow.SLICE | LinkFlow.CENSORED);
+    octetsPerSecondMs = 1000 * (isRankedByDuration ? classOctets : flow.rankedOctets());
+    resolutionMs = flow.resolutionMs();
+    correction = flow.correction();
+    span =
+        flow.hasTrait(LinkFlow.PACKET_SAMPLED) ? new SampledSpan(flow, this, distributions) : null;
+  }
+
+  boolean isStream() {
+    return isStream;
+  }
+
+  /**
+   * Returns whether such records often span the idle time between requests on an open connection.
+   * Their durations then show the application's pace, which differs between hosts, and no harm.
+   */
+  public boolean isOftenIdle(LinkFlow flow) {
+    return !flow.hasTrait(
+            LinkFlow.NEW_CONNECTION
+                | LinkFlow.UNANSWERED
+                | LinkFlow.SLICE
+                | LinkFlow.PACKET_SAMPLED)
+        && findDurationMs(MIN_IDLE_SHARE)
+            >= Math.max(MIN_IDLE_MS, MIN_IDLE_MS_PER_PACKET * flow.dataPackets());
+  }
+
+  /** Returns the duration from which a flow is a mild outlier. */
+  public float findMildOutlierMs() {
+    return findDurationMs((float) Severity.getTailProbability(1));
+  }
+
+  /** Returns the duration from which a flow is in the slow tail, which is sampled more densely. */
+  public float findTailMs() {
+    return findDurationMs(TAIL_SHARE);
+  }
+
+  /**
+   * Returns the log throughput by which {@code durationMs} is below the threshold of mild outliers.
+   */
+  int computeDepth(float durationMs) {
+    return distribution.findQuantile((float) Severity.getTailProbability(1))
+        - LogThroughput.encode(octetsPerSecondMs / (durationMs + resolutionMs))
+        - correction;
+  }
+
+  /** Returns the probability that the flow takes at most {@code durationMs}. */
+  float getShareWithin(float durationMs) {
+    if (durationMs <= 0) {
+      return 0;
+    }
+    float peerMs = durationMs / factor;
+    float resolvedMs = Math.max(peerMs, resolutionMs / 2);
+    int value = LogThroughput.encode(octetsPerSecondMs / (resolvedMs + resolutionMs)) + correction;
+    float share = (1 - distribution.getShareBelow(value)) * (peerMs / resolvedMs);
+    // Rounded times make some peers seem to take no time, whose absence would pass for a delay.
+    return (factor > 1 && share < 0.5f)
+        ? share / factor + (1 - 1 / factor) * narrowShare(share)
+        : share;
+  }
+
+  /** Maps a value of a distribution function to that of one with half of the spread. */
+  static float narrowShare(float share) {
+    return share * share / (share * share + (1 - share) * (1 - share));
+  }
+
+  /** Returns the duration that {@code slowerShare} of the healthy flows exceed. */
+  float findDurationMs(float slowerShare) {
+    float throughput = LogThroughput.decode(distribution.findQuantile(slowerShare) - correction);
+    return factor * Math.max(octetsPerSecondMs / throughput - resolutionMs, resolutionMs / 4);
+  }
+}

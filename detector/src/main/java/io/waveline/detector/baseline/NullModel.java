@@ -1,0 +1,401 @@
+package io.waveline.detector.baseline;
+
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+
+/**
+ * The outlier rates that healthy links have in one window: the fabric's rate for each level, with a
+ * tolerance for model error, plus each link's own excess where its baseline shows one.
+ */
+public final class NullModel {
+  private static final double[] MIN_TOLERANCES = {1.07, 1.1, 1.2, 1.5};
+
+  /**
+   * For the mild and the medium band: the prior that a link is typical, as a number of outliers.
+   */
+  private static final double[] PRIOR_COUNTS = {20, 4};
+
+  /** A link's own rate is taken this many standard errors high, because its error persists. */
+  private static final double OWN_RATE_ERRORS = 0.7;
+
+  /** By band: the tolerance in standard deviations of the persistent error of the mild rate. */
+  private static final double[] TOLERATED_DEVIATIONS = {3, 4, 5, 0};
+
+  private static final double MAX_DEVIATION = 0.5;
+
+  /**
+   * The least persistent error of a host link when the fabric's arrivals have changed by this
+   * factor.
+   */
+  private static final double SHIFTED_TRAFFIC_DEVIATION = 0.25;
+
+  private static final double SHIFTED_TRAFFIC_FACTOR = 1.7;
+
+  /**
+   * The evidence, in nats, that a link's baseline must give for an excess over the fabric's rate.
+   */
+  private static final double MIN_EXCESS_EVIDENCE = 7;
+
+  /** An excess in one band implies at least this share of it in the adjacent bands. */
+  private static final float ADJACENT_BAND_SHARE = 0.1f;
+
+  /** A host with this excess rate of medium and deeper outliers is chronically slow. */
+  private static final double SLOW_HOST_RATE = 0.05;
+
+  private static final double MAX_SLOW_HOST_SHARE = 0.15;
+  private static final int WINSORIZING_PASSES = 3;
+
+  /** Host offsets and thresholds still move in the first windows. */
+  private static final int MIN_HETEROGENEITY_AGE = 3;
+
+  private final Topology topology;
+  private final FabricRates pooled;
+  private final LinkBaselines baselines;
+  private final double[] levelRates = new double[Severity.LEVEL_COUNT];
+  private final double[] bandRates = new double[BAND_COUNT];
+  private final float[] excessRates;
+
+  /** By band: the rate among the flows that avoid one of the {@link SpreadFaults}, or 1. */
+  private final double[] maxBandRates = {1, 1, 1, 1};
+
+  /** The few links with an excess rate. Unlike the rates, this set stays in the cache. */
+  private final BitSet excessLinks = new BitSet();
+
+  private final int hostCount;
+
+  /** By band: of host links, then of other links. */
+  private final double[] tolerances = new double[2 * BAND_COUNT];
+
+  private int traceStride = 1;
+  private final Int2ObjectOpenHashMap<double[]> tolerancesByLink = new Int2ObjectOpenHashMap<>();
+  private double arrivalFactor = 1;
+  private double loadFactor = 1;
+
+  public NullModel(Topology topology, FabricRates pooled, LinkBaselines baselines) {
+    this.topology = topology;
+    this.pooled = pooled;
+    hostCount = topology.getHostCount();
+    this.baselines = baselines;
+    excessRates = new float[topology.getDirectedLinkCount() * BAND_COUNT];
+    for (int band = 0; band < BAND_COUNT; band++) {
+      bandRates[band] = pooled.getBandRate(band);
+    }
+    for (int directedLink = 0; directedLink < topology.getDirectedLinkCount(); directedLink++) {
+      estimateExcess(directedLink);
+    }
+  }
+
+  /** Returns the rate of {@code band} on a typical link, tolerance included. */
+  public double getBandRate(int link, int band) {
+    return bandRates[band] * getTolerance(link, band);
+  }
+
+  /** Returns the rate of {@code band} on a typical link, without tolerance. */
+  double getFabricRate(int band) {
+    return bandRates[band];
+  }
+
+  /** Returns the share of a typical link's scored flows that are outliers, without tolerance. */
+  double getTailRate() {
+    return bandRates[Severity.MILD] + bandRates[Severity.MEDIUM] + bandRates[Severity.SEVERE];
+  }
+
+  /** Valid after {@link #setLevelRates}. */
+  public double getLevelRate(int link, int level) {
+    return levelRates[level] * getTolerance(link, Severity.getBand(level));
+  }
+
+  private double getTolerance(int link, int band) {
+    double[] own = tolerancesByLink.get(link);
+    return own != null ? own[band] : tolerances[link < hostCount ? band : BAND_COUNT + band];
+  }
+
+  /**
+   * Raises the tolerances of a candidate to the posterior mean of its own rate over the fabric's,
+   * so that an excess too small to be significant in its baseline does not accumulate as evidence.
+   */
+  public void adaptToLink(int link) {
+    double[] own = new double[BAND_COUNT];
+    Arrays.setAll(own, band -> getTolerance(link, band));
+    int age = baselines.getAge(link);
+    for (int directedLink = 2 * link; directedLink < 2 * link + 2; directedLink++) {
+      for (int band = 0; band < PRIOR_COUNTS.length; band++) {
+        double count = baselines.getMeanOutlierCount(directedLink, band) * age;
+        double expected =
+            baselines.getMeanExposure(directedLink, band)
+                * age
+                * (pooled.getBandRate(band) + getExcessRate(link, directedLink & 1, band));
+        double prior = PRIOR_COUNTS[band];
+        own[band] =
+            Math.max(
+                own[band],
+                (count + OWN_RATE_ERRORS * Math.sqrt(count) + prior) / (expected + prior));
+      }
+    }
+    own[Severity.SEVERE] = Math.max(own[Severity.SEVERE], own[Severity.MEDIUM]);
+    tolerancesByLink.put(link, own);
+  }
+
+  /** Returns the standard deviation of the persistent relative error of host links' mild rates. */
+  public double getHostDeviation() {
+    return Math.max(
+        pooled.hostHeterogeneity.getDeviation(),
+        isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION : 0);
+  }
+
+  /** Returns whether the fabric's traffic is far from that of the baselines, as in a surge. */
+  public boolean isTrafficShifted() {
+    return arrivalFactor > SHIFTED_TRAFFIC_FACTOR || arrivalFactor < 1 / SHIFTED_TRAFFIC_FACTOR;
+  }
+
+  /**
+   * Compares the downlinks of the hosts with their baselines, first all and then those without a
+   * surge of their own. Uplinks would not do, because the senders of a few incasts can be most
+   * hosts.
+   */
+  private void estimateTrafficFactors(LinkCounts counts, int step, IntPredicate isCovered) {
+    for (int pass = 0; pass < WINSORIZING_PASSES; pass++) {
+      double[] sums = new double[4];
+      for (int link = 0; link < hostCount; link += step) {
+        int downlink = 2 * link + 1;
+        double expected = arrivalFactor * baselines.getMeanArrivalCount(downlink);
+        if (baselines.getAge(link) > 0
+            && isCovered.test(link)
+            && (pass == 0
+                || counts.getArrivalCount(downlink)
+                    <= 2 * expected + 4 * Math.sqrt(expected) + 2)) {
+          sums[0] += counts.getArrivalCount(downlink);
+          sums[1] += baselines.getMeanArrivalCount(downlink);
+          sums[2] +=
+              Math.min(
+                  1,
+                  counts.getLoadBytes(downlink)
+                      / LinkBaselines.getWindowCapacityBytes(topology, link));
+          sums[3] += Math.min(1, baselines.getMeanUtilization(downlink));
+        }
+      }
+      arrivalFactor = sums[1] > 0 ? sums[0] / sums[1] : 1;
+      loadFactor = sums[3] > 0 ? sums[2] / sums[3] : 1;
+    }
+  }
+
+  private void setTolerances() {
+    double hostDeviation = getHostDeviation();
+    double coreDeviation =
+        Math.max(
+            pooled.coreHeterogeneity.getDeviation(),
+            isTrafficShifted() ? SHIFTED_TRAFFIC_DEVIATION / 3 : 0);
+    for (int index = 0; index < tolerances.length; index++) {
+      double deviation =
+          Math.min(MAX_DEVIATION, index < BAND_COUNT ? hostDeviation : coreDeviation);
+      tolerances[index] =
+          Math.max(
+              MIN_TOLERANCES[index % BAND_COUNT],
+              1 + TOLERATED_DEVIATIONS[index % BAND_COUNT] * deviation);
+    }
+  }
+
+  /** Returns the rate that the link's baseline adds in {@code channel}, tolerance included. */
+  public float getExcessRate(int link, int channel, int band) {
+    if (!hasExcess(link)) {
+      return 0;
+    }
+    int offset = 2 * link * BAND_COUNT + band;
+    return channel < 2
+        ? excessRates[offset + channel * BAND_COUNT]
+        : Math.max(excessRates[offset], excessRates[offset + BAND_COUNT]);
+  }
+
+  boolean hasExcess(int link) {
+    return excessLinks.get(link);
+  }
+
+  public double getRate(int link, int channel, int band) {
+    return getBandRate(link, band) + getExcessRate(link, channel, band);
+  }
+
+  public float getDispersion(int link, int band) {
+    boolean isHostLink = topology.isHostLink(link);
+    return pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
+  }
+
+  /** Returns the variance that an estimated exposure adds to a count, over the count's mean. */
+  private float getSamplingDispersion(boolean isHostLink, int band) {
+    return isHostLink ? 0 : (traceStride - 1) * (float) bandRates[band];
+  }
+
+  /** Returns this window's arrivals on all host links over their baseline. */
+  public double getArrivalFactor() {
+    return arrivalFactor;
+  }
+
+  /** Returns this window's load on all host links over their baseline. */
+  public double getLoadFactor() {
+    return loadFactor;
+  }
+
+  /**
+   * Returns the links of chronically slow hosts, or none if slowness is too common to be a host's.
+   */
+  public BitSet findSlowHostLinks() {
+    BitSet links = new BitSet();
+    for (int directedLink = 0; directedLink < 2 * hostCount; directedLink++) {
+      int offset = directedLink * BAND_COUNT;
+      if (hasExcess(directedLink >> 1)
+          && excessRates[offset + Severity.MEDIUM]
+                  + excessRates[offset + Severity.SEVERE]
+                  + excessRates[offset + Severity.STALLED]
+              > SLOW_HOST_RATE) {
+        links.set(directedLink >> 1);
+      }
+    }
+    return links.cardinality() <= MAX_SLOW_HOST_SHARE * topology.getHostCount()
+        ? links
+        : new BitSet();
+  }
+
+  /**
+   * Raises the band rates to this window's winsorized mean over the host links, so that a change
+   * that affects the whole fabric makes no link stand out.
+   *
+   * @param isCovered tests whether a host link's records are complete enough to show its traffic
+   */
+  public void adaptToWindow(LinkCounts counts, IntPredicate isCovered) {
+    traceStride = counts.getTraceStride();
+    int step = 1 + hostCount / 20_000;
+    for (int band = 0; band < BAND_COUNT; band++) {
+      for (int pass = 0; pass < WINSORIZING_PASSES; pass++) {
+        double outlierSum = 0;
+        double exposureSum = 0;
+        for (int link = 0; link < hostCount; link += step) {
+          double exposure = counts.getExposure(link, 0, band);
+          double expected = exposure * bandRates[band];
+          outlierSum +=
+              Math.min(
+                  counts.getOutlierCount(link, 0, band), 1 + expected + 3 * Math.sqrt(expected));
+          exposureSum += exposure;
+        }
+        bandRates[band] = Math.max(bandRates[band], computeLowerBound(outlierSum, exposureSum));
+      }
+      if (counts.hasOpaqueFlows()
+          && bandRates[band] > MIN_TOLERANCES[band] * pooled.getBandRate(band)) {
+        maxBandRates[band] =
+            Math.max(
+                SpreadFaults.estimateOtherRate(topology, counts, band), pooled.getBandRate(band));
+        bandRates[band] = Math.min(bandRates[band], maxBandRates[band]);
+      }
+    }
+    estimateTrafficFactors(counts, step, isCovered);
+    setTolerances();
+  }
+
+  /**
+   * Sets each level's rate to the higher of the pooled rate and that of this window's healthy
+   * flows.
+   */
+  public void setLevelRates(double[] outlierCounts, double scoredCount, double recordCount) {
+    for (int level = 1; level < Severity.LEVEL_COUNT; level++) {
+      double exposure = level == Severity.STALLED_LEVEL ? recordCount : scoredCount;
+      levelRates[level] =
+          Math.max(pooled.getLevelRate(level), computeLowerBound(outlierCounts[level], exposure));
+    }
+    for (int band = 0; band < BAND_COUNT; band++) {
+      double rate =
+          levelRates[2 * band + 1] + (band == Severity.STALLED ? 0 : levelRates[2 * band + 2]);
+      bandRates[band] = Math.min(rate, maxBandRates[band]);
+      for (int level = 2 * band + 1; level < Math.min(2 * band + 3, levelRates.length); level++) {
+        levelRates[level] *= bandRates[band] / rate;
+      }
+    }
+  }
+
+  /**
+   * Learns the Pearson dispersion of the links but {@code ignoredLinks}, with clipped residuals.
+   */
+  public void learnDispersion(LinkCounts counts, BitSet ignoredLinks) {
+    IntToDoubleFunction mildRates =
+        directedLink ->
+            bandRates[Severity.MILD]
+                + excessRates[directedLink * BAND_COUNT] / MIN_TOLERANCES[Severity.MILD];
+    if (pooled.getAge() >= MIN_HETEROGENEITY_AGE) {
+      pooled.hostHeterogeneity.learnWindow(counts, mildRates, ignoredLinks, 0, hostCount);
+      pooled.coreHeterogeneity.learnWindow(
+          counts, mildRates, ignoredLinks, hostCount, topology.getLinkCount());
+    }
+    learnDispersion(counts, ignoredLinks, 0, topology.getHostCount(), true);
+    learnDispersion(counts, ignoredLinks, topology.getHostCount(), topology.getLinkCount(), false);
+  }
+
+  private void learnDispersion(
+      LinkCounts counts, BitSet ignoredLinks, int firstLink, int endLink, boolean isHostLink) {
+    int step = 1 + (endLink - firstLink) / 20_000;
+    for (int band = 0; band < BAND_COUNT; band++) {
+      double dispersion =
+          pooled.getDispersion(isHostLink, band) + getSamplingDispersion(isHostLink, band);
+      double squareSum = 5;
+      double expectedSum = 5;
+      for (int link = firstLink; link < endLink; link += step) {
+        for (int channel = 0; channel < 2 && !ignoredLinks.get(link); channel++) {
+          double expected =
+              counts.getExposure(link, channel, band)
+                  * (bandRates[band] + getExcessRate(link, channel, band) / MIN_TOLERANCES[band]);
+          double residual = counts.getOutlierCount(link, channel, band) - expected;
+          squareSum += Math.min(residual * residual, 4 + 9 * dispersion * expected);
+          expectedSum += expected;
+        }
+      }
+      pooled.learnDispersion(
+          isHostLink, band, squareSum / expectedSum - getSamplingDispersion(isHostLink, band));
+    }
+  }
+
+  private static double computeLowerBound(double count, double exposure) {
+    return exposure > 0 ? (count - Math.sqrt(count)) / exposure : 0;
+  }
+
+  /**
+   * Tests the baseline's outliers against the fabric's rate, less one so that no single flow
+   * counts.
+   */
+  private void estimateExcess(int directedLink) {
+    int age = baselines.getAge(directedLink >> 1);
+    int offset = directedLink * BAND_COUNT;
+    boolean hasExcess = false;
+    for (int band = 0; band < BAND_COUNT; band++) {
+      double count = baselines.getMeanOutlierCount(directedLink, band) * age;
+      double exposure = baselines.getMeanExposure(directedLink, band) * age;
+      double expected = exposure * bandRates[band];
+      // The Gaussian approximation bounds the evidence, and saves nearly all logarithms.
+      double surplus = count - 1 - expected;
+      if (surplus * Math.abs(surplus) > 2 * MIN_EXCESS_EVIDENCE * expected
+          && FastLog.computeExcessEvidence(count - 1, expected) > MIN_EXCESS_EVIDENCE
+          && exposure > 0) {
+        excessRates[offset + band] =
+            (float) Math.min(1, (count - expected) / exposure * MIN_TOLERANCES[band]);
+        hasExcess = true;
+      }
+    }
+    if (hasExcess) {
+      excessLinks.set(directedLink >> 1);
+      float mild = excessRates[offset + Severity.MILD];
+      float medium = excessRates[offset + Severity.MEDIUM];
+      float severe = excessRates[offset + Severity.SEVERE];
+      excessRates[offset + Severity.MILD] = Math.max(mild, ADJACENT_BAND_SHARE * medium);
+      excessRates[offset + Severity.MEDIUM] =
+          Math.max(Math.max(medium, mild * mild), ADJACENT_BAND_SHARE * Math.max(mild, severe));
+      excessRates[offset + Severity.SEVERE] =
+          Math.max(
+              severe,
+              Math.max(medium, ADJACENT_BAND_SHARE) * excessRates[offset + Severity.MEDIUM]);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.waveline.detector.deficit;
+
+import io.waveline.window.verdict.Evidence;
+import java.util.List;
+
+/**
+ * Packets that go missing on a link between switches, through a fault or in its queue.
+ *
+ * @param rivalLinks the other directed links that explain the deficits about as well
+ * @param evidence the log-likelihood ratio against healthy links, in nats
+ * @param margin the same against the best other link
+ * @param counts the compared flows since the onset, those with a deficit, and their healthy number
+ * @param onsetMs a time by which the loss had begun
+ * @param latestMs a time at which it had not ended; before {@code onsetMs} if it may be one burst
+ * @param isOngoing whether the latest two windows by themselves favor a loss
+ */
+public record PacketLoss(
+    int directedLink,
+    List<Integer> rivalLinks,
+    double evidence,
+    double margin,
+    Evidence counts,
+    double lossRate,
+    long onsetMs,
+    long latestMs,
+    boolean isOngoing) {}

@@ -1,0 +1,263 @@
+package io.waveline.detector.inference;
+
+import io.waveline.detector.attribution.Attribution;
+import io.waveline.detector.attribution.Attribution.Alternative;
+import io.waveline.detector.attribution.causes.Cause;
+import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.attribution.causes.CountCause;
+import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.attribution.causes.UnexportedLoad;
+import io.waveline.detector.lifecycle.Conclusion;
+import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.observation.LocalCoverage;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.Decision;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.LinkExplanation;
+import io.waveline.window.verdict.Symptom;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A candidate's evidence in one window, and its attribution if it has enough evidence for one.
+ *
+ * @param isThinned whether only a part of the sample was fitted, or none of it
+ * @param isCovered whether enough records of the exporters below the link were counted
+ * @param revision the conclusion from packet deficits or port counters, which takes precedence
+ * @param slowdown of the host or its services, if that explains the flows better than a fault
+ * @param decision of the alarm policy, once the link fault has won
+ */
+record Assessment(
+    WindowEvidence evidence,
+    Optional<Attribution> attribution,
+    boolean isThinned,
+    boolean isCovered,
+    Optional<Conclusion> revision,
+    Optional<HostSlowdown> slowdown,
+    Optional<Decision> decision) {
+
+  /** In an episode's first windows, a cause wins only for want of evidence against it. */
+  private static final int UNSETTLED_WINDOWS = 2;
+
+  private static final int MAX_OBJECTION_COUNT = 5;
+
+  /** A queue on a host link looks like latency whenever the sample lacks its large flows. */
+  private static final int MAX_DELAY_OBJECTION_COUNT = 12;
+
+  /** A window in which the fault wins by multiples of this counts as that many. */
+  private static final double LOG_ODDS_PER_OBJECTION = 5;
+
+  static Assessment create(
+      WindowEvidence evidence, Optional<Attribution> attribution, boolean isThinned) {
+    Episode episode = evidence.candidate.episode;
+    return new Assessment(
+        evidence,
+        attribution,
+        isThinned,
+        episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  Assessment withSlowdown(Optional<HostSlowdown> fitted) {
+    return new Assessment(evidence, attribution, isThinned, isCovered, revision, fitted, decision);
+  }
+
+  Assessment withDecision(Decision result) {
+    return new Assessment(
+        evidence, attribution, isThinned, isCovered, revision, slowdown, Optional.of(result));
+  }
+
+  Assessment addSwitchEvidence(SwitchEvidence switches, Observation observation) {
+    return new Assessment(
+        evidence,
+        attribution,
+        isThinned,
+        isCovered,
+        SwitchAttribution.reviseConclusion(this, switches, observation)
+            .or(() -> UntracedPaths.reviseConclusion(this, observation)),
+        slowdown,
+        decision);
+  }
+
+  Candidate getCandidate() {
+    return evidence.candidate;
+  }
+
+  /** Returns the cause that is reported in place of a link fault. */
+  Optional<Alternative> findObjection() {
+    return attribution
+        .filter(result -> !result.isLinkFault())
+        .map(Attribution::findLeadingAlternative);
+  }
+
+  boolean hasObjection(Category category) {
+    return findObjection().filter(other -> other.comparison().category() == category).isPresent();
+  }
+
+  /**
+   * The causes are compared anew in every window, so one that has been the more probable for a
+   * while must be beaten for a while too. Call this once, before {@link #createConclusion}.
+   */
+  void trackObjections() {
+    Episode episode = getCandidate().episode;
+    attribution.ifPresent(
+        result -> {
+          List<Cause> winners =
+              result.alternatives().stream()
+                  .filter(
+                      other ->
+                          episode.windowCount > UNSETTLED_WINDOWS
+                              && other.computeLogOdds() < 0
+                              && !(other.cause() instanceof UnexportedLoad))
+                  .map(Alternative::cause)
+                  .toList();
+          // A part of the sample can uphold a fitted cause, but neither establish nor beat one.
+          episode.isObjected =
+              (!isThinned || episode.isObjected)
+                  && winners.stream().anyMatch(cause -> !(cause instanceof CountCause));
+          boolean isObjected =
+              episode.isObjected || winners.stream().anyMatch(CountCause.class::isInstance);
+          if (isThinned && !isObjected) {
+            return;
+          }
+          int limit = result.mayBeHostQueue() ? MAX_DELAY_OBJECTION_COUNT : MAX_OBJECTION_COUNT;
+          episode.hysteresisCount =
+              Math.clamp(
+                  Math.min(episode.hysteresisCount, limit)
+                      + (isObjected
+                          ? 1L
+                          : -Math.max(
+                              1, (long) (result.computeLogOdds() / LOG_ODDS_PER_OBJECTION))),
+                  0,
+                  limit);
+        });
+  }
+
+  /** Returns whether only a load that the records do not show keeps the link fault from winning. */
+  boolean isFaultOrUnknownLoad() {
+    return isCovered
+        && revision.isEmpty()
+        && getCandidate().episode.hysteresisCount == 0
+        && attribution.filter(Attribution::isFaultOrUnknownLoad).isPresent();
+  }
+
+  private boolean isDebouncing() {
+    return findObjection().isEmpty() && getCandidate().episode.hysteresisCount > 0;
+  }
+
+  /** A disputed delay of a host link can stay so for minutes, and gets an advisory meanwhile. */
+  Conclusion createConclusion() {
+    if (revision.isPresent()) {
+      return revision.get();
+    }
+    if (attribution.isEmpty()
+        || !isCovered
+        || (isDebouncing() && !attribution.get().mayBeHostQueue())) {
+      return Conclusion.UNDECIDED;
+    }
+    Conclusion.Kind kind =
+        findObjection()
+            .map(
+                objection ->
+                    switch (objection.comparison().category()) {
+                      case SWITCH ->
+                          isSwitchFault(attribution.get())
+                              ? Conclusion.Kind.SWITCH
+                              : Conclusion.Kind.UNDECIDED;
+                      case SILENT_HOST, PAUSED_HOST, HOST_CEILING, UNIFORM_SLOWDOWN ->
+                          Conclusion.Kind.HOST_OR_LINK;
+                      case CONGESTION, SERVICE, HOST -> Conclusion.Kind.OTHER_CAUSE;
+                      case UNSPECIFIC -> Conclusion.Kind.UNDECIDED;
+                    })
+            .orElse(isDebouncing() ? Conclusion.Kind.HOST_OR_LINK : Conclusion.Kind.LINK_FAULT);
+    return new Conclusion(
+        kind,
+        hasObjection(Category.SILENT_HOST)
+            ? Symptom.BLACKHOLE
+            : attribution.get().fault().getSymptom(),
+        findOnsetMs(attribution.get().fault()),
+        kind == Conclusion.Kind.SWITCH
+            ? findObjection().orElseThrow().comparison().subject()
+            : Topology.NONE,
+        describeConclusion());
+  }
+
+  /**
+   * Returns a link fault that is by far the most probable cause, but has not won. It may be named
+   * by an advisory, and is never given to the alarm policy.
+   */
+  Optional<Conclusion> findProbableFault() {
+    return attribution
+        .filter(result -> result.isProbableFault() && (!result.isLinkFault() || isDebouncing()))
+        .filter(_ -> isCovered && !isThinned && revision.isEmpty())
+        .map(Attribution::fault)
+        .map(
+            fault ->
+                new Conclusion(
+                    Conclusion.Kind.LINK_FAULT,
+                    fault.getSymptom(),
+                    findOnsetMs(fault),
+                    Topology.NONE,
+                    fault.describeHarm()
+                        + "; a link fault is the most probable cause, but "
+                        + findObjection()
+                            .map(other -> "it could be " + other.cause().getName())
+                            .orElseGet(this::describeCause)));
+  }
+
+  /**
+   * Without loss, a surge slows the flows of the busiest switches, and a slow service a minority of
+   * those of its racks.
+   */
+  private boolean isSwitchFault(Attribution result) {
+    Symptom symptom = result.fault().getSymptom();
+    return result.isWiderFault()
+        && !((getCandidate().episode.hasShiftedTraffic || !result.fault().hurtsMostFlows())
+            && (symptom == Symptom.LATENCY || symptom == Symptom.REDUCED_RATE));
+  }
+
+  /** The episode's onset is a time at which slow flows had ended; the sample has their starts. */
+  private long findOnsetMs(LinkFault fault) {
+    long onsetMs = getCandidate().episode.onsetMs;
+    long sampledMs = fault.findOnsetMs().orElse(onsetMs);
+    return onsetMs == Episode.NO_TIME ? sampledMs : Math.min(onsetMs, sampledMs);
+  }
+
+  /** Returns what was seen and how certain its cause is, as lowercase text for the operator. */
+  String describeConclusion() {
+    return describeCause() + decision.map(result -> "; " + result.reason()).orElse("");
+  }
+
+  private String describeCause() {
+    if (revision.isPresent()) {
+      return revision.get().description();
+    }
+    if (attribution.isEmpty()) {
+      return "too few flows are slow at present to seek their cause";
+    }
+    if (!isCovered) {
+      return "too many records of the switches below the link are missing";
+    }
+    if (isDebouncing()) {
+      return "another cause explained the slow flows until a moment ago";
+    }
+    return findObjection()
+        .filter(_ -> decision.isEmpty())
+        .map(other -> "could be " + other.cause().getName() + ": " + other.comparison().detail())
+        .orElseGet(attribution.get().fault()::describeHarm);
+  }
+
+  List<LinkExplanation.Alternative> describeAlternatives() {
+    return attribution.stream()
+        .filter(
+            result -> result.isLinkFault() || revision.flatMap(Conclusion::measurement).isEmpty())
+        .flatMap(result -> result.alternatives().stream())
+        .map(
+            other ->
+                new LinkExplanation.Alternative(
+                    other.cause().getName(), other.isRuledOut(), other.comparison().detail()))
+        .toList();
+  }
+}

@@ -1,0 +1,246 @@
+package io.waveline.detector.inference;
+
+import io.waveline.common.Windows;
+import io.waveline.detector.attribution.Attribution;
+import io.waveline.detector.attribution.RepairEvidence;
+import io.waveline.detector.attribution.causes.AttributionInput;
+import io.waveline.detector.attribution.causes.CountCause;
+import io.waveline.detector.attribution.model.FlowModel;
+import io.waveline.detector.attribution.model.FlowSelection;
+import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.detector.baseline.HostOffsets;
+import io.waveline.detector.inference.FitBudget.FitPriority;
+import io.waveline.detector.lifecycle.OpenAlarm;
+import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.observation.LocalCoverage;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.scoring.Severity;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Selects a window's suspects, and attributes their slow flows within the {@link FitBudget}. */
+final class Assessor {
+  /** A slowdown that has recurred is still under way for this many windows without slow flows. */
+  private static final int MAX_RECURRING_QUIET_WINDOWS = 3;
+
+  private static final int MIN_SETTLED_OBJECTION_COUNT = 2;
+  private static final int REVIEW_INTERVAL_WINDOWS = 6;
+
+  private record SampledSuspect(
+      WindowEvidence evidence, AttributionInput suspect, List<LinkFlow> flows) {
+    FitBudget.Demand createDemand() {
+      return new FitBudget.Demand(evidence.candidate.link, findProspect(), flows.size());
+    }
+
+    private FitPriority findProspect() {
+      Candidate candidate = evidence.candidate;
+      if (candidate.hasSwitchEvidence && !candidate.isCongested) {
+        return FitPriority.ALARM;
+      }
+      Set<CountCause> causes = CountCause.findPossibleCauses(suspect);
+      if (causes.isEmpty()) {
+        return candidate.episode.isObjected ? FitPriority.CONTESTED_ALARM : FitPriority.ALARM;
+      }
+      boolean isShared = causes.remove(CountCause.SHARED_TRAFFIC);
+      if (causes.equals(EnumSet.of(CountCause.SWITCH)) && !candidate.isCongested) {
+        return FitPriority.SWITCH_ADVISORY;
+      }
+      if (!isShared && !causes.contains(CountCause.NEARBY_CONGESTION)) {
+        return FitPriority.UNDECIDED;
+      }
+      return candidate.episode.hysteresisCount >= MIN_SETTLED_OBJECTION_COUNT
+          ? FitPriority.SETTLED
+          : FitPriority.EXPLAINED;
+    }
+  }
+
+  private Assessor() {}
+
+  /** Returns an assessment for each of {@code evidences}, which are ordered strongest first. */
+  static List<Assessment> assessCandidates(
+      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
+    List<SampledSuspect> suspects =
+        observation
+            .parallelism()
+            .mapElements(
+                evidences.stream()
+                    .filter(evidence -> isSuspect(evidence.candidate, observation))
+                    .toList(),
+                evidence -> sampleSuspect(evidence, queues, watchlist, observation));
+    Map<Integer, Integer> flowCounts =
+        FitBudget.allocateFlowCounts(
+            suspects.stream().map(SampledSuspect::createDemand).toList(),
+            observation.context().startMs() / Windows.LENGTH_MS);
+    Map<Integer, Assessment> assessments = new HashMap<>();
+    observation
+        .parallelism()
+        .mapElements(
+            suspects,
+            sampled ->
+                assessSuspect(
+                    sampled,
+                    Objects.requireNonNull(flowCounts.get(sampled.evidence.candidate.link)),
+                    watchlist.slowHosts,
+                    observation))
+        .forEach(assessment -> assessments.put(assessment.getCandidate().link, assessment));
+    return evidences.stream()
+        .map(
+            evidence ->
+                assessments
+                    .getOrDefault(
+                        evidence.candidate.link,
+                        Assessment.create(evidence, Optional.empty(), false))
+                    .addSwitchEvidence(watchlist.switches, observation))
+        .toList();
+  }
+
+  /** Tests the open alarms whose turn it is in this window for a repair behind another cause. */
+  static void reviewAlarms(
+      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+    long windowIndex = observation.context().startMs() / Windows.LENGTH_MS;
+    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
+    observation
+        .parallelism()
+        .forEachElement(
+            evidences.stream()
+                .filter(
+                    evidence ->
+                        evidence.candidate.alarm != null
+                            && evidence.candidate.alarm.needsReview()
+                            && evidence.candidate.sample != null
+                            && (windowIndex + evidence.candidate.link) % REVIEW_INTERVAL_WINDOWS
+                                == 0)
+                .toList(),
+            evidence ->
+                reviewAlarm(sampleSuspect(evidence, queues, watchlist, observation), observation));
+  }
+
+  /**
+   * Advances the audits, and returns the healthy offsets of the links in which one found a fault.
+   */
+  static Map<Integer, HostOffsets.Pair> auditHosts(
+      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+    List<WindowEvidence> dueEvidences = new ArrayList<>();
+    for (WindowEvidence evidence : evidences) {
+      Candidate candidate = evidence.candidate;
+      HostAudit audit = watchlist.audits.findAudit(candidate.link);
+      if (candidate.sample == null || candidate.alarm != null || candidate.isChanging) {
+        watchlist.audits.cancelAudit(candidate.link);
+      } else if (audit != null && audit.isReviewDue(observation.context().getEndMs())) {
+        dueEvidences.add(evidence);
+      }
+    }
+    NearbyQueues queues = new NearbyQueues(List.of(), observation);
+    List<HostAudit.Result> results =
+        observation
+            .parallelism()
+            .mapElements(
+                dueEvidences,
+                evidence ->
+                    auditHost(
+                        sampleSuspect(evidence, queues, watchlist, observation),
+                        watchlist.audits,
+                        observation));
+    Map<Integer, HostOffsets.Pair> healthyOffsets = new TreeMap<>();
+    for (int index = 0; index < results.size(); index++) {
+      int link = dueEvidences.get(index).candidate.link;
+      switch (results.get(index)) {
+        case FAULT -> healthyOffsets.put(link, watchlist.audits.completeAudit(link).offsets());
+        case NO_FAULT -> watchlist.audits.completeAudit(link);
+        case UNDECIDED -> {}
+      }
+    }
+    return healthyOffsets;
+  }
+
+  private static HostAudit.Result auditHost(
+      SampledSuspect sampled, HostAudits audits, Observation observation) {
+    int link = sampled.evidence.candidate.link;
+    HostAudit audit = Objects.requireNonNull(audits.findAudit(link));
+    return audit.reviewFlows(
+        sampled.suspect,
+        HostSlowdown.replaceOffsets(
+            selectFlows(sampled.flows, sampled, observation),
+            HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
+            audit.offsets()));
+  }
+
+  private static void reviewAlarm(SampledSuspect sampled, Observation observation) {
+    OpenAlarm alarm = Objects.requireNonNull(sampled.evidence.candidate.alarm);
+    FlowSelection flows = selectFlows(sampled.flows, sampled, observation);
+    Impairment harm = alarm.getHarm();
+    if (harm == null) {
+      alarm.setHarmIfAbsent(Attribution.attributeCause(sampled.suspect, flows));
+    } else {
+      alarm.addReview(
+          sampled.evidence.candidate.episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE
+              ? RepairEvidence.reviewFlows(sampled.suspect, flows, harm)
+              : RepairEvidence.Review.PRESENT);
+    }
+  }
+
+  private static SampledSuspect sampleSuspect(
+      WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
+    return new SampledSuspect(
+        evidence,
+        AttributionInputs.describeSuspect(evidence, queues, watchlist, observation),
+        Objects.requireNonNull(evidence.candidate.sample).listFlows());
+  }
+
+  private static boolean isSuspect(Candidate candidate, Observation observation) {
+    return candidate.sample != null
+        && candidate.alarm == null
+        && candidate.getScore() >= Hypotheses.computeSuspectScore(observation.getTopology())
+        && (candidate.quietWindowCount
+                <= (candidate.episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0)
+            || PendingSlices.holdsEvidence(candidate, observation));
+  }
+
+  private static Assessment assessSuspect(
+      SampledSuspect sampled, int flowCount, SlowHosts slowHosts, Observation observation) {
+    if (flowCount == 0 && !sampled.flows.isEmpty()) {
+      return Assessment.create(sampled.evidence, Optional.empty(), true);
+    }
+    List<LinkFlow> flows =
+        IntStream.range(0, flowCount)
+            .mapToObj(
+                index -> sampled.flows.get((int) ((long) index * sampled.flows.size() / flowCount)))
+            .toList();
+    FlowSelection selection = selectFlows(flows, sampled, observation);
+    int link = sampled.evidence.candidate.link;
+    HostSlowdown.Result result =
+        sampled.suspect.isHostLink()
+            ? HostSlowdown.attributeCause(
+                sampled.suspect,
+                selection,
+                HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
+                slowHosts.findSlowdown(link))
+            : new HostSlowdown.Result(
+                Attribution.attributeCause(sampled.suspect, selection), Optional.empty());
+    // The attributions of all suspects stay in memory until the end of the step.
+    result.attribution().fault().flows().model().clearCache();
+    return Assessment.create(
+            sampled.evidence, Optional.of(result.attribution()), flowCount < sampled.flows.size())
+        .withSlowdown(result.slowdown());
+  }
+
+  private static FlowSelection selectFlows(
+      List<LinkFlow> flows, SampledSuspect sampled, Observation observation) {
+    FlowModel model =
+        new FlowModel(
+            flows,
+            observation.peers()::findDistribution,
+            observation.model().getBandRate(sampled.evidence.candidate.link, Severity.STALLED));
+    return FlowSelection.selectAll(model);
+  }
+}

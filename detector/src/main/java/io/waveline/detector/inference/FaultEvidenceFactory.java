@@ -1,0 +1,99 @@
+package io.waveline.detector.inference;
+
+import io.waveline.common.Windows;
+import io.waveline.detector.attribution.Attribution;
+import io.waveline.detector.attribution.causes.LinkFault;
+import io.waveline.detector.attribution.causes.QueueLoss;
+import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.attribution.model.Parameter;
+import io.waveline.detector.attribution.sample.HostActivity;
+import io.waveline.detector.lifecycle.Conclusion;
+import io.waveline.detector.lifecycle.LocatedConclusion;
+import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.FaultEvidence;
+import io.waveline.detector.policy.FaultEvidence.PortState;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.Symptom;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Describes a link whose fault has won for the alarm policy. */
+record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
+  FaultEvidence createEvidence(Assessment assessment, LocatedConclusion located) {
+    Topology topology = observation.getTopology();
+    Candidate candidate = assessment.getCandidate();
+    Conclusion conclusion = located.conclusion();
+    long endMs = observation.context().getEndMs();
+    return new FaultEvidence(
+        topology.getLinkId(candidate.link),
+        endMs,
+        endMs - candidate.episode.windowCount * Windows.LENGTH_MS,
+        conclusion.onsetMs(),
+        located.canAlarm(),
+        topology.isHostLink(candidate.link),
+        conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
+        conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
+        conclusion.symptom(),
+        describeLoad(assessment, conclusion.onsetMs()),
+        assessment
+            .attribution()
+            .map(result -> describeFlows(candidate.link, conclusion.onsetMs(), result))
+            .orElse(null));
+  }
+
+  private FaultEvidence.Load describeLoad(Assessment assessment, long onsetMs) {
+    int link = assessment.getCandidate().link;
+    PortState portState = PortLoad.create(link, onsetMs, watchlist, observation).findState();
+    return new FaultEvidence.Load(
+        observation.capacities().getSpeedGbps(link),
+        AttributionInputs.isLoadKnown(assessment.getCandidate(), watchlist, observation)
+            && observation.context().getEndMs() - watchlist.lastEmptyWindowEndMs
+                > 2 * observation.getSliceLatencyMs(link) + Windows.LENGTH_MS,
+        assessment.attribution().filter(Attribution::isWaitingForLoad).isPresent(),
+        assessment.evidence().members.stream()
+            .map(member -> member.flow.record)
+            .mapToInt(
+                record ->
+                    record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? 1 : record.samplingInterval())
+            .max()
+            .orElse(Integer.MAX_VALUE),
+        (portState == PortState.UNKNOWN && watchlist.switches.ports.isPolled(link))
+            ? PortState.PENDING
+            : portState);
+  }
+
+  private FaultEvidence.Flows describeFlows(int link, long onsetMs, Attribution attribution) {
+    LinkFault fault = attribution.fault();
+    Impairment harm = fault.fit().harm();
+    Map<String, Double> margins = new TreeMap<>();
+    attribution
+        .alternatives()
+        .forEach(other -> margins.put(other.cause().getName(), other.comparison().evidence()));
+    boolean isHostLink = observation.getTopology().isHostLink(link);
+    double delayMs = harm.getValue(Parameter.DELAY_MS);
+    return new FaultEvidence.Flows(
+        fault.flows().indexes().length,
+        fault.flows().isPacketSampled(),
+        new FaultEvidence.Impairment(
+            fault.fit().computeLogPosterior(),
+            harm.getValue(Parameter.SHARE),
+            delayMs,
+            harm.getValue(Parameter.MS_PER_MEGABYTE),
+            harm.getValue(Parameter.TIMEOUT_RATE),
+            fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0),
+        BreadthMeasurement.measureBreadth(fault, isHostLink),
+        RoundTripMeasurement.measureRoundTrips(fault, onsetMs, observation.peers()),
+        new FaultEvidence.Queues(
+            watchlist.queueDepths.sumOtherWeights(link),
+            watchlist.queueDepths.sumSimilarWeights(
+                link, delayMs, observation.capacities().getSpeedGbps(link))),
+        (isHostLink && fault.blocksFlows())
+            ? new HostActivity(fault.flows().model().getFlows()).computeEvidence()
+            : 0,
+        Collections.unmodifiableMap(margins));
+  }
+}

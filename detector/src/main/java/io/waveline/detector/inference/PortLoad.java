@@ -1,0 +1,92 @@
+package io.waveline.detector.inference;
+
+import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.FaultEvidence.PortState;
+import io.waveline.detector.ports.LinkPorts;
+import io.waveline.detector.ports.PortTraffic;
+import java.util.List;
+
+/**
+ * What a link's port counters show of its load since {@code onsetMs}, sampled or not.
+ *
+ * @param usualUtilizations for each direction: the usual load according to the flow records
+ */
+record PortLoad(LinkPorts ports, double speedGbps, List<Double> usualUtilizations, long onsetMs) {
+  /** An interval shows the load after an onset if it lasts this long beyond it. */
+  private static final long MIN_OVERLAP_MS = 4000;
+
+  /** A port at 90% is full whatever its usual load. */
+  private static final double MAX_USUAL_UTILIZATION = 0.9 - SwitchEvidence.BUSY_RISE;
+
+  static PortLoad create(int link, long onsetMs, Watchlist watchlist, Observation observation) {
+    return create(
+        link,
+        onsetMs,
+        watchlist.switches.describePorts(link, observation.getTopology()),
+        observation.capacities());
+  }
+
+  static PortLoad create(int link, long onsetMs, LinkPorts ports, Capacities capacities) {
+    return new PortLoad(
+        ports,
+        capacities.getSpeedGbps(link),
+        List.of(
+            capacities.getUsualUtilization(2 * link), capacities.getUsualUtilization(2 * link + 1)),
+        onsetMs);
+  }
+
+  /** Returns the intervals that show the load after the onset. */
+  List<PortTraffic> listIntervals() {
+    return ports.traffic().stream()
+        .flatMap(List::stream)
+        .filter(traffic -> traffic.toMs() >= onsetMs + MIN_OVERLAP_MS)
+        .toList();
+  }
+
+  /**
+   * Returns whether both directions are known to have had spare capacity. Microbursts give most
+   * busy ports a few discards.
+   */
+  boolean hasSpareCapacity() {
+    List<PortTraffic> intervals = listIntervals();
+    return intervals.stream().map(PortTraffic::directedLink).distinct().count() == 2
+        && intervals.stream().noneMatch(traffic -> isFull(traffic) || hasDiscards(traffic));
+  }
+
+  PortState findState() {
+    if (ports.isDown()) {
+      return PortState.DOWN;
+    }
+    if (listIntervals().stream().anyMatch(this::isFull)) {
+      return PortState.FULL;
+    }
+    if (listIntervals().stream().anyMatch(PortLoad::hasDiscards)) {
+      return PortState.DISCARDING;
+    }
+    return hasSpareCapacity() ? PortState.SPARE_CAPACITY : PortState.UNKNOWN;
+  }
+
+  private static boolean hasDiscards(PortTraffic traffic) {
+    return traffic.computeDiscardRate() >= PortTraffic.MIN_LOSS_RATE;
+  }
+
+  boolean isFull(PortTraffic traffic) {
+    return hasRisenLoad(traffic, SwitchEvidence.BUSY_UTILIZATION);
+  }
+
+  /** Returns whether the load is far above the usual one, and at least {@code minUtilization}. */
+  boolean hasRisenLoad(PortTraffic traffic, double minUtilization) {
+    double usual =
+        Math.min(
+            MAX_USUAL_UTILIZATION,
+            Math.max(
+                usualUtilizations.get(traffic.directedLink() & 1),
+                ports.usualUtilizations().get(traffic.directedLink() & 1)));
+    double utilization =
+        traffic.estimateUtilizationSince(
+            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS), usual, speedGbps);
+    return traffic.toMs() > onsetMs
+        && utilization >= Math.max(minUtilization, usual + SwitchEvidence.BUSY_RISE);
+  }
+}

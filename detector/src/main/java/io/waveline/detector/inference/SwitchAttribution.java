@@ -1,0 +1,286 @@
+package io.waveline.detector.inference;
+
+import static io.waveline.detector.attribution.causes.NumberFormatter.formatNumber;
+
+import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.deficit.PacketLoss;
+import io.waveline.detector.lifecycle.Conclusion;
+import io.waveline.detector.lifecycle.Conclusion.Kind;
+import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.localization.Location;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.ports.LinkPorts;
+import io.waveline.detector.ports.PortTraffic;
+import io.waveline.detector.scoring.FabricLayout;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.Symptom;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Concludes from the switches' own counts what the durations of flows leave open. No host or
+ * service causes damaged frames, a lower port speed or a deficit, so only a full queue competes.
+ */
+final class SwitchAttribution {
+  /** A loss that spans less time may be one burst, or the convergence of a route. */
+  private static final long MIN_LOSS_DURATION_MS = 5000;
+
+  /** A port's interval only overlaps a loss, so this share of the loss rate counts as all of it. */
+  private static final double MIN_DISCARDED_SHARE = 0.2;
+
+  /** A conclusion waits this long after the onset for the samples that could settle its cause. */
+  private static final long SAMPLE_TIMEOUT_MS = 40_000;
+
+  private final Assessment assessment;
+  private final SwitchEvidence switches;
+  private final Observation observation;
+  private final Topology topology;
+  private final Candidate candidate;
+  private final LinkPorts ports;
+  private final Conclusion flowConclusion;
+
+  private SwitchAttribution(
+      Assessment assessment, SwitchEvidence switches, Observation observation) {
+    this.assessment = assessment;
+    this.switches = switches;
+    this.observation = observation;
+    topology = observation.getTopology();
+    candidate = assessment.getCandidate();
+    ports = switches.describePorts(candidate.link, topology);
+    flowConclusion = assessment.createConclusion();
+  }
+
+  /** Returns the conclusion that replaces the one from the slow flows, if there is one. */
+  static Optional<Conclusion> reviseConclusion(
+      Assessment assessment, SwitchEvidence switches, Observation observation) {
+    SwitchAttribution attribution = new SwitchAttribution(assessment, switches, observation);
+    return attribution
+        .ports
+        .lastingErrors()
+        .map(attribution::concludeFromErrors)
+        .or(attribution::concludeFromSpeed)
+        .or(
+            () ->
+                switches
+                    .findLoss(attribution.candidate.link)
+                    .filter(attribution::isFault)
+                    .map(attribution::concludeFromLoss))
+        .or(attribution::concludeFromMissingTraffic)
+        .or(attribution::concludeOtherCause);
+  }
+
+  private Conclusion concludeFromErrors(PortTraffic errors) {
+    return createPortFault(
+        Symptom.LOSS,
+        errors.fromMs(),
+        errors.directedLink() & 1,
+        "the port counts errors for %s%% of the frames %s"
+            .formatted(
+                formatNumber(100 * errors.computeErrorRate()),
+                describeDirection(errors.directedLink())));
+  }
+
+  /** A host that is off or booting may keep its port up at a lower speed. */
+  private Optional<Conclusion> concludeFromSpeed() {
+    boolean hasSlowTraffic =
+        assessment.attribution().isPresent()
+            && !assessment.hasObjection(Category.SILENT_HOST)
+            && !hasSymptom(Symptom.BLACKHOLE);
+    return ports
+        .reducedSpeed()
+        .filter(
+            speed ->
+                hasSlowTraffic || (ports.isSpeedConfirmed() && hasUsualFlowsSince(speed.sinceMs())))
+        .map(
+            speed ->
+                createPortFault(
+                    Symptom.REDUCED_RATE,
+                    speed.sinceMs(),
+                    Hypotheses.hasDirection(candidate.getPattern(), 0) ? 0 : 1,
+                    "the port's speed has fallen from %s to %s Gbit/s"
+                        .formatted(
+                            formatNumber(observation.capacities().getSpeedGbps(candidate.link)),
+                            formatNumber(speed.speedGbps()))));
+  }
+
+  private Optional<Conclusion> concludeFromMissingTraffic() {
+    return switches
+        .findBlackhole(candidate.link)
+        .filter(
+            blackhole ->
+                flowConclusion.kind() != Kind.LINK_FAULT
+                    && (blackhole.kind() == Kind.LINK_FAULT || !ports.isDown()));
+  }
+
+  private boolean hasUsualFlowsSince(long timeMs) {
+    int link = candidate.link;
+    return observation.context().startMs() - timeMs >= observation.getSliceLatencyMs(link)
+        && observation.hasUsualFlowsBothWays(link);
+  }
+
+  private Conclusion createPortFault(
+      Symptom symptom, long onsetMs, int direction, String description) {
+    Location location =
+        new Location(List.of(candidate.link), Double.POSITIVE_INFINITY, description);
+    return new Conclusion(
+        Kind.LINK_FAULT,
+        symptom,
+        onsetMs,
+        Topology.NONE,
+        description,
+        Optional.of(
+            new Measurement(
+                Source.PORT_COUNTERS, location, false, direction, candidate.summarizeEvidence())));
+  }
+
+  private boolean isFault(PacketLoss loss) {
+    return loss.evidence() >= Hypotheses.computeThreshold(topology)
+        && (flowConclusion.kind() == Kind.LINK_FAULT
+            ? loss.rivalLinks().isEmpty()
+            : loss.latestMs() - loss.onsetMs() >= MIN_LOSS_DURATION_MS && !mayBeQueue(loss));
+  }
+
+  /**
+   * A full queue shows as discards, as load once the long flows are exported, or, if sampling
+   * missed those, as a delay or a ceiling for all other flows.
+   */
+  private boolean mayBeQueue(PacketLoss loss) {
+    long lowLoadMs = observation.context().getEndMs() - switches.getLowLoadStartMs(loss);
+    return ports.traffic().get(loss.directedLink() & 1).stream()
+            .anyMatch(
+                traffic ->
+                    describeLoadSince(loss.onsetMs()).isFull(traffic)
+                        || traffic.computeDiscardRate() >= MIN_DISCARDED_SHARE * loss.lossRate())
+        || lowLoadMs < observation.getSliceLatencyMs(candidate.link)
+        || loss.latestMs() < switches.getLowLoadStartMs(loss)
+        || candidate.isCongested()
+        || hasSymptom(Symptom.LATENCY)
+        || hasSymptom(Symptom.REDUCED_RATE);
+  }
+
+  /** A fault that wins before any long flow is exported has a harm that no queue causes. */
+  private boolean mayBeUnsampledLoad() {
+    return (hasSymptom(Symptom.REDUCED_RATE) || hasSymptom(Symptom.LATENCY))
+        && observation.context().getEndMs() - flowConclusion.onsetMs()
+            >= observation.getSliceLatencyMs(candidate.link);
+  }
+
+  private boolean hasSymptom(Symptom symptom) {
+    return assessment
+        .attribution()
+        .filter(result -> result.fault().getSymptom() == symptom)
+        .isPresent();
+  }
+
+  private PortLoad describeLoadSince(long onsetMs) {
+    return PortLoad.create(candidate.link, onsetMs, ports, observation.capacities());
+  }
+
+  private Conclusion concludeFromLoss(PacketLoss loss) {
+    List<Integer> links =
+        Stream.concat(Stream.of(loss.directedLink()), loss.rivalLinks().stream())
+            .map(link -> link >> 1)
+            .distinct()
+            .toList();
+    Location location =
+        new Location(
+            links,
+            loss.margin(),
+            "the flows that lack packets at a later switch cross all of these links alike");
+    FabricLayout layout = FabricLayout.of(topology);
+    boolean hasExportersAtBothEnds =
+        layout.isExporting(topology.getSourceDevice(loss.directedLink()))
+            && layout.isExporting(topology.getTargetDevice(loss.directedLink()));
+    return new Conclusion(
+        Kind.LINK_FAULT,
+        flowConclusion.kind() == Kind.LINK_FAULT ? flowConclusion.symptom() : Symptom.LOSS,
+        loss.onsetMs(),
+        Topology.NONE,
+        "%d of %d compared flows lose packets %s, %s%% in all, and no full queue explains it"
+            .formatted(
+                loss.counts().outlierFlows(),
+                loss.counts().flows(),
+                describeDirection(loss.directedLink()),
+                formatNumber(100 * loss.lossRate())),
+        Optional.of(
+            new Measurement(
+                Source.PACKET_DEFICIT,
+                location,
+                !hasExportersAtBothEnds,
+                loss.directedLink() & 1,
+                loss.counts(),
+                loss.lossRate())));
+  }
+
+  /** Settles a silent host by its port being down, and slow flows by the link being full. */
+  private Optional<Conclusion> concludeOtherCause() {
+    boolean isFault = flowConclusion.kind() == Kind.LINK_FAULT;
+    if (flowConclusion.kind() != Kind.HOST_OR_LINK && (!isFault || hasSymptom(Symptom.BLACKHOLE))) {
+      return Optional.empty();
+    }
+    if (ports.isDown() && assessment.hasObjection(Category.PAUSED_HOST)) {
+      return Optional.of(
+          replaceCause(
+              Kind.LINK_FAULT,
+              "flows stall and resume again and again, and the port goes down, unlike that of a paused host"));
+    }
+    if (ports.isDown() && !isFault) {
+      return Optional.of(replaceCause(Kind.OTHER_CAUSE, "the port is down"));
+    }
+    long onsetMs = flowConclusion.onsetMs();
+    PortLoad load = describeLoadSince(onsetMs);
+    List<PortTraffic> intervals = load.listIntervals();
+    boolean isSilent = assessment.hasObjection(Category.SILENT_HOST);
+    if ((isSilent ? ports.latestSampleMs() <= onsetMs : intervals.isEmpty())
+        && (!isFault || mayBeUnsampledLoad())
+        && switches.ports.isPolled(candidate.link)
+        && observation.context().getEndMs() - onsetMs < SAMPLE_TIMEOUT_MS) {
+      return Optional.of(
+          replaceCause(
+              Kind.UNDECIDED, flowConclusion.description() + "; waiting for the port's counters"));
+    }
+    // A fault that has beaten congestion by the exported load still stands, but a link that flaps
+    // cannot be full.
+    boolean isCongested =
+        !isSilent
+            && intervals.stream()
+                .anyMatch(
+                    traffic ->
+                        load.isFull(traffic)
+                            && !(isFault
+                                && !hasSymptom(Symptom.FLAPPING)
+                                && observation.getUtilization(traffic.directedLink())
+                                    >= SwitchEvidence.BUSY_UTILIZATION));
+    // Load that fills a link for a part of the time has a lower mean.
+    boolean isFullInBursts =
+        !isSilent
+            && !isFault
+            && hasIntermittentQueue()
+            && intervals.stream().anyMatch(traffic -> load.hasRisenLoad(traffic, 0));
+    return (isCongested || isFullInBursts)
+        ? Optional.of(
+            replaceCause(Kind.OTHER_CAUSE, "the port's counters show that the link is full"))
+        : Optional.empty();
+  }
+
+  private boolean hasIntermittentQueue() {
+    return assessment
+        .attribution()
+        .filter(result -> result.mayBeHostQueue() && result.fault().fit().harm().isIntermittent())
+        .isPresent();
+  }
+
+  private Conclusion replaceCause(Kind kind, String description) {
+    return new Conclusion(
+        kind, flowConclusion.symptom(), flowConclusion.onsetMs(), Topology.NONE, description);
+  }
+
+  private String describeDirection(int directedLink) {
+    return "from %s to %s"
+        .formatted(
+            topology.getDeviceName(topology.getSourceDevice(directedLink)),
+            topology.getDeviceName(topology.getTargetDevice(directedLink)));
+  }
+}

@@ -1,0 +1,123 @@
+package io.waveline.detector.lifecycle;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryChange;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The pending and open advisories of the checkpoint. */
+public final class Advisories {
+  private static final int MAX_ADVISORY_COUNT = 2048;
+
+  final List<Advisory> entries = new ArrayList<>();
+
+  /** Returns the links whose evidence decides when the open advisories end. */
+  public IntStream listLeadingLinks(Topology topology) {
+    return entries.stream()
+        .filter(advisory -> advisory.isOpen)
+        .mapToInt(advisory -> topology.findLink(advisory.leadingLinkId))
+        .filter(link -> link != Topology.NONE);
+  }
+
+  /** Returns the links that the open advisories name. */
+  BitSet findNamedLinks(Topology topology) {
+    BitSet links = new BitSet();
+    entries.stream()
+        .filter(advisory -> advisory.isOpen)
+        .flatMapToInt(advisory -> advisory.subject.listLinks(topology))
+        .forEach(links::set);
+    return links;
+  }
+
+  /**
+   * Gives each advisory one of a window's {@code proposals}, which are ordered strongest first: the
+   * first suspected fault, the first with its subject, or else the first that matches.
+   */
+  List<AdvisoryChange> applyProposals(List<Proposal> proposals, long endMs) {
+    Map<Advisory, Proposal> selected = new LinkedHashMap<>();
+    for (Proposal proposal : proposals) {
+      findOrAddAdvisory(proposal, proposals)
+          .ifPresent(
+              advisory ->
+                  selected.merge(
+                      advisory,
+                      proposal,
+                      (first, later) ->
+                          rankProposal(later, advisory) > rankProposal(first, advisory)
+                              ? later
+                              : first));
+    }
+    List<AdvisoryChange> changes = new ArrayList<>();
+    selected.forEach(
+        (advisory, proposal) -> changes.addAll(advisory.applyProposal(proposal, endMs)));
+    return changes;
+  }
+
+  private static int rankProposal(Proposal proposal, Advisory advisory) {
+    if (proposal.subject().isSuspectedFault()) {
+      return 2;
+    }
+    return (advisory.isOpen && proposal.subject().equals(advisory.subject)) ? 1 : 0;
+  }
+
+  /** The feed identifies an advisory by its subject, so an equal subject takes precedence. */
+  private Optional<Advisory> findOrAddAdvisory(Proposal proposal, List<Proposal> proposals) {
+    Optional<Advisory> match =
+        entries.stream()
+            .filter(advisory -> advisory.subject.equals(proposal.subject()))
+            .findFirst()
+            .or(
+                () ->
+                    entries.stream()
+                        .filter(
+                            advisory ->
+                                advisory.matchesProposal(proposal)
+                                    && !hasOtherCause(advisory, proposal, proposals))
+                        .findFirst());
+    if (match.isPresent() || entries.size() >= MAX_ADVISORY_COUNT) {
+      return match;
+    }
+    entries.add(new Advisory(proposal));
+    return Optional.of(entries.getLast());
+  }
+
+  /** Returns whether the link has an open {@code host_or_link} advisory. */
+  public boolean hasHostAdvisory(String linkId) {
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.isOpen
+                    && entry.subject.cause() == AdvisoryCause.HOST_OR_LINK
+                    && entry.subject.containsLink(linkId));
+  }
+
+  /**
+   * Returns whether an open set lacks the link of {@code proposal}, and one of its own is faulty.
+   */
+  private static boolean hasOtherCause(
+      Advisory advisory, Proposal proposal, List<Proposal> proposals) {
+    return advisory.isOpen
+        && advisory.subject.cause() == AdvisoryCause.LINK_SET
+        && proposal.subject().cause() == AdvisoryCause.LINK_SET
+        && !advisory.subject.containsLink(proposal.linkId())
+        && proposals.stream().anyMatch(other -> advisory.subject.containsLink(other.linkId()));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(entries, Advisory::writeTo);
+  }
+
+  public static Advisories readFrom(BinaryReader reader) {
+    Advisories advisories = new Advisories();
+    advisories.entries.addAll(reader.readList(Advisory::readFrom));
+    return advisories;
+  }
+}

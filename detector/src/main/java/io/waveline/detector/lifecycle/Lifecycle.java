@@ -1,0 +1,319 @@
+package io.waveline.detector.lifecycle;
+
+import io.waveline.detector.inference.Candidate;
+import io.waveline.detector.inference.Hypotheses;
+import io.waveline.detector.inference.Watchlist;
+import io.waveline.detector.lifecycle.Conclusion.Kind;
+import io.waveline.detector.localization.Location;
+import io.waveline.detector.localization.Positions;
+import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.ports.LinkPorts;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AdvisoryReason;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.AlarmReason;
+import io.waveline.window.verdict.Evidence;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides one window's changes of alarms and advisories. An incomplete window changes no alarm. */
+public final class Lifecycle {
+  /** A conclusion supports an advisory for this many windows after the latest slow flows. */
+  private static final int MAX_QUIET_WINDOWS = 3;
+
+  /** One window can have too few slow flows to show that they copy a fault; this many rarely do. */
+  private static final int COPY_WINDOWS = 3;
+
+  /** The advisory of a slow host outlasts this many windows of congestion. */
+  private static final int MAX_CONGESTED_WINDOWS = 360;
+
+  private final Watchlist watchlist;
+  private final Observation observation;
+  private final Topology topology;
+  private final Positions positions;
+  private final boolean isComplete;
+  private final List<AlarmChange> alarmChanges = new ArrayList<>();
+  private final List<Proposal> proposals = new ArrayList<>();
+  private final Map<Integer, WindowEvidence> evidenceByLink = new HashMap<>();
+  private final BitSet advisedLinks;
+  private final BitSet raisedLinks = new BitSet();
+
+  /** The links whose fault has won in this window, without an alarm. */
+  private final BitSet suspectedLinks = new BitSet();
+
+  private final BitSet otherCauseLinks = new BitSet();
+
+  public Lifecycle(
+      Watchlist watchlist, Observation observation, Positions positions, boolean isComplete) {
+    this.positions = positions;
+    this.watchlist = watchlist;
+    this.observation = observation;
+    this.isComplete = isComplete;
+    topology = observation.getTopology();
+    advisedLinks = watchlist.advisories.findNamedLinks(topology);
+    if (isComplete) {
+      alarmChanges.addAll(watchlist.removedAlarms.advanceWindow());
+    }
+  }
+
+  /**
+   * Adds the window to the candidate's open alarm, if it has one. Returns whether the candidate's
+   * evidence is obsolete, because the alarm has ended.
+   */
+  public boolean advanceCandidate(WindowEvidence evidence) {
+    Candidate candidate = evidence.candidate;
+    evidenceByLink.put(candidate.link, evidence);
+    AlarmReason reason =
+        (candidate.alarm != null && isComplete)
+            ? candidate.alarm.advanceWindow(
+                evidence, watchlist.switches.describePorts(candidate.link, topology), observation)
+            : null;
+    if (reason != null) {
+      alarmChanges.add(
+          AlarmChange.supersede(
+              topology.getLinkId(candidate.link), reason, getLatestEvidence(candidate)));
+      candidate.alarm = null;
+      watchlist.switches.ports.discardSamples(candidate.link);
+    }
+    return reason != null;
+  }
+
+  /**
+   * Returns what can be published of a conclusion. Call it for every candidate, from the strongest.
+   */
+  public Optional<LocatedConclusion> locateConclusion(
+      WindowEvidence evidence, Conclusion conclusion) {
+    Candidate candidate = evidence.candidate;
+    Kind kind = conclusion.kind();
+    otherCauseLinks.set(candidate.link, kind == Kind.OTHER_CAUSE && canShowOtherCause(evidence));
+    if (kind == Kind.OTHER_CAUSE
+        || kind == Kind.UNDECIDED
+        || candidate.alarm != null
+        || observation.isWarmingUp()
+        || observation.isExcluded(candidate.link)
+        || !observation.isRouted(candidate.link)) {
+      return Optional.empty();
+    }
+    Location location =
+        conclusion.measurement().map(Measurement::location).orElseGet(evidence::findLocation);
+    boolean isTiedWithFault =
+        location.links().stream().anyMatch(link -> link != candidate.link && hasNamedFault(link));
+    if (conclusion.isTraced()) {
+      Location widened = positions.widenLocation(location, evidence, evidenceByLink);
+      // Wrong paths spread one link's slow flows over the links of a healthy switch.
+      kind = (kind == Kind.SWITCH && !widened.equals(location)) ? Kind.LINK_FAULT : kind;
+      location = widened;
+      if (kind == Kind.LINK_FAULT && positions.hasUnlistedAlternative(candidate.link)) {
+        kind = Kind.HOST_OR_LINK;
+        conclusion =
+            conclusion.withDescription(
+                "the host also has flows on a link that links.csv lacks, and the fault may be there");
+      }
+    }
+    if (kind != Kind.SWITCH
+        && location.links().stream()
+            .anyMatch(observation.context().getMaintainedLinks()::containsLink)) {
+      // The maintenance accounts for the slow flows.
+      return Optional.empty();
+    }
+    boolean canAlarm = kind == Kind.LINK_FAULT && location.isSingleLink() && isComplete;
+    boolean isPublished =
+        canAlarm
+            ? !(conclusion.isTraced() && wasPossibleCopy(candidate))
+                && !createAlarm(candidate, conclusion).isWithdrawn(evidence, observation)
+            : candidate.countQuietWindows() <= MAX_QUIET_WINDOWS
+                && (kind == Kind.SWITCH || !isTiedWithFault);
+    return isPublished
+        ? Optional.of(new LocatedConclusion(conclusion.withKind(kind), location, canAlarm))
+        : Optional.empty();
+  }
+
+  /** Proposes an advisory for a result of {@link #locateConclusion} that gets no alarm. */
+  public void proposeAdvisory(Candidate candidate, LocatedConclusion located) {
+    if (located.canAlarm()) {
+      suspectedLinks.set(candidate.link);
+    }
+    proposals.add(Proposal.create(candidate, located, topology));
+  }
+
+  private boolean hasNamedFault(int link) {
+    return watchlist.hasOpenAlarm(link) || suspectedLinks.get(link);
+  }
+
+  /**
+   * Returns whether a recent set with the candidate still stands: one with an alarmed link, which
+   * only wrong inputs give, or any if this window has too few slow flows to refute it.
+   */
+  private boolean wasPossibleCopy(Candidate candidate) {
+    return watchlist.advisories.entries.stream()
+        .anyMatch(
+            advisory ->
+                advisory.subject.cause() == AdvisoryCause.LINK_SET
+                    && advisory.proposedSubject.containsLink(topology.getLinkId(candidate.link))
+                    && advisory.wasProposedWithin(COPY_WINDOWS)
+                    && (!candidate.isCause
+                        || advisory
+                            .proposedSubject
+                            .listLinks(topology)
+                            .anyMatch(this::hasNamedFault)));
+  }
+
+  /** Peers that give up on an unreachable host say nothing about the cause, but its port does. */
+  private boolean canShowOtherCause(WindowEvidence evidence) {
+    return watchlist.switches.describePorts(evidence.candidate.link, topology).isDown()
+        || IntStream.range(0, 2)
+            .noneMatch(direction -> Recovery.hasLostFlows(evidence, direction, observation));
+  }
+
+  /** Returns whether {@code link} must stay a candidate and keep its baseline unchanged. */
+  public boolean keepsBaseline(int link) {
+    return watchlist.hasOpenAlarm(link)
+        || (advisedLinks.get(link) && !watchlist.slowHosts.hasLearnedAdvisory(link));
+  }
+
+  /** Returns whether {@code link} has an open alarm or advisory. */
+  public boolean isImpaired(int link) {
+    return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
+  }
+
+  /** Returns whether the impairment of {@code link} may be that of another ECMP member. */
+  public boolean isPositionUnverified(int link) {
+    WindowEvidence evidence = evidenceByLink.get(link);
+    LinkPorts ports = watchlist.switches.describePorts(link, topology);
+    return evidence != null
+        && ports.lastingErrors().isEmpty()
+        && ports.reducedSpeed().isEmpty()
+        && positions.isUnverified(evidence);
+  }
+
+  /** Returns the links of the advisories that were open before this window. */
+  public BitSet getAdvisedLinks() {
+    return advisedLinks;
+  }
+
+  public List<AlarmChange> getAlarmChanges() {
+    return List.copyOf(alarmChanges);
+  }
+
+  /** Returns the window's changes of advisories. Call it once, after all conclusions. */
+  public List<AdvisoryChange> advanceAdvisories() {
+    List<AdvisoryChange> changes =
+        new ArrayList<>(
+            watchlist.advisories.applyProposals(proposals, observation.context().getEndMs()));
+    for (Advisory advisory : List.copyOf(watchlist.advisories.entries)) {
+      WindowEvidence evidence = selectLeadingLink(advisory);
+      AdvisoryReason reason =
+          (isAlarmed(advisory.subject) && (advisory.isOpen || !advisory.wasProposedWithin(0)))
+              ? AdvisoryReason.ALARMED
+              : advanceAdvisory(advisory, evidence);
+      if (reason != null) {
+        watchlist.advisories.entries.remove(advisory);
+        if (advisory.isOpen) {
+          if (reason == AdvisoryReason.RECOVERED && evidence != null) {
+            evidence.candidate.resetFrozenWindowCount();
+          }
+          changes.add(
+              advisory.createSupersession(
+                  reason,
+                  evidence == null
+                      ? new Evidence(0, 0, 0)
+                      : getLatestEvidence(evidence.candidate)));
+        }
+      }
+    }
+    return changes;
+  }
+
+  private @Nullable AdvisoryReason advanceAdvisory(
+      Advisory advisory, @Nullable WindowEvidence evidence) {
+    if (evidence == null) {
+      return advisory.advanceWindow(
+          null, /* hasOtherCause= */ false, /* isHidden= */ false, observation);
+    }
+    Candidate candidate = evidence.candidate;
+    // A queue slows the flows of a slow and of a fast host alike, so it refutes no slowdown.
+    boolean mayHideSlowHost =
+        candidate.isCongested()
+            && advisory.subject.cause() == AdvisoryCause.HOST_OR_LINK
+            && watchlist.slowHosts.hasSlowdown(candidate.link);
+    if (mayHideSlowHost && !advisory.wasProposedWithin(MAX_CONGESTED_WINDOWS)) {
+      return AdvisoryReason.INCONCLUSIVE;
+    }
+    return advisory.advanceWindow(
+        evidence,
+        otherCauseLinks.get(candidate.link) && !mayHideSlowHost,
+        hidesImpairment(candidate),
+        observation);
+  }
+
+  /** Returns whether flows that fit the candidate's baseline are no sign of recovery. */
+  private boolean hidesImpairment(Candidate candidate) {
+    return watchlist.slowHosts.hasLearnedAdvisory(candidate.link)
+        || candidate.outages.isRecurring(observation.context().getEndMs());
+  }
+
+  /** An alarm on one link does not account for the other links of a switch. */
+  private boolean isAlarmed(Subject subject) {
+    return subject.cause() != AdvisoryCause.SWITCH
+        && subject.listLinks(topology).anyMatch(raisedLinks::get);
+  }
+
+  /** Links with the same flows take turns as their cause. Returns the leading link's evidence. */
+  private @Nullable WindowEvidence selectLeadingLink(Advisory advisory) {
+    advisory
+        .subject
+        .listLinks(topology)
+        .filter(observation::isRouted)
+        .mapToObj(evidenceByLink::get)
+        .filter(Objects::nonNull)
+        .map(evidence -> evidence.candidate)
+        .filter(candidate -> candidate.alarm == null)
+        .max(Comparator.comparingDouble(candidate -> candidate.priority))
+        .ifPresent(candidate -> advisory.leadingLinkId = topology.getLinkId(candidate.link));
+    return evidenceByLink.get(topology.findLink(advisory.leadingLinkId));
+  }
+
+  private OpenAlarm createAlarm(Candidate candidate, Conclusion conclusion) {
+    return new OpenAlarm(
+        conclusion
+            .measurement()
+            .filter(_ -> candidate.getScore() < Hypotheses.computeThreshold(topology))
+            .map(measurement -> Hypotheses.getWidespreadFault(measurement.direction()))
+            .orElseGet(candidate::findBestHypothesis));
+  }
+
+  /** Raises the alarm of a conclusion that {@link LocatedConclusion#canAlarm}. */
+  public OpenAlarm raiseAlarm(WindowEvidence evidence, Conclusion conclusion) {
+    Candidate candidate = evidence.candidate;
+    OpenAlarm alarm = createAlarm(candidate, conclusion);
+    candidate.alarm = alarm;
+    raisedLinks.set(candidate.link);
+    AlarmChange change =
+        AlarmChange.raise(
+                topology.getLinkId(candidate.link), conclusion.selectCounts(candidate), false)
+            .withSymptom(conclusion.symptom(), conclusion.onsetMs());
+    alarmChanges.add(
+        positions
+            .findCaveat(evidence)
+            .filter(_ -> conclusion.isTraced())
+            .map(change::withCaveat)
+            .orElse(change));
+    return alarm;
+  }
+
+  private static Evidence getLatestEvidence(Candidate candidate) {
+    var counts = candidate.history.getLast();
+    return new Evidence(counts.flows(), counts.outlierFlows(), counts.expectedOutlierFlows());
+  }
+}

@@ -1,0 +1,198 @@
+package io.waveline.detector.lifecycle;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.attribution.Attribution;
+import io.waveline.detector.attribution.RepairEvidence.Review;
+import io.waveline.detector.attribution.model.Impairment;
+import io.waveline.detector.inference.Hypotheses;
+import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.ports.LinkPorts;
+import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.window.verdict.AlarmReason;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** An open alarm. Evidence of health or a drain closes it; a link without flows stays in alarm. */
+public final class OpenAlarm {
+  /** An alarm outlasts this many windows of an inventory or of routes that may be a mistake. */
+  static final int GRACE_WINDOWS = 24;
+
+  /** A withdrawal of fewer windows is a route flap, and not a drain. */
+  private static final int DRAIN_WINDOWS = 6;
+
+  /** The consecutive reviews that another cause must win to end the alarm. */
+  private static final int MIN_LOST_REVIEW_COUNT = 4;
+
+  private final Recovery recovery;
+  private int lostReviewCount;
+
+  /** The consecutive reviews that found the fault repaired or hidden. */
+  private int unsupportedReviewCount;
+
+  /** Whether the present window shows the fault. It is not part of the checkpoint. */
+  private boolean isConfirmed;
+
+  /** What the fault did to flows when it first won an attribution. */
+  private @Nullable Impairment harm;
+
+  /** Consecutive windows in which the link was withdrawn and no traffic met the fault. */
+  private int drainedWindowCount;
+
+  /** The {@link LinkPorts#faults} that no later counter sample has refuted. */
+  private int portFaults;
+
+  public OpenAlarm(int hypothesis) {
+    this(new Recovery(hypothesis));
+  }
+
+  private OpenAlarm(Recovery recovery) {
+    this.recovery = recovery;
+  }
+
+  public int getHypothesis() {
+    return recovery.hypothesis;
+  }
+
+  /** Returns whether the link's slow flows have ceased. */
+  public boolean isRecovering() {
+    return recovery.isRecovering();
+  }
+
+  /** Slow flows that return after a healthy period need a review too. */
+  public boolean needsSample() {
+    return !recovery.isRecovering() || recovery.hasRecurred();
+  }
+
+  /** Keeps only the first harm, since a later fit can include the flows of another cause. */
+  public void setHarmIfAbsent(Attribution attribution) {
+    if (harm == null && attribution.isLinkFault()) {
+      harm = attribution.fault().fit().harm();
+    }
+  }
+
+  /** In an alarm's first minute, the sample still has the flows that showed its harm. */
+  public boolean needsReview() {
+    return harm == null || recovery.hasLasted();
+  }
+
+  public @Nullable Impairment getHarm() {
+    return harm;
+  }
+
+  public void addReview(Review review) {
+    lostReviewCount = review == Review.REPAIRED ? lostReviewCount + 1 : 0;
+    unsupportedReviewCount = review == Review.PRESENT ? 0 : unsupportedReviewCount + 1;
+  }
+
+  /** Returns whether the present window has evidence of the fault that no other cause explains. */
+  public boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  /** Takes in one complete window and returns the reason to supersede the alarm, if any. */
+  @Nullable AlarmReason advanceWindow(
+      WindowEvidence evidence, LinkPorts ports, Observation observation) {
+    portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
+    if (observation.unknownRoutes().containsLink(evidence.candidate.link)
+        || !isWithdrawn(evidence, observation)) {
+      drainedWindowCount = 0;
+      if (observation.hidesRecovery(evidence.candidate.link)) {
+        return null;
+      }
+      boolean isUnobserved = isAwaitingCounts(evidence.candidate.link, observation);
+      boolean hasSwitchEvidence = evidence.candidate.hasSwitchEvidence;
+      if (!hasSwitchEvidence && !isUnobserved) {
+        if (lostReviewCount >= MIN_LOST_REVIEW_COUNT) {
+          return AlarmReason.RELOCALIZED;
+        }
+        if (unsupportedReviewCount >= MIN_LOST_REVIEW_COUNT && lostReviewCount == 0) {
+          return AlarmReason.INCONCLUSIVE;
+        }
+      }
+      int faultyWindowCount = recovery.getFaultyWindowCount();
+      AlarmReason reason = recovery.advanceWindow(evidence, isUnobserved, observation);
+      isConfirmed =
+          hasSwitchEvidence
+              || (recovery.getFaultyWindowCount() > faultyWindowCount
+                  && unsupportedReviewCount == 0);
+      return reason;
+    }
+    RoutingView routing = observation.context().routing();
+    int link = evidence.candidate.link;
+    boolean isRerouted = isRerouted(routing, 2 * link) || isRerouted(routing, 2 * link + 1);
+    drainedWindowCount++;
+    return drainedWindowCount >= (isRerouted ? DRAIN_WINDOWS : GRACE_WINDOWS)
+        ? AlarmReason.DRAINED
+        : null;
+  }
+
+  /**
+   * Healthy flows refute port errors or deficits only if slow flows raised the alarm, and never a
+   * reduced speed.
+   */
+  private boolean isAwaitingCounts(int link, Observation observation) {
+    boolean isFromCounts =
+        IntStream.range(0, 2)
+            .anyMatch(direction -> getHypothesis() == Hypotheses.getWidespreadFault(direction));
+    return (portFaults & LinkPorts.SPEED_FAULTS) != 0
+        || (isFromCounts && (portFaults != 0 || observation.coverage().hasUncoveredEnd(link)));
+  }
+
+  /** Returns whether the link has an unrouted direction, and no traffic meets the fault. */
+  boolean isWithdrawn(WindowEvidence evidence, Observation observation) {
+    boolean isWithdrawn = false;
+    for (int direction = 0; direction < 2; direction++) {
+      if (!observation.context().routing().isRouted(2 * evidence.candidate.link + direction)) {
+        isWithdrawn = true;
+      } else if (recovery.isImpaired(evidence, direction)
+          && Recovery.hasFlows(evidence, direction, observation)) {
+        return false;
+      }
+    }
+    return isWithdrawn;
+  }
+
+  /**
+   * A drain moves traffic to parallel links. A route feed that lost a switch's routes leaves none
+   * of those, or leaves the switch no link to that tier.
+   */
+  private static boolean isRerouted(RoutingView routing, int directedLink) {
+    Topology topology = routing.getTopology();
+    int source = topology.getSourceDevice(directedLink);
+    int targetTier = topology.getTier(topology.getTargetDevice(directedLink));
+    return !routing.isRouted(directedLink)
+        && Arrays.stream(ParallelLinks.of(topology).getSet(directedLink))
+            .anyMatch(routing::isRouted)
+        && IntStream.range(0, topology.getPortCount(source))
+            .map(port -> topology.getEgressLink(source, port))
+            .filter(link -> topology.getTier(topology.getTargetDevice(link)) == targetTier)
+            .anyMatch(routing::isRouted);
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    recovery.writeTo(writer);
+    writer.writeVarLong(drainedWindowCount).writeVarLong(portFaults).writeVarLong(lostReviewCount);
+    writer.writeBoolean(harm != null);
+    if (harm != null) {
+      harm.writeTo(writer);
+    }
+    writer.writeVarLong(unsupportedReviewCount);
+  }
+
+  public static OpenAlarm readFrom(BinaryReader reader, int version) {
+    OpenAlarm alarm = new OpenAlarm(Recovery.readFrom(reader));
+    alarm.drainedWindowCount = reader.readVarInt();
+    if (version > 1) {
+      alarm.portFaults = reader.readVarInt();
+      alarm.lostReviewCount = reader.readVarInt();
+      alarm.harm = reader.readBoolean() ? Impairment.readFrom(reader) : null;
+    }
+    alarm.unsupportedReviewCount = version > 4 ? reader.readVarInt() : alarm.lostReviewCount;
+    return alarm;
+  }
+}

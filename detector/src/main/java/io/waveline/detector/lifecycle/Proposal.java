@@ -1,0 +1,63 @@
+package io.waveline.detector.lifecycle;
+
+import io.waveline.detector.inference.Candidate;
+import io.waveline.detector.localization.Location;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryChange;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A candidate's certain impairment in one window that cannot be an alarm.
+ *
+ * @param linkId the id of the candidate's link
+ */
+record Proposal(
+    Subject subject, String linkId, Candidate candidate, Conclusion conclusion, String summary) {
+  static Proposal create(Candidate candidate, LocatedConclusion located, Topology topology) {
+    Conclusion conclusion = located.conclusion();
+    Conclusion.Kind kind = conclusion.kind();
+    Location location = located.location();
+    List<Integer> links = location.links();
+    AdvisoryCause cause;
+    String device = "";
+    String reason = conclusion.description();
+    if (kind == Conclusion.Kind.SWITCH) {
+      cause = AdvisoryCause.SWITCH;
+      device = topology.getDeviceName(conclusion.device());
+      links =
+          IntStream.range(0, topology.getPortCount(conclusion.device()))
+              .mapToObj(port -> topology.getEgressLink(conclusion.device(), port) >> 1)
+              .toList();
+    } else if (!location.isSingleLink()) {
+      cause = AdvisoryCause.LINK_SET;
+      reason = location.description();
+    } else if (kind == Conclusion.Kind.HOST_OR_LINK) {
+      cause = AdvisoryCause.HOST_OR_LINK;
+      if (topology.isHostLink(candidate.link)) {
+        device = topology.getDeviceName(topology.getSourceDevice(2 * candidate.link));
+      }
+    } else if (located.canAlarm()) {
+      cause = AdvisoryCause.SUSPECTED_FAULT;
+    } else {
+      cause = AdvisoryCause.INCOMPLETE_WINDOW;
+      reason =
+          "the link is well covered, but no alarm is raised until the records of the whole fabric are complete";
+    }
+    return new Proposal(
+        new Subject(cause, links.stream().map(topology::getLinkId).toList(), device),
+        topology.getLinkId(candidate.link),
+        candidate,
+        conclusion,
+        "The records show " + conclusion.symptom().getDescription() + "; " + reason + ".");
+  }
+
+  AdvisoryChange createChange() {
+    AdvisoryChange change =
+        AdvisoryChange.raise(subject.linkIds(), subject.cause(), conclusion.selectCounts(candidate))
+            .withSymptom(conclusion.symptom(), conclusion.onsetMs())
+            .withSummary(summary);
+    return subject.device().isEmpty() ? change : change.withDevice(subject.device());
+  }
+}

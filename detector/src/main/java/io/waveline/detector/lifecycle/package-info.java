@@ -1,0 +1,2 @@
+/** Raises and supersedes alarms and advisories, given each candidate's cause and location. */
+package io.waveline.detector.lifecycle;

@@ -1,0 +1,365 @@
+package io.waveline.detector.localization;
+
+import io.waveline.detector.inference.Hypotheses;
+import io.waveline.detector.localization.LocationEvidence.Comparison;
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Fits, in each candidate's place, the links that could carry most of its slow flows. The
+ * candidate's margin is the gain that remains when the rival is the cause, which comes from slow
+ * flows that avoid the rival or from a rate that the rival's other flows do not have. The flows
+ * that both links carry add nothing to it, however many they are.
+ */
+final class AlternativeFits {
+  /** A link that could carry this share of a cause's slow flows is tried in its place. */
+  private static final double RIVAL_SHARE = 0.5;
+
+  /** A link with this share of flows between regions carries no others. */
+  private static final double COVERING_SHARE = 0.9;
+
+  private static final double MIN_INTER_REGION_SHARE = 0.1;
+
+  /** From this gain on, links behind an opaque hash are compared by their {@link JointFit}. */
+  private static final double MIN_JOINT_GAIN = 10;
+
+  /** The error of a rival's rate that the difference of joint gains must exceed. */
+  private static final double JOINT_RATE_FACTOR = 1.15;
+
+  /** An unwatched link with this share of the slow flows leaves no margin. */
+  private static final double UNWATCHED_SHARE = 0.75;
+
+  /** Chance gives this much gain or margin in most windows, so it is not accumulated. */
+  private static final double MIN_TESTED_GAIN = 1;
+
+  /** The same for a margin, as a share of a small gain. */
+  private static final double CHANCE_MARGIN_SHARE = 0.15;
+
+  private static final int MAX_COMPARISON_COUNT = 8192;
+
+  /** The error of a margin as a share of the gain, and that of its bound behind an opaque hash. */
+  private static final double MARGIN_ERROR = 0.005;
+
+  private static final double OPAQUE_MARGIN_ERROR = 0.05;
+
+  private final Int2ObjectMap<WindowEvidence> evidenceByLink;
+  private final Observation observation;
+  private final PossiblePaths paths;
+
+  /** By link, and zero between calls of {@link #computeShares}. */
+  private final double[] weightSums;
+
+  private final int[] lastMembers;
+
+  AlternativeFits(Int2ObjectMap<WindowEvidence> evidenceByLink, Observation observation) {
+    this.observation = observation;
+    weightSums = new double[observation.getTopology().getLinkCount()];
+    lastMembers = new int[weightSums.length];
+    this.evidenceByLink = evidenceByLink;
+    paths = new PossiblePaths(observation.context().routing());
+  }
+
+  /** Sets the comparisons of {@code evidences}, which are ordered strongest first. */
+  void compareCandidates(List<WindowEvidence> evidences) {
+    int comparisonCount = 0;
+    for (WindowEvidence evidence : evidences) {
+      if (evidence.candidate.alarm == null && comparisonCount < MAX_COMPARISON_COUNT) {
+        compareRivals(evidence);
+        comparisonCount += evidence.comparisons.size();
+        if (evidence.isSelected()) {
+          replaceByBetterRival(evidence);
+        }
+      }
+    }
+  }
+
+  private void compareRivals(WindowEvidence evidence) {
+    evidence.removeRates();
+    double gain = evidence.fitRates();
+    evidence.comparedGain = gain;
+    evidence.comparisons.clear();
+    if (gain >= MIN_TESTED_GAIN) {
+      evidence.assignResponsibilities();
+      double hurtCount = evidence.hurtCount;
+      Int2DoubleMap shares = computeShares(evidence);
+      addUnwatchedRivals(evidence, shares, gain);
+      for (WindowEvidence rival : findRivals(evidence, shares)) {
+        evidence.comparisons.add(
+            compareRival(evidence, gain, hurtCount, rival, shares.get(rival.candidate.link)));
+      }
+      compareRivalPair(evidence, gain);
+    }
+    evidence.restoreRates();
+  }
+
+  /**
+   * Light loss on two links, in opposite directions, slows only flows between regions, which can
+   * have a link above them in common. Such a link's two best rivals are therefore fitted together.
+   */
+  private void compareRivalPair(WindowEvidence evidence, double gain) {
+    if (evidence.isOpaque()
+        || observation.getTopology().isHostLink(evidence.candidate.link)
+        || computeInterRegionShare(evidence) < COVERING_SHARE) {
+      return;
+    }
+    List<WindowEvidence> pair =
+        evidence.candidate.location.rankRivals().stream()
+            .map(comparison -> evidenceByLink.get(comparison.link()))
+            .filter(rival -> rival != null && computeInterRegionShare(rival) < COVERING_SHARE)
+            .limit(2)
+            .toList();
+    if (pair.size() < 2) {
+      return;
+    }
+    pair.forEach(WindowEvidence::removeRates);
+    pair.forEach(WindowEvidence::fitRates);
+    double remainingGain =
+        Math.min(fitBesidePair(evidence, pair), fitBesidePair(evidence, pair.reversed()));
+    pair.forEach(WindowEvidence::restoreRates);
+    float sharedGain = (float) (gain - remainingGain + computeMarginError(gain));
+    for (WindowEvidence rival : pair) {
+      int link = rival.candidate.link;
+      Comparison single =
+          evidence.comparisons.stream()
+              .filter(comparison -> comparison.link() == link)
+              .findFirst()
+              .orElse(new Comparison(link, 0, 0));
+      evidence.comparisons.remove(single);
+      evidence.comparisons.add(
+          new Comparison(link, Math.max(sharedGain, single.sharedGain()), single.advantage()));
+    }
+  }
+
+  /** Returns the gain that remains if each of {@code pair} harms the direction of its index. */
+  private double fitBesidePair(WindowEvidence evidence, List<WindowEvidence> pair) {
+    applyOneWayRates(evidence, pair, 1);
+    double remainingGain = evidence.fitRates();
+    applyOneWayRates(evidence, pair, -1);
+    return remainingGain;
+  }
+
+  private void applyOneWayRates(WindowEvidence evidence, List<WindowEvidence> pair, int sign) {
+    for (int direction = 0; direction < 2; direction++) {
+      WindowEvidence rival = pair.get(direction);
+      double concentration = estimateConcentration(evidence, rival);
+      double[] rates = new double[rival.rates.length];
+      for (int cell = 0; cell < rates.length; cell++) {
+        boolean isHarmed = (cell / Severity.BAND_COUNT & 1) == direction;
+        rates[cell] = isHarmed ? concentration * rival.rates[cell] : 0;
+      }
+      rival.applyRates(rates, sign);
+    }
+  }
+
+  private static double computeMarginError(double gain) {
+    return Math.min(MIN_TESTED_GAIN, CHANCE_MARGIN_SHARE * gain) + MARGIN_ERROR * gain;
+  }
+
+  /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
+  private Comparison compareRival(
+      WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival, double share) {
+    int link = evidence.candidate.link;
+    if (observation.maskedLinks().get(link) && !observation.getTopology().isHostLink(link)) {
+      // The rival's counts lack the masked flows, so only the flows that avoid it give a margin.
+      return new Comparison(rival.candidate.link, (float) ((share + MARGIN_ERROR) * gain), 0);
+    }
+    rival.removeRates();
+    boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || rival.isOpaque());
+    double ownGain = rival.isSelected() || isJoint ? evidence.fitRates() : gain;
+    double rivalGain = rival.fitRates();
+    double concentration = estimateConcentration(evidence, rival);
+    double advantage =
+        (isJoint
+                ? JointFit.computeGain(rival, observation)
+                    - JointFit.computeGain(evidence, observation)
+                : rivalGain - ownGain)
+            + share * hurtCount * FastLog.log(concentration);
+    double[] rivalRates = Arrays.stream(rival.rates).map(rate -> concentration * rate).toArray();
+    rival.applyRates(rivalRates, 1);
+    double remainingGain = evidence.fitRates();
+    rival.applyRates(rivalRates, -1);
+    rival.restoreRates();
+
+    // The rival's fitted rate ignores its normal flows, which the difference of the gains counts.
+    double tolerance =
+        hurtCount * FastLog.log(isJoint ? JOINT_RATE_FACTOR : WindowEvidence.CAUSE_RATE_FACTOR);
+    boolean isUncertain =
+        rival.isOpaque() && !observation.getTopology().isHostLink(evidence.candidate.link);
+    double maxMargin =
+        isUncertain
+            ? Math.min(
+                gain,
+                OpaqueExposures.computeExclusiveGain(evidence, rival, observation)
+                    - (evidence.isOpaque() ? OPAQUE_MARGIN_ERROR * gain : 0))
+            : gain;
+    double margin =
+        Math.min(maxMargin, Math.max(remainingGain, -advantage - tolerance))
+            - computeMarginError(gain);
+    if (evidence.isOpaque()
+        && gain
+            < Math.min(
+                evidence.marginalEvidence / 2,
+                2 * Hypotheses.computeThreshold(observation.getTopology()))) {
+      // A small rest of what other causes explain can be one window's error in their uncertain
+      // paths.
+      margin = Math.min(margin, LocationEvidence.MARGIN - MIN_TESTED_GAIN);
+    }
+    return new Comparison(
+        rival.candidate.link,
+        (float) (gain - margin),
+        (float) (isJoint && advantage > 0 ? Math.max(0, advantage - tolerance) : advantage));
+  }
+
+  /**
+   * Light loss slows only the flows between regions, so a link that carries no others fits better
+   * than a faulty link below it. Returns the factor by which the rival's rate is higher among such
+   * flows.
+   */
+  private double estimateConcentration(WindowEvidence evidence, WindowEvidence rival) {
+    if (computeInterRegionShare(evidence) < COVERING_SHARE) {
+      return 1;
+    }
+    return 1 / Math.max(MIN_INTER_REGION_SHARE, computeInterRegionShare(rival));
+  }
+
+  /** Mild outliers are mostly healthy flows, and so a sample of the link's traffic. */
+  private double computeInterRegionShare(WindowEvidence evidence) {
+    Topology topology = observation.getTopology();
+    return evidence.members.stream()
+        .map(member -> member.flow.record)
+        .filter(record -> record.getBand() == Severity.MILD)
+        .mapToInt(
+            record ->
+                topology.getRegionIndex(topology.getAttachedSwitch(record.sourceHost()))
+                        == topology.getRegionIndex(
+                            topology.getAttachedSwitch(record.destinationHost()))
+                    ? 0
+                    : 1)
+        .average()
+        .orElse(1);
+  }
+
+  /**
+   * Refitting one cause at a time cannot move the slow flows from a cause that was selected first
+   * to a better one, and the order persists through the priorities. So the two are exchanged here.
+   */
+  private void replaceByBetterRival(WindowEvidence evidence) {
+    LocationEvidence earlier = evidence.candidate.location;
+    evidence.comparisons.stream()
+        .filter(
+            comparison ->
+                comparison.advantage() > 0
+                    && comparison.advantage() + earlier.getAdvantage(comparison.link())
+                        >= LocationEvidence.MARGIN)
+        .max(Comparator.comparingDouble(Comparison::advantage))
+        .map(comparison -> evidenceByLink.get(comparison.link()))
+        .ifPresent(
+            rival -> {
+              exchangeCauses(evidence, rival);
+              if (rival.candidate.alarm == null) {
+                compareRivals(rival);
+              }
+            });
+  }
+
+  private static void exchangeCauses(WindowEvidence evidence, WindowEvidence rival) {
+    evidence.removeRates();
+    rival.removeRates();
+    rival.fitRates();
+    rival.addRates();
+    evidence.fitRates();
+    evidence.addRates();
+    float priority = evidence.candidate.priority;
+    if (priority > rival.candidate.priority) {
+      evidence.candidate.priority = rival.candidate.priority;
+      rival.candidate.priority = priority;
+    }
+  }
+
+  /**
+   * Returns, by link, the share of the slow flows of {@code evidence} that may cross it. Only
+   * possible rivals are listed.
+   */
+  private Int2DoubleMap computeShares(WindowEvidence evidence) {
+    IntArrayList links = new IntArrayList();
+    double total = 0;
+    for (int index = 0; index < evidence.members.size(); index++) {
+      Member member = evidence.members.get(index);
+      double weight = member.responsibility * member.responsibility;
+      total += weight;
+      for (int hop : member.flow.record.hops()) {
+        int link = hop >> 2;
+        if (weight > 0 && lastMembers[link] != index + 1) {
+          if (lastMembers[link] == 0) {
+            links.add(link);
+          }
+          lastMembers[link] = index + 1;
+          weightSums[link] += weight;
+        }
+      }
+    }
+    Int2DoubleOpenHashMap shares = new Int2DoubleOpenHashMap();
+    for (int link : evidence.candidate.location.findTiedLinks()) {
+      if (lastMembers[link] != 0) {
+        shares.put(link, weightSums[link] / total);
+      }
+    }
+    for (int link : links.toIntArray()) {
+      if (weightSums[link] / total >= RIVAL_SHARE) {
+        shares.put(link, weightSums[link] / total);
+      }
+      weightSums[link] = 0;
+      lastMembers[link] = 0;
+    }
+    return shares;
+  }
+
+  /**
+   * A link that is not on the watchlist has no fit. If it may carry most of a core link's slow
+   * flows, the window does not tell the two apart, and the link joins the watchlist.
+   */
+  private void addUnwatchedRivals(WindowEvidence evidence, Int2DoubleMap shares, double gain) {
+    Topology topology = observation.getTopology();
+    if (topology.isHostLink(evidence.candidate.link)) {
+      return;
+    }
+    IntStream sharedLinks =
+        shares.keySet().intStream().filter(link -> shares.get(link) >= UNWATCHED_SHARE);
+    IntStream.concat(
+            sharedLinks,
+            evidence.isSelected() && observation.counts().hasOpaqueFlows()
+                ? paths.findUncertainLinks(
+                    PossiblePaths.sampleSlowMembers(evidence),
+                    PossiblePaths::listKnownHops,
+                    UNWATCHED_SHARE)
+                : IntStream.empty())
+        .filter(link -> !evidenceByLink.containsKey(link))
+        .sorted()
+        .forEach(link -> evidence.comparisons.add(new Comparison(link, (float) gain, 0)));
+  }
+
+  private List<WindowEvidence> findRivals(WindowEvidence evidence, Int2DoubleMap shares) {
+    return IntStream.concat(
+            shares
+                .keySet()
+                .intStream()
+                .filter(link -> link != evidence.candidate.link && shares.get(link) >= RIVAL_SHARE),
+            evidence.candidate.location.findTiedLinks().stream().mapToInt(Integer::intValue))
+        .distinct()
+        .filter(evidenceByLink::containsKey)
+        .sorted()
+        .mapToObj(evidenceByLink::get)
+        .toList();
+  }
+}

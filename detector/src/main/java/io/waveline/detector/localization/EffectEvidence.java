@@ -1,0 +1,116 @@
+package io.waveline.detector.localization;
+
+import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+import static io.waveline.detector.scoring.Severity.LEVEL_COUNT;
+
+import io.waveline.detector.inference.Episode;
+import io.waveline.detector.inference.Hypotheses;
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+
+/**
+ * Computes a candidate's {@link WindowEvidence#logRatios} for a mixture: the fault replaces the
+ * level of a share of the flows, except where another cause has hurt them already.
+ *
+ * @param logRatios receives the result
+ * @param isMarginal whether the selected causes are ignored
+ */
+public record EffectEvidence(
+    WindowEvidence evidence, Observation observation, double[] logRatios, boolean isMarginal) {
+  /**
+   * The most that a repeated flow adds, in nats: about what it costs to expect one more outlier.
+   */
+  private static final double MAX_REPEAT_EVIDENCE = 1;
+
+  private static final double MAX_SAME_FLOW_EVIDENCE = 0.15;
+
+  EffectEvidence(WindowEvidence evidence, Observation observation) {
+    this(evidence, observation, evidence.logRatios, /* isMarginal= */ false);
+  }
+
+  /** Returns the log-likelihood ratio of {@code hypothesis} if the link is the only cause. */
+  public static double computeMarginalLogRatio(
+      WindowEvidence evidence, int hypothesis, Observation observation) {
+    double[] logRatios = new double[evidence.logRatios.length];
+    new EffectEvidence(evidence, observation, logRatios, /* isMarginal= */ true).testEffects();
+    return Hypotheses.sumChannels(logRatios, hypothesis);
+  }
+
+  void testEffects() {
+    // Distinct, certain members that nothing else explains have equal terms at each level.
+    int[] plainCounts = new int[CHANNEL_COUNT * LEVEL_COUNT];
+    Member[] plainMembers = new Member[plainCounts.length];
+    for (Member member : evidence.members) {
+      if (member.weight == 1
+          && !member.isRepeat
+          && member.flow.baselineRate + member.flow.getHurtProbability()
+              < WindowEvidence.NEGLIGIBLE_RATE) {
+        int index = member.channel * LEVEL_COUNT + member.flow.record.level();
+        plainCounts[index]++;
+        plainMembers[index] = member;
+      } else if (member.weight > 0) {
+        addOutliers(member, 1);
+      }
+    }
+    for (int index = 0; index < plainCounts.length; index++) {
+      if (plainCounts[index] > 0) {
+        addOutliers(plainMembers[index], plainCounts[index]);
+      }
+    }
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      addNormalFlows(channel);
+    }
+  }
+
+  /** Adds {@code count} outliers like {@code member}. */
+  private void addOutliers(Member member, int count) {
+    int link = evidence.candidate.link;
+    int level = member.flow.record.level();
+    double levelRate = observation.model().getLevelRate(link, level);
+    double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
+    double otherRate = isMarginal ? member.flow.baselineRate : evidence.getAddedRate(member);
+    double scale = member.weight / (levelRate + otherRate);
+    double unhurtShare = isMarginal ? 1 : 1 - member.flow.getHurtProbability();
+    double weight =
+        count / (double) observation.model().getDispersion(link, Severity.getBand(level));
+    double limit = getEvidenceLimit(member);
+    for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
+      double addedRate =
+          unhurtShare * Hypotheses.getLevelRate(effect, level)
+              - Hypotheses.getHurtShare(effect) * nullRate;
+      logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
+          weight * Math.min(FastLog.log(1 + addedRate * scale), limit);
+    }
+  }
+
+  /** The further slices of a slow flow raise no alarm, but they keep one open. */
+  private double getEvidenceLimit(Member member) {
+    return !member.isRepeat
+        ? Double.MAX_VALUE
+        : member.isSameFlow && evidence.candidate.alarm == null
+            ? MAX_SAME_FLOW_EVIDENCE
+            : MAX_REPEAT_EVIDENCE;
+  }
+
+  private void addNormalFlows(int channel) {
+    double outlierCount = 0;
+    for (int band = 0; band < Severity.STALLED; band++) {
+      outlierCount += evidence.getOutlierCount(Episode.getCell(channel, band));
+    }
+    for (int band = 0; band < BAND_COUNT; band++) {
+      if (band == Severity.STALLED) {
+        outlierCount += evidence.getOutlierCount(Episode.getCell(channel, band));
+      }
+      double normalCount =
+          Math.max(0, evidence.getTestedCount(Episode.getCell(channel, band)) - outlierCount)
+              * evidence.getEfficiency(band);
+      for (int effect = 0; effect < Hypotheses.EFFECT_COUNT && normalCount > 0; effect++) {
+        logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=
+            normalCount * Hypotheses.getNormalFlowCost(effect, band);
+      }
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package io.waveline.detector.localization;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.rounds.Codecs;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** An episode's comparisons of its link with the links that could carry most of its slow flows. */
+public final class LocationEvidence {
+  private static final int MAX_RETAINED_COUNT = 128;
+
+  /** The gain that must remain when another link is the cause, in nats. */
+  static final double MARGIN = 6;
+
+  /**
+   * The same if the other link has the higher gain, so that a second fault must rule out chance by
+   * itself.
+   */
+  private static final double SECOND_FAULT_MARGIN = 24;
+
+  private static final int HALVING_WINDOWS = 24;
+
+  private static final double MAX_RETURNING_SHARE = 0.7;
+
+  /** The share of their slow flows that two estimates of one harm have in the same bands. */
+  private static final double MIN_BAND_OVERLAP = 0.7;
+
+  boolean isOpaque;
+  private int windowCount;
+
+  /** The candidate's gain over the episode, in nats. */
+  private float gain;
+
+  /** By direction and band: the sums of the rates that the link adds to its data flows. */
+  private final float[] dataRates = new float[2 * Severity.BAND_COUNT];
+
+  /** By link: the sums over the windows. */
+  private final Map<Integer, Comparison> sums = new TreeMap<>();
+
+  /**
+   * One rival link fitted in place of the candidate.
+   *
+   * @param sharedGain the part of the candidate's gain that a fault on the rival could explain
+   * @param advantage the rival's gain minus the candidate's
+   */
+  record Comparison(int link, float sharedGain, float advantage) {
+    private Comparison addComparison(Comparison other) {
+      return new Comparison(link, sharedGain + other.sharedGain, advantage + other.advantage);
+    }
+  }
+
+  /**
+   * Behind an opaque hash, a link that is compared for the first time may have been as good in the
+   * earlier windows, in which it was not on the watchlist and so not among the flows' hops.
+   */
+  public void addWindow(WindowEvidence evidence) {
+    if (++windowCount % HALVING_WINDOWS == 0) {
+      halveSums();
+    }
+    if (evidence.candidate.getScore() == 0) {
+      return;
+    }
+    for (int cell = 0; cell < dataRates.length; cell++) {
+      dataRates[cell] += (float) evidence.rates[cell];
+    }
+    double windowGain = evidence.conditionalEvidence;
+    for (Comparison compared : evidence.comparisons) {
+      double margin = evidence.comparedGain - compared.sharedGain;
+      Comparison comparison =
+          new Comparison(
+              compared.link, (float) Math.max(0, windowGain - margin), compared.advantage);
+      if (isOpaque && windowGain > 0 && !sums.containsKey(comparison.link)) {
+        float share = (float) Math.min(1, comparison.sharedGain / windowGain);
+        sums.put(comparison.link, new Comparison(comparison.link, share * gain, 0));
+      }
+      sums.merge(comparison.link, comparison, Comparison::addComparison);
+    }
+    gain += (float) windowGain;
+    if (sums.size() > MAX_RETAINED_COUNT) {
+      rankRivals().stream().skip(MAX_RETAINED_COUNT).forEach(rival -> sums.remove(rival.link));
+    }
+  }
+
+  /** Returns whether many of the link's flows in the latest window may have taken another link. */
+  public boolean isOpaque() {
+    return isOpaque;
+  }
+
+  public void renumberLinks(IntUnaryOperator mapLink) {
+    TopologyChange.replaceKeys(sums, mapLink);
+    sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain, sum.advantage));
+  }
+
+  public void clearSums() {
+    windowCount = 0;
+    gain = 0;
+    sums.clear();
+    Arrays.fill(dataRates, 0);
+  }
+
+  /**
+   * Returns whether one direction has most of this link's harm, and the opposite direction of
+   * {@code other} has had about the same harm for about as long.
+   *
+   * @param isReversed whether equal directions of the two links have different indexes
+   */
+  boolean isMirrorOf(LocationEvidence other, boolean isReversed) {
+    double ownAsymmetry = 0;
+    double otherAsymmetry = 0;
+    double difference = 0;
+    double total = 0;
+    for (int band = Severity.MEDIUM; band < Severity.BAND_COUNT; band++) {
+      int opposite = Severity.BAND_COUNT + band;
+      double own = dataRates[band] - dataRates[opposite];
+      double mirrored = (isReversed ? 1 : -1) * (other.dataRates[band] - other.dataRates[opposite]);
+      ownAsymmetry += own;
+      otherAsymmetry += mirrored;
+      difference += Math.abs(own - mirrored);
+      total += dataRates[band] + dataRates[opposite];
+    }
+    return Math.abs(ownAsymmetry) > total / 2
+        && difference < Math.abs(ownAsymmetry + otherAsymmetry) / 2;
+  }
+
+  /**
+   * Returns whether the other direction has no more harm than its flows get from their ACKs, at
+   * most half of which return over one link of an ECMP group.
+   */
+  boolean isMainDirection(int direction) {
+    return sumRates(1 - direction) < MAX_RETURNING_SHARE * sumRates(direction);
+  }
+
+  /**
+   * Returns whether the slow flows of {@code direction} are as deep as those of a direction of
+   * {@code other}, and at most {@code maxRateRatio} times as frequent.
+   */
+  boolean mayBeCopyOf(LocationEvidence other, int direction, double maxRateRatio) {
+    return IntStream.range(0, 2)
+        .anyMatch(
+            otherDirection ->
+                sumRates(direction) / windowCount
+                        <= maxRateRatio * other.sumRates(otherDirection) / other.windowCount
+                    && IntStream.range(0, Severity.BAND_COUNT)
+                            .mapToDouble(
+                                band ->
+                                    Math.min(
+                                        getBandShare(direction, band),
+                                        other.getBandShare(otherDirection, band)))
+                            .reduce(0, Double::sum)
+                        >= MIN_BAND_OVERLAP);
+  }
+
+  private double getBandShare(int direction, int band) {
+    return dataRates[direction * Severity.BAND_COUNT + band] / sumRates(direction);
+  }
+
+  private double sumRates(int direction) {
+    return IntStream.range(0, Severity.BAND_COUNT)
+        .mapToDouble(band -> dataRates[direction * Severity.BAND_COUNT + band])
+        .reduce(0, Double::sum);
+  }
+
+  Location findLocation(int link, Topology topology) {
+    List<Integer> links = Stream.concat(Stream.of(link), findTiedLinks().stream()).toList();
+    if (sums.isEmpty()) {
+      return new Location(links, gain, "no other link carries most of the slow flows");
+    }
+    Comparison best = rankRivals().getFirst();
+    return new Location(
+        links,
+        gain - best.sharedGain,
+        links.size() == 1
+            ? "the slow flows fit this link better than " + topology.getLinkId(best.link)
+            : "the same slow flows may cross " + topology.getLinkId(links.get(1)));
+  }
+
+  double getAdvantage(int link) {
+    Comparison sum = sums.get(link);
+    return sum == null ? 0 : sum.advantage;
+  }
+
+  /** Returns the sums, from the rival that could explain most. */
+  List<Comparison> rankRivals() {
+    return sums.values().stream()
+        .sorted(Comparator.comparingDouble(rival -> -rival.sharedGain))
+        .toList();
+  }
+
+  /** Returns the links that the evidence does not tell from the candidate. */
+  public List<Integer> findTiedLinks() {
+
+    return rankRivals().stream()
+        .filter(
+            rival -> gain - rival.sharedGain < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN))
+        .map(Comparison::link)
+        .toList();
+  }
+
+  private void halveSums() {
+    gain /= 2;
+    sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain / 2, sum.advantage / 2));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    Codecs.writeFloats(writer, dataRates);
+    writer
+        .writeBoolean(isOpaque)
+        .writeVarLong(windowCount)
+        .writeFloat(gain)
+        .writeList(
+            sums.values(),
+            (sum, _) ->
+                writer.writeVarLong(sum.link).writeFloat(sum.sharedGain).writeFloat(sum.advantage));
+  }
+
+  public void readFrom(BinaryReader reader) {
+    Codecs.readFloats(reader, dataRates);
+    isOpaque = reader.readBoolean();
+    windowCount = reader.readVarInt();
+    gain = reader.readFloat();
+    reader
+        .readList(_ -> new Comparison(reader.readVarInt(), reader.readFloat(), reader.readFloat()))
+        .forEach(sum -> sums.put(sum.link, sum));
+  }
+}

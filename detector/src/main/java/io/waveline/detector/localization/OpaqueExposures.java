@@ -1,0 +1,184 @@
+package io.waveline.detector.localization;
+
+import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import java.util.stream.IntStream;
+
+/**
+ * Counts behind an opaque hash assume that it spreads flows evenly, which a polarized hash does
+ * not. Outliers have their reported hops, and a known share of healthy flows are mild outliers, so
+ * the outliers among any group of flows bound the size of the group without that assumption.
+ */
+final class OpaqueExposures {
+  static final double CONFIDENCE_DEVIATIONS = 2;
+  private static final double MIN_EXPOSURE_SHARE = 0.3;
+
+  private OpaqueExposures() {}
+
+  /**
+   * Returns the evidence in nats for the candidate that holds even if every flow that may cross the
+   * rival does so. Links with the same possible flows have none against each other. {@code rival}
+   * has been fitted in its place.
+   */
+  static double computeExclusiveGain(
+      WindowEvidence evidence, WindowEvidence rival, Observation observation) {
+    return !evidence.hasKnownDataPaths() && hasLostFlows(evidence.candidate.link, observation)
+        ? 0
+        : computeAvoidingGain(evidence, rival.candidate.link, observation)
+            + computeCrossingGain(evidence, rival, observation);
+  }
+
+  /** A direction that routes have left remains a possible hop of only the longest flows. */
+  private static boolean hasLostFlows(int link, Observation observation) {
+    return IntStream.range(0, 2)
+        .anyMatch(
+            direction ->
+                observation.counts().getMultiplicity(link, direction) > 1
+                    && observation.counts().getExposure(link, direction, Severity.STALLED)
+                        < MIN_EXPOSURE_SHARE
+                            * observation
+                                .baselines()
+                                .getMeanExposure(2 * link + direction, Severity.STALLED));
+  }
+
+  /**
+   * The slow flows of a channel that may cross both links count by how far its rate exceeds what
+   * the rival can cause among them.
+   */
+  private static double computeCrossingGain(
+      WindowEvidence evidence, WindowEvidence rival, Observation observation) {
+    int link = evidence.candidate.link;
+    double[] rivalRates = estimateMaxRates(rival);
+    double gain = 0;
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      double ownRate = 0;
+      double count = 0;
+      double nullRateSum = 0;
+      double rivalRateSum = 0;
+      for (Member member : evidence.members) {
+        double slowCount =
+            member.channel == channel ? member.responsibility * evidence.getScale(member) : 0;
+        ownRate += slowCount / Math.max(1, evidence.getTestedCount(member.getCell()));
+        if (slowCount > 0 && mayCross(member, rival.candidate.link)) {
+          int band = member.flow.record.getBand();
+          double weight = slowCount / observation.model().getDispersion(link, band);
+          count += weight;
+          nullRateSum += weight * observation.model().getBandRate(link, band);
+          rivalRateSum += weight * computeMaxRate(member, rival.candidate.link, rivalRates);
+        }
+      }
+      double ownRateSum = count * Math.min(1, ownRate);
+      if (ownRateSum > rivalRateSum) {
+        gain += count * FastLog.log((ownRateSum + nullRateSum) / (rivalRateSum + nullRateSum));
+      }
+    }
+    return gain;
+  }
+
+  /**
+   * Returns, by direction, the highest share of its flows that {@code rival} can hurt. Only the
+   * flows that are known to cross it bound that share, since a hash may keep all others off it.
+   */
+  private static double[] estimateMaxRates(WindowEvidence rival) {
+    rival.assignResponsibilities();
+    double[] rates = {rival.hasKnownPaths(0) ? 0 : 1, rival.hasKnownPaths(1) ? 0 : 1};
+    for (Member member : rival.members) {
+      if (member.weight == 1 && member.channel < rates.length) {
+        rates[member.channel] +=
+            WindowEvidence.CAUSE_RATE_FACTOR
+                * member.responsibility
+                * rival.getScale(member)
+                / Math.max(
+                    1,
+                    rival.getCertainShare(member.channel) * rival.getTestedCount(member.getCell()));
+      }
+    }
+    return rates;
+  }
+
+  private static double computeAvoidingGain(
+      WindowEvidence evidence, int rivalLink, Observation observation) {
+    int link = evidence.candidate.link;
+    double[] counts = new double[CHANNEL_COUNT * BAND_COUNT];
+    double[] unexplainedCounts = new double[counts.length];
+    double[] squaredCounts = new double[counts.length];
+    for (Member member : evidence.members) {
+      if (member.weight > 0 && !mayCross(member, rivalLink)) {
+        double count = member.weight * evidence.getScale(member);
+        counts[member.getCell()] += count;
+        squaredCounts[member.getCell()] += count * member.weight;
+        unexplainedCounts[member.getCell()] += count * member.unexplainedShare;
+      }
+    }
+    double gain = 0;
+    for (int cell = 0; cell < counts.length; cell++) {
+      int channel = cell / BAND_COUNT;
+      int band = cell % BAND_COUNT;
+      double exposure =
+          Math.min(
+              evidence.getTestedCount(cell),
+              estimateMaxExposure(evidence, counts, channel, observation) + counts[cell]);
+      double expected = exposure * observation.model().getRate(link, channel, band);
+      if (unexplainedCounts[cell] > expected && expected > 0) {
+        double multiplicity = counts[cell] / squaredCounts[cell];
+        // Each fitted cell pays one nat.
+        gain +=
+            Math.max(
+                    0,
+                    multiplicity
+                            * evidence.getEfficiency(band)
+                            * FastLog.computeExcessEvidence(unexplainedCounts[cell], expected)
+                        - 1)
+                / evidence.fractions[band];
+      }
+    }
+    return gain;
+  }
+
+  private static boolean mayCross(Member member, int link) {
+    int[] hops = member.flow.record.hops();
+    for (int index = 0; index < hops.length; index++) {
+      if (hops[index] >> 2 == link && member.flow.weights[index] > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the highest probability that {@code link}, with {@code rates} by direction, hurts the
+   * member. The first hash of the opposite path is independent of the member's own path, and so
+   * sends half of such flows over one link at most.
+   */
+  private static double computeMaxRate(Member member, int link, double[] rates) {
+    int[] hops = member.flow.record.hops();
+    double rate = 0;
+    for (int index = 0; index < hops.length; index++) {
+      int weight = member.flow.weights[index];
+      if (hops[index] >> 2 == link && weight > 0) {
+        boolean isIndependent =
+            weight < LinkRows.FULL_WEIGHT && ((hops[index] ^ member.channel) & 2) != 0;
+        rate = Math.max(rate, rates[hops[index] & 1] / (isIndependent ? 2 : 1));
+      }
+    }
+    return rate;
+  }
+
+  /** Returns the most scored flows that have the outliers of {@code counts} in {@code channel}. */
+  static double estimateMaxExposure(
+      WindowEvidence evidence, double[] counts, int channel, Observation observation) {
+    int offset = channel * BAND_COUNT;
+    double scale = 1 / Math.max(1e-6, evidence.fractions[Severity.MILD]);
+    double mildCount = counts[offset + Severity.MILD] + scale;
+    return (mildCount + CONFIDENCE_DEVIATIONS * Math.sqrt(scale * mildCount))
+            / observation.model().getBandRate(evidence.candidate.link, Severity.MILD)
+        + counts[offset + Severity.MEDIUM]
+        + counts[offset + Severity.SEVERE];
+  }
+}

@@ -1,0 +1,260 @@
+package io.waveline.detector.localization;
+
+import io.waveline.detector.inference.Candidate;
+import io.waveline.detector.inference.SlowTiers;
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.PortCheck;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.window.verdict.InputProblem;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Checks that a localized link is the cable that the inventory and the routes say it is. A wrong
+ * interface or order of next hops gives a healthy link exactly the flows of the faulty one.
+ */
+public final class Positions {
+  private static final int MAX_NAMED_LINK_COUNT = 8;
+
+  private final Topology topology;
+  private final RoutingView routing;
+  private final PossiblePaths paths;
+  private final HostAttachments hosts;
+  private final CounterMap statistics;
+  private final Map<Integer, Double> contradictedSwitches;
+
+  public Positions(
+      RoutingView routing, PortProfile ports, HostAttachments hosts, CounterMap statistics) {
+    this.hosts = hosts;
+    this.statistics = statistics;
+    this.routing = routing;
+    topology = routing.getTopology();
+    paths = new PossiblePaths(routing);
+    contradictedSwitches = ports.findContradictedSwitches();
+  }
+
+  /** Returns {@code location} with the links that wrong inputs may have hidden. */
+  public Location widenLocation(
+      Location location, WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
+    int link = evidence.candidate.link;
+    if (topology.isHostLink(link)) {
+      // A host's address identifies its link, whatever the port is.
+      return location;
+    }
+    location =
+        addLinks(
+            location,
+            findCrossedLinks(evidence.candidate, evidenceByLink),
+            "links of one switch have the same impairment in opposite directions, as one cable has if links.csv exchanges their interfaces");
+    location =
+        addLinks(
+            location,
+            listGroups(SlowTiers.findSpreadDirections(evidence.candidate, topology)),
+            "the links of one switch to one tier are slow alike, as one faulty link makes them if the switch's hash or routes are misstated");
+    if (location.isSingleLink()) {
+      location =
+          addLinks(
+              location,
+              new MistracedFlows(topology, routing, paths, this::isConfirmed)
+                  .findFaultyLinks(evidence, evidenceByLink),
+              "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
+    }
+    if (contradictedSwitches.isEmpty()) {
+      return location;
+    }
+    IntStream ownGroups =
+        listGroups(IntStream.of(2 * link, 2 * link + 1).filter(this::isContradicted));
+    return addLinks(
+        location,
+        IntStream.concat(ownGroups, findAlternatives(evidence, this::listUncontradictedHops)),
+        "the interfaces that switches report contradict links.csv or the routes (see 'waveline doctor'), so the link is uncertain");
+  }
+
+  /** Returns whether the slow flows of a host link may have taken a link that is not listed. */
+  public boolean hasUnlistedAlternative(int link) {
+    return hosts.hasUnlistedLink(link);
+  }
+
+  /**
+   * Returns a warning if the candidate's link rests on routes that no reported interface confirms,
+   * or on a port that the records contradict.
+   */
+  public Optional<String> findCaveat(WindowEvidence evidence) {
+    int link = evidence.candidate.link;
+    if (hosts.usesForeignPort(link)) {
+      return Optional.of(
+          "The host's flows enter its switch by a port that links.csv gives to another host, so the listed port is wrong.");
+    }
+    int[] links = findUnverifiedAlternatives(evidence).toArray();
+    if (links.length == 0) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "No reported interface confirms this link's position in its ECMP group. If the order of next hops in the routes is wrong, the fault is on "
+            + (links.length > 1 ? "one of " : "")
+            + Arrays.stream(links)
+                .limit(MAX_NAMED_LINK_COUNT)
+                .mapToObj(topology::getLinkId)
+                .collect(Collectors.joining(", "))
+            + (links.length > MAX_NAMED_LINK_COUNT
+                ? " and " + (links.length - MAX_NAMED_LINK_COUNT) + " more."
+                : "."));
+  }
+
+  /**
+   * Returns whether a wrong hash or order of next hops could have put another link's slow flows on
+   * the candidate's. Without slow flows in this window, no other hop can imply the link.
+   */
+  public boolean isUnverified(WindowEvidence evidence) {
+    int link = evidence.candidate.link;
+    return PossiblePaths.sampleSlowMembers(evidence).isEmpty()
+        ? !topology.isHostLink(link) && !isVerified(2 * link)
+        : findUnverifiedAlternatives(evidence).findAny().isPresent();
+  }
+
+  private IntStream findUnverifiedAlternatives(WindowEvidence evidence) {
+    return topology.isHostLink(evidence.candidate.link)
+        ? IntStream.empty()
+        : findAlternatives(
+            evidence, member -> PossiblePaths.listKnownHops(member).filter(this::isVerified));
+  }
+
+  /**
+   * Returns whether records, the inventory or the route source vouch for the choice of {@code
+   * directedLink}.
+   */
+  private boolean isVerified(int directedLink) {
+    int device = topology.getSourceDevice(directedLink);
+    return isConfirmed(directedLink)
+        || topology.isEcmpVerified(device)
+        || routing.isOrderVerified(device);
+  }
+
+  /**
+   * Adds the contradicted and the irregular switches, and those whose stated hash selects among
+   * unreported links.
+   */
+  public void addProblems(InputProblem.Collector problems) {
+    contradictedSwitches.forEach(
+        (device, share) ->
+            problems.addSubject(
+                InputProblem.Kind.CONTRADICTED_PORTS, topology.getDeviceName(device), share));
+    hosts.addProblems(problems, topology);
+    for (int device : UplinkOrders.findIrregularSwitches(topology)) {
+      problems.addSubject(InputProblem.Kind.IRREGULAR_UPLINKS, topology.getDeviceName(device), 0);
+    }
+    for (int device = 0; device < topology.getSwitchCount(); device++) {
+      if (!reportsEgress(device)
+          && topology.getDevice(device).ecmpHash() != EcmpHash.OPAQUE
+          && hasUnconfirmedGroup(device)) {
+        problems.addSubject(
+            InputProblem.Kind.UNCONFIRMED_ECMP_ORDER, topology.getDeviceName(device), 0);
+      }
+    }
+  }
+
+  /** Returns whether no hash or reported interface tells an uplink's flows from its siblings'. */
+  public boolean isIndistinguishable(int link) {
+    return !topology.isHostLink(link)
+        && !isConfirmed(2 * link)
+        && topology.getDevice(topology.getSourceDevice(2 * link)).ecmpHash() == EcmpHash.OPAQUE
+        && PossiblePaths.listGroupLinks(topology, 2 * link).anyMatch(other -> other != 2 * link);
+  }
+
+  private IntStream listGroups(IntStream directedLinks) {
+    return directedLinks
+        .flatMap(directedLink -> PossiblePaths.listGroupLinks(topology, directedLink))
+        .map(directedLink -> directedLink >> 1);
+  }
+
+  private boolean hasUnconfirmedGroup(int device) {
+    ParallelLinks parallel = ParallelLinks.of(topology);
+    Set<Integer> groups = new HashSet<>();
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int link = topology.getEgressLink(device, port);
+      if (!topology.isHostLink(link >> 1)
+          && !isVerified(link)
+          && !groups.add(parallel.getSet(link)[0])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean reportsEgress(int device) {
+    return statistics.get(Statistic.CHECKED.getKey(device)) > 0;
+  }
+
+  private boolean isConfirmed(int directedLink) {
+    return reportsEgress(topology.getSourceDevice(directedLink))
+        || statistics.get(
+                Statistic.PORT_CHECK.getKey(
+                    PortCheck.CORE_INGRESS.getIndex(topology.getTargetDevice(directedLink), true)))
+            > 0;
+  }
+
+  private boolean isContradicted(int directedLink) {
+    return contradictedSwitches.containsKey(topology.getSourceDevice(directedLink));
+  }
+
+  /** A wrong port misleads the later hops, and an unexpected ingress refutes the earlier ones. */
+  private IntStream listUncontradictedHops(Member member) {
+    return PossiblePaths.listKnownHops(member)
+            .anyMatch(hop -> isContradicted(hop) || isContradicted(hop ^ 1))
+        ? IntStream.empty()
+        : PossiblePaths.listKnownHops(member);
+  }
+
+  /** Returns the links that may stand for the candidate's, if most slow flows have any. */
+  private IntStream findAlternatives(
+      WindowEvidence evidence, Function<Member, IntStream> trustedHops) {
+    List<int[]> linksByMember =
+        PossiblePaths.sampleSlowMembers(evidence).stream()
+            .map(
+                member ->
+                    paths.findAlternatives(evidence, member, trustedHops.apply(member)).toArray())
+            .toList();
+    return 2 * linksByMember.stream().filter(links -> links.length > 0).count()
+            > linksByMember.size()
+        ? linksByMember.stream().flatMapToInt(Arrays::stream).distinct().sorted()
+        : IntStream.empty();
+  }
+
+  private IntStream findCrossedLinks(
+      Candidate candidate, Map<Integer, WindowEvidence> evidenceByLink) {
+    return IntStream.of(2 * candidate.link, 2 * candidate.link + 1)
+        .flatMap(
+            own ->
+                PossiblePaths.listGroupLinks(topology, own)
+                    .filter(
+                        other -> {
+                          WindowEvidence evidence = evidenceByLink.get(other >> 1);
+                          return other != own
+                              && evidence != null
+                              && evidence.isSelected()
+                              && evidence.candidate.alarm == null
+                              && candidate.location.isMirrorOf(
+                                  evidence.candidate.location, (own & 1) != (other & 1));
+                        }))
+        .map(directedLink -> directedLink >> 1);
+  }
+
+  private static Location addLinks(Location location, IntStream links, String description) {
+    List<Integer> union =
+        Stream.concat(location.links().stream(), links.boxed()).distinct().toList();
+    return union.size() == location.links().size() ? location : new Location(union, 0, description);
+  }
+}

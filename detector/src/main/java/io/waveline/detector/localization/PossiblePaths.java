@@ -1,0 +1,151 @@
+package io.waveline.detector.localization;
+
+import io.waveline.common.IpAddress;
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.localization.WindowEvidence.SlowFlow;
+import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.tracing.LinkBundle;
+import io.waveline.fabric.tracing.Tracer;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The paths that the routes allow a flow, given some of its hops and no knowledge of any hash. */
+final class PossiblePaths {
+  /** The number of a candidate's slow flows whose paths are enumerated. */
+  private static final int SAMPLE_SIZE = 12;
+
+  private static final int TCP_PROTOCOL = 6;
+
+  private final RoutingView routing;
+  private @Nullable Tracer tracer;
+  private @Nullable Tracer hashingTracer;
+
+  PossiblePaths(RoutingView routing) {
+    this.routing = routing;
+  }
+
+  /** Returns the directed links from the source of {@code directedLink} to its target's tier. */
+  static IntStream listGroupLinks(Topology topology, int directedLink) {
+    int device = topology.getSourceDevice(directedLink);
+    int tier = topology.getTier(topology.getTargetDevice(directedLink));
+    return IntStream.range(0, topology.getPortCount(device))
+        .map(port -> topology.getEgressLink(device, port))
+        .filter(link -> topology.getTier(topology.getTargetDevice(link)) == tier);
+  }
+
+  /** Samples by flow hash the members with at least half of the highest responsibility. */
+  static List<Member> sampleSlowMembers(WindowEvidence evidence) {
+    double highest =
+        evidence.members.stream().mapToDouble(member -> member.responsibility).max().orElse(0);
+    return evidence.members.stream()
+        .filter(member -> member.responsibility > highest / 2)
+        .limit(SAMPLE_SIZE)
+        .toList();
+  }
+
+  static IntStream listKnownHops(Member member) {
+    return listKnownHops(member.flow, member.channel >> 1);
+  }
+
+  /** Returns the traced or reported directed links of the data (role 0) or ACK (role 1) path. */
+  static IntStream listKnownHops(SlowFlow flow, int role) {
+    int[] hops = flow.record.hops();
+    return IntStream.range(0, hops.length)
+        .filter(
+            index -> flow.weights[index] == LinkRows.FULL_WEIGHT && (hops[index] >> 1 & 1) == role)
+        .map(index -> 2 * (hops[index] >> 2) + (hops[index] & 1));
+  }
+
+  /**
+   * Returns the other links that {@code member} may have crossed in place of the candidate, if only
+   * {@code knownHops} of that path are known.
+   */
+  IntStream findAlternatives(WindowEvidence evidence, Member member, IntStream knownHops) {
+    int directedLink = 2 * evidence.candidate.link + (member.channel & 1);
+    return traceFlow(member.flow, member.channel >> 1, knownHops).stream()
+        .map(LinkBundle::directedLinks)
+        .filter(links -> IntStream.of(links).anyMatch(link -> link == directedLink))
+        .flatMapToInt(IntStream::of)
+        .filter(link -> link != directedLink)
+        .map(link -> link >> 1);
+  }
+
+  /**
+   * Returns in ascending order the links that {@code minShare} of {@code members} may have crossed
+   * at a hop that {@code knownHops} leave open.
+   */
+  IntStream findUncertainLinks(
+      List<Member> members, Function<Member, IntStream> knownHops, double minShare) {
+    Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+    for (Member member : members) {
+      traceFlow(member.flow, member.channel >> 1, knownHops.apply(member)).stream()
+          .map(LinkBundle::directedLinks)
+          .filter(links -> links.length > 1)
+          .flatMapToInt(IntStream::of)
+          .forEach(link -> counts.addTo(link >> 1, 1));
+    }
+    return counts
+        .keySet()
+        .intStream()
+        .filter(link -> counts.get(link) >= minShare * members.size())
+        .sorted();
+  }
+
+  /** Returns the directed links that the stated hashes select before {@code device}. */
+  IntStream listHopsBefore(Member member, int device) {
+    if (hashingTracer == null) {
+      hashingTracer = new Tracer(routing);
+    }
+    Topology topology = routing.getTopology();
+    FlowKey key = createKey(member.flow.record, topology);
+    return hashingTracer
+        .traceFlow(member.channel < 2 ? key : key.reverse(), routing.getToMs(), routing.getToMs())
+        .hops()
+        .stream()
+        .map(LinkBundle::directedLinks)
+        .takeWhile(
+            links ->
+                IntStream.of(links).noneMatch(link -> topology.getSourceDevice(link) == device))
+        .filter(links -> links.length == 1)
+        .flatMapToInt(IntStream::of);
+  }
+
+  private List<LinkBundle> traceFlow(SlowFlow flow, int role, IntStream knownHops) {
+    if (tracer == null) {
+      BitSet switches = new BitSet();
+      switches.set(0, routing.getTopology().getSwitchCount());
+      tracer = new Tracer(routing, switches);
+    }
+    FlowKey key = createKey(flow.record, routing.getTopology());
+    return tracer
+        .traceFlow(
+            role == 0 ? key : key.reverse(),
+            routing.getToMs(),
+            routing.getToMs(),
+            knownHops.toArray())
+        .hops();
+  }
+
+  /** Returns the key of the flow's data, taken to be TCP between the hosts' own addresses. */
+  static FlowKey createKey(OutlierFlow record, Topology topology) {
+    return new FlowKey(
+        getAddress(topology, record.sourceHost()),
+        getAddress(topology, record.destinationHost()),
+        record.ports() >>> Short.SIZE,
+        record.ports() & 0xffff,
+        TCP_PROTOCOL);
+  }
+
+  static IpAddress getAddress(Topology topology, int host) {
+    return Objects.requireNonNull(topology.getDevice(host).address(), "a host has no address");
+  }
+}

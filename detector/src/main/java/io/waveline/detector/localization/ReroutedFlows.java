@@ -1,0 +1,176 @@
+package io.waveline.detector.localization;
+
+import io.waveline.detector.inference.Candidate;
+import io.waveline.detector.inference.Episode;
+import io.waveline.detector.localization.WindowEvidence.SlowFlow;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.tracing.LinkBundle;
+import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.Tracer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the slow flows that a route change has moved off a faulty link. They back off for up to a
+ * minute, and so are slow on their new links in records that began after the change.
+ */
+final class ReroutedFlows {
+  /** The times before a record's start at which its earlier paths are traced. */
+  private static final long[] LOOKBACKS_MS = {
+    2_000, 5_000, 10_000, 17_000, 26_000, 38_000, 52_000, 66_000
+  };
+
+  /**
+   * A link with this priority has explained many slow flows recently, even if it is drained now.
+   */
+  private static final double MIN_FAULT_PRIORITY = 50;
+
+  private static final int MAX_TRACED_FLOW_COUNT = 2048;
+
+  private static final double MIN_BLOCKED_RATE = 0.05;
+
+  /** The least retransmission timeout of Linux. */
+  private static final double MIN_BACKOFF_MS = 200;
+
+  private final Observation observation;
+  private final RoutingView routing;
+  private final Tracer tracer;
+  private final BitSet faultyLinks;
+  private int tracedCount;
+
+  private ReroutedFlows(Observation observation, BitSet faultyLinks) {
+    this.observation = observation;
+    this.faultyLinks = faultyLinks;
+    routing = observation.context().routing();
+    tracer = new Tracer(routing);
+  }
+
+  /**
+   * Marks such flows of the selected {@code causes} as explained, within a bound on their number.
+   */
+  static void explainFlows(
+      List<WindowEvidence> causes, List<Candidate> candidates, Observation observation) {
+    BitSet faultyLinks = new BitSet();
+    for (Candidate candidate : candidates) {
+      if (!observation.getTopology().isHostLink(candidate.link)
+          && (candidate.alarm != null || candidate.priority >= MIN_FAULT_PRIORITY)) {
+        faultyLinks.set(candidate.link);
+      }
+    }
+    ReroutedFlows flows = new ReroutedFlows(observation, faultyLinks);
+    for (WindowEvidence cause : causes) {
+      Candidate candidate = cause.candidate;
+      if (candidate.alarm == null
+          && !candidate.isCongested()
+          && !observation.getTopology().isHostLink(candidate.link)) {
+        if (cause.isOpaque()) {
+          flows.explainOpaqueCause(cause, causes);
+        } else {
+          flows.explainCause(cause);
+        }
+      }
+    }
+  }
+
+  /**
+   * Behind an opaque hash the earlier path is unknown, and a link that routes now avoid is left
+   * with only its longest flows. A flow whose routes changed may have left any stronger cause that
+   * blocks flows between its hosts.
+   */
+  private void explainOpaqueCause(WindowEvidence cause, List<WindowEvidence> causes) {
+    BitSet blackholes = new BitSet();
+    causes.stream()
+        .takeWhile(other -> other != cause)
+        .filter(
+            other ->
+                !observation.getTopology().isHostLink(other.candidate.link)
+                    && sumBlockedRates(other) >= MIN_BLOCKED_RATE)
+        .forEach(other -> blackholes.set(other.candidate.link));
+    for (WindowEvidence.Member member :
+        blackholes.isEmpty() ? List.<WindowEvidence.Member>of() : cause.members) {
+      OutlierFlow record = member.flow.record;
+      if (record.durationMs() >= MIN_BACKOFF_MS
+          && member.flow.baselineRate < 1
+          && tracedCount++ < MAX_TRACED_FLOW_COUNT) {
+        FlowKey key = PossiblePaths.createKey(record, observation.getTopology());
+        if (mayHaveLeft(key, record, blackholes)
+            || mayHaveLeft(key.reverse(), record, blackholes)) {
+          member.flow.baselineRate = 1;
+        }
+      }
+    }
+  }
+
+  private static double sumBlockedRates(WindowEvidence cause) {
+    return IntStream.range(0, 2)
+        .mapToDouble(
+            direction ->
+                cause.rates[Episode.getCell(direction, Severity.SEVERE)]
+                    + cause.rates[Episode.getCell(direction, Severity.STALLED)])
+        .reduce(0, Double::sum);
+  }
+
+  private boolean mayHaveLeft(FlowKey key, OutlierFlow record, BitSet links) {
+    long endMs =
+        Math.min(routing.getToMs(), observation.context().startMs() + record.endOffsetMs());
+    long fromMs =
+        Math.max(
+            routing.getFromMs(),
+            endMs
+                - (long) record.durationMs()
+                - (record.getBand() == Severity.STALLED
+                    ? 0
+                    : LOOKBACKS_MS[LOOKBACKS_MS.length - 1]));
+    TraceStatus status = tracer.traceFlow(key, fromMs, endMs).status();
+    return (status == TraceStatus.AMBIGUOUS || status == TraceStatus.OPAQUE_CHANGED)
+        && tracer.traceFlow(key, fromMs, fromMs).hops().stream()
+            .flatMapToInt(hop -> Arrays.stream(hop.directedLinks()))
+            .anyMatch(directedLink -> links.get(directedLink >> 1));
+  }
+
+  private void explainCause(WindowEvidence cause) {
+    for (SlowFlow flow : cause.members.stream().map(member -> member.flow).distinct().toList()) {
+      if (flow.record.getBand() != Severity.MILD
+          && tracedCount < MAX_TRACED_FLOW_COUNT
+          && findLeftLinks(flow.record).intStream().anyMatch(faultyLinks::get)) {
+        flow.baselineRate = 1;
+      }
+    }
+  }
+
+  /** Returns the links that the flow's data or ACKs would have crossed earlier, and now avoid. */
+  private IntSet findLeftLinks(OutlierFlow record) {
+    tracedCount++;
+    IntSet links = new IntOpenHashSet(0);
+    FlowKey key = PossiblePaths.createKey(record, observation.getTopology());
+    long startMs =
+        observation.context().startMs() + record.endOffsetMs() - (long) record.durationMs();
+    addEarlierLinks(key, startMs, links);
+    addEarlierLinks(key.reverse(), startMs, links);
+    Arrays.stream(record.hops()).forEach(hop -> links.remove(hop >> 2));
+    return links;
+  }
+
+  private void addEarlierLinks(FlowKey key, long startMs, IntSet links) {
+    long fromMs = Math.max(routing.getFromMs(), startMs - LOOKBACKS_MS[LOOKBACKS_MS.length - 1]);
+    if (tracer.traceFlow(key, fromMs, startMs).status() != TraceStatus.AMBIGUOUS) {
+      return;
+    }
+    for (long lookbackMs : LOOKBACKS_MS) {
+      long timeMs = Math.max(fromMs, startMs - lookbackMs);
+      for (LinkBundle hop : tracer.traceFlow(key, timeMs, timeMs).hops()) {
+        if (hop.directedLinks().length == 1) {
+          links.add(hop.directedLinks()[0] >> 1);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.waveline.detector.localization;
+
+import io.waveline.detector.localization.WindowEvidence.SlowFlow;
+import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.Topology;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjDoubleConsumer;
+
+/**
+ * The links on which the replies to tunneled flows may return. Each end of a UDP tunnel derives its
+ * own source port, so the traced ACK path shows only the sets of parallel links that they cross.
+ */
+final class TunnelReturns {
+  /** VXLAN, VXLAN-GPE, RoCEv2, Geneve, MPLS in UDP, GRE in UDP, and Linux's default for VXLAN. */
+  private static final Set<Integer> TUNNEL_PORTS = Set.of(4789, 4790, 4791, 6081, 6635, 4754, 8472);
+
+  private final Topology topology;
+  private final ParallelLinks parallel;
+
+  /** By the first link of a set of parallel links. */
+  private final Map<Integer, List<SlowFlow>> flowsBySet = new HashMap<>();
+
+  TunnelReturns(Topology topology) {
+    this.topology = topology;
+    parallel = ParallelLinks.of(topology);
+  }
+
+  /** Keeps {@code flow} if it is tunneled. */
+  void addFlow(SlowFlow flow) {
+    if (TUNNEL_PORTS.contains(flow.record.ports() & 0xffff)) {
+      PossiblePaths.listKnownHops(flow, 1)
+          .forEach(
+              hop ->
+                  flowsBySet
+                      .computeIfAbsent(parallel.getSet(hop)[0], _ -> new ArrayList<>())
+                      .add(flow));
+    }
+  }
+
+  /** Visits the flows whose replies may cross {@code directedLink}, with that probability. */
+  void forEachFlow(int directedLink, ObjDoubleConsumer<SlowFlow> visitor) {
+    if (!topology.isHostLink(directedLink >> 1)) {
+      int[] set = parallel.getSet(directedLink);
+      flowsBySet
+          .getOrDefault(set[0], List.of())
+          .forEach(flow -> visitor.accept(flow, 1.0 / set.length));
+    }
+  }
+}

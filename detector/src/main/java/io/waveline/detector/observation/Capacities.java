@@ -1,0 +1,184 @@
+package io.waveline.detector.observation;
+
+import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.scoring.LinkSpeeds;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.InputProblem;
+import io.waveline.window.verdict.InputProblem.Kind;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The capacity against which a link's load is judged. No link is more than full for long, and no
+ * fabric nearly full on average, so such baselines show that sampling intervals or link speeds are
+ * misstated. The capacity is then raised until the baselines are ordinary.
+ */
+public final class Capacities {
+  /** An ordinary utilization divided by 1,000, the factor of a wrong unit, is below this. */
+  private static final double MIN_FABRIC_UTILIZATION = 5e-4;
+
+  /** A smaller fabric may be a lab that is really idle. */
+  private static final int MIN_LOADED_HOST_COUNT = 40;
+
+  private static final double MAX_FABRIC_UTILIZATION = 0.7;
+  private static final double ORDINARY_FABRIC_UTILIZATION = 0.15;
+  private static final double MAX_LINK_UTILIZATION = 1.5;
+  private static final double ORDINARY_LINK_UTILIZATION = 0.4;
+  private static final int MAX_SAMPLE_SIZE = 4096;
+
+  /**
+   * An overloaded link with this multiple of the median utilization says nothing about the others.
+   */
+  private static final double MAX_MEDIAN_FACTOR = 10;
+
+  /** A sampled long flow stands for many, so this share of the links can appear overloaded. */
+  private static final double MAX_NOISY_LINK_SHARE = 0.002;
+
+  private static final double MAX_NOISY_UTILIZATION = 10;
+
+  private final Topology topology;
+  private final LinkBaselines baselines;
+
+  /** The switches whose records do not give the load from their hosts. */
+  private final BitSet unknownLoadSwitches;
+
+  /** The switches whose uplinks and host links can carry the unknown load of others. */
+  private final BitSet transitSwitches;
+
+  /** By link whose ports contradict the inventory: their lower speed. Either may be wrong. */
+  private final Int2DoubleMap contradictedSpeedsGbps = new Int2DoubleOpenHashMap();
+
+  private final double hostMean;
+  private final double coreMean;
+
+  public Capacities(
+      Topology topology,
+      LinkBaselines baselines,
+      BitSet unknownLoadSwitches,
+      BitSet transitSwitches,
+      Map<Integer, Float> portSpeedsGbps) {
+    this.unknownLoadSwitches = unknownLoadSwitches;
+    this.transitSwitches = transitSwitches;
+    this.topology = topology;
+    this.baselines = baselines;
+    portSpeedsGbps.forEach(
+        (link, speedGbps) -> {
+          double ratio = speedGbps / LinkSpeeds.getSpeedGbps(topology, link);
+          // The counters of a bundle may state the speed of one member, which its load exceeds.
+          if (!topology.isSpeedVerified(link)
+              && getStatedUtilization(link) < MAX_FABRIC_UTILIZATION * ratio) {
+            contradictedSpeedsGbps.put((int) link, (double) speedGbps);
+          }
+        });
+    hostMean = computeMean(0, 2 * topology.getHostCount());
+    coreMean = computeMean(2 * topology.getHostCount(), topology.getDirectedLinkCount());
+  }
+
+  /** Returns the bytes that fill one direction of {@code link} for a window. */
+  public double getCapacityBytes(int link) {
+    return LinkBaselines.getWindowCapacityBytes(topology, link) * getScale(link);
+  }
+
+  public double getSpeedGbps(int link) {
+    return LinkSpeeds.getSpeedGbps(topology, link);
+  }
+
+  /** Returns false if the load of {@code link} can neither show nor refute congestion. */
+  public boolean isLoadTrusted(int link) {
+    int lowerSwitch = topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0));
+    return !isOverloaded(link)
+        && !isSpeedOverstated(link)
+        && !transitSwitches.get(lowerSwitch)
+        && !unknownLoadSwitches.get(topology.getSourceDevice(2 * link))
+        && !unknownLoadSwitches.get(topology.getTargetDevice(2 * link));
+  }
+
+  public boolean isSpeedOverstated(int link) {
+    return contradictedSpeedsGbps.containsKey(link);
+  }
+
+  public BitSet copyUnknownLoadSwitches() {
+    return (BitSet) unknownLoadSwitches.clone();
+  }
+
+  /** Reports the speeds that are in another unit, or that the usual loads contradict. */
+  public void addProblems(InputProblem.Collector problems) {
+    long overloadedCount =
+        IntStream.range(0, topology.getLinkCount())
+            .filter(link -> getStatedUtilization(link) > MAX_LINK_UTILIZATION)
+            .count();
+    double maxUtilization =
+        (double) overloadedCount > MAX_NOISY_LINK_SHARE * topology.getLinkCount()
+            ? MAX_LINK_UTILIZATION
+            : MAX_NOISY_UTILIZATION;
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      if (LinkSpeeds.hasOtherUnit(topology, link)) {
+        problems.addSubject(
+            Kind.SPEED_UNITS, topology.getLinkId(link), topology.getSpeedGbps(link));
+      }
+      if (isSpeedOverstated(link)) {
+        problems.addSubject(
+            Kind.OVERSTATED_SPEEDS, topology.getLinkId(link), contradictedSpeedsGbps.get(link));
+      }
+      if (overloadedCount > 0 && getStatedUtilization(link) > maxUtilization) {
+        problems.addSubject(
+            Kind.OVERLOADED_LINKS, topology.getLinkId(link), getStatedUtilization(link));
+      }
+    }
+    double utilization = Math.max(hostMean, coreMean);
+    if (topology.getHostCount() >= MIN_LOADED_HOST_COUNT
+        && utilization > 0
+        && utilization < MIN_FABRIC_UTILIZATION) {
+      problems.addSubject(Kind.IDLE_FABRIC, "all links", utilization);
+    }
+  }
+
+  private double getStatedUtilization(int link) {
+    return Math.max(
+        baselines.getMeanUtilization(2 * link), baselines.getMeanUtilization(2 * link + 1));
+  }
+
+  /** Returns whether the usual load exceeds the speed of {@code link} in an ordinary fabric. */
+  private boolean isOverloaded(int link) {
+    return getMean(link) <= MAX_FABRIC_UTILIZATION && getScale(link) > 1;
+  }
+
+  public double getUsualUtilization(int directedLink) {
+    return baselines.getMeanUtilization(directedLink) / getScale(directedLink >> 1);
+  }
+
+  private double getScale(int link) {
+    double mean = getMean(link);
+    double scale = mean > MAX_FABRIC_UTILIZATION ? mean / ORDINARY_FABRIC_UTILIZATION : 1;
+    double utilization = getStatedUtilization(link);
+    // In a misstated fabric, a full baseline is no sign of a full link either.
+    double limit = scale > 1 ? scale * ORDINARY_LINK_UTILIZATION : MAX_LINK_UTILIZATION;
+    return utilization > limit ? utilization / ORDINARY_LINK_UTILIZATION : scale;
+  }
+
+  private double getMean(int link) {
+    return topology.isHostLink(link) ? hostMean : coreMean;
+  }
+
+  /** Leaves out single links with a misstated speed. The odd step visits both directions. */
+  private double computeMean(int firstDirectedLink, int endDirectedLink) {
+    int step = (endDirectedLink - firstDirectedLink) / MAX_SAMPLE_SIZE | 1;
+    double[] utilizations =
+        IntStream.iterate(firstDirectedLink, link -> link < endDirectedLink, link -> link + step)
+            .mapToDouble(baselines::getMeanUtilization)
+            .sorted()
+            .toArray();
+    double[] loaded = Arrays.stream(utilizations).filter(utilization -> utilization > 0).toArray();
+    double limit =
+        Math.max(
+            MAX_LINK_UTILIZATION,
+            loaded.length == 0 ? 0 : MAX_MEDIAN_FACTOR * loaded[(loaded.length - 1) / 2]);
+    double[] ordinary =
+        Arrays.stream(utilizations).filter(utilization -> utilization <= limit).toArray();
+    return Arrays.stream(ordinary).reduce(0, Double::sum) / Math.max(1, ordinary.length);
+  }
+}

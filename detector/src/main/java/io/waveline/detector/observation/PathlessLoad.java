@@ -1,0 +1,64 @@
+package io.waveline.detector.observation;
+
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingView;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/** Load without a known path. It is assumed to cross every tier, evenly divided. */
+public final class PathlessLoad {
+  private final RoutingView routing;
+  private final Topology topology;
+
+  /** By direction, upward first, and by switch: the bytes of a window at or below it. */
+  private final double[][] subtreeBytes;
+
+  /** Takes ownership of the arrays, which have by switch the bytes that it sends and receives. */
+  public PathlessLoad(RoutingView routing, double[] sentBytes, double[] receivedBytes) {
+    this.routing = routing;
+    topology = routing.getTopology();
+    subtreeBytes = new double[][] {sentBytes, receivedBytes};
+    IntStream.range(0, topology.getSwitchCount())
+        .boxed()
+        .sorted(Comparator.comparingInt(topology::getTier))
+        .forEachOrdered(this::propagateUpward);
+  }
+
+  /** Returns the share of {@code directedLink}, which must connect two switches. */
+  public double estimateShare(int directedLink) {
+    int link = directedLink >> 1;
+    double bytes = divideBytes(2 * link, directedLink & 1);
+    return isWithinTier(link, topology)
+        ? Math.max(bytes, divideBytes(2 * link + 1, ~directedLink & 1))
+        : bytes;
+  }
+
+  public static boolean isWithinTier(int link, Topology topology) {
+    return topology.getTier(topology.getSourceDevice(2 * link))
+        == topology.getTier(topology.getTargetDevice(2 * link));
+  }
+
+  /** Returns the share of {@code egressLink} in the load of its source. */
+  private double divideBytes(int egressLink, int direction) {
+    int device = topology.getSourceDevice(egressLink);
+    double bytes = subtreeBytes[direction][device];
+    return bytes == 0 || !routing.isRouted(egressLink)
+        ? 0
+        : bytes
+            / routing.listRoutedLinks(
+                    device, topology.getTier(topology.getTargetDevice(egressLink)))
+                .length;
+  }
+
+  private void propagateUpward(int device) {
+    if (subtreeBytes[0][device] + subtreeBytes[1][device] == 0) {
+      return;
+    }
+    int[] uplinks = routing.listRoutedLinks(device, topology.getTier(device) + 1);
+    for (int uplink : uplinks) {
+      for (double[] bytes : subtreeBytes) {
+        bytes[topology.getTargetDevice(uplink)] += bytes[device] / uplinks.length;
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.waveline.detector.offline;
+
+import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.detector.step.Localizer;
+import io.waveline.detector.step.Summaries;
+import io.waveline.detector.step.WindowResult;
+import io.waveline.detector.step.WindowWorker;
+import io.waveline.window.Parallelism;
+import io.waveline.window.WindowContext;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Runs all rounds of a window's step in this process. */
+public final class WindowAnalyzer {
+  private static final int MERGE_FAN_IN = 4;
+
+  private final Parallelism parallelism;
+  private final AlarmPolicy policy;
+  private final CounterPool pool = new CounterPool();
+
+  public WindowAnalyzer(Parallelism parallelism) {
+    this(parallelism, AlarmPolicy.DEFAULT);
+  }
+
+  public WindowAnalyzer(Parallelism parallelism, AlarmPolicy policy) {
+    this.parallelism = parallelism;
+    this.policy = policy;
+  }
+
+  /**
+   * Runs the step on the calling thread. {@code previousCheckpoint} is empty for the first window.
+   */
+  public static WindowResult analyze(
+      WindowContext context, byte[] previousCheckpoint, List<byte[]> messageBatches) {
+    return new WindowAnalyzer(Parallelism.NONE)
+        .analyzeWindow(
+            context, previousCheckpoint, List.of(messageBatches), WindowWorker::addBatch);
+  }
+
+  /** Runs one worker for each element of {@code batchesByWorker}, which {@code addBatch} feeds. */
+  public <B> WindowResult analyzeWindow(
+      WindowContext context,
+      byte[] previousCheckpoint,
+      List<List<B>> batchesByWorker,
+      BiConsumer<WindowWorker, B> addBatch) {
+    Localizer localizer = new Localizer(context, previousCheckpoint, parallelism, policy);
+    List<WindowWorker> workers =
+        parallelism.mapElements(
+            batchesByWorker,
+            batches -> {
+              WindowWorker worker = new WindowWorker(context, pool);
+              worker.setModel(localizer.getModel());
+              batches.forEach(batch -> addBatch.accept(worker, batch));
+              return worker;
+            });
+    while (!localizer.isDone()) {
+      localizer.accept(
+          mergeAnswers(
+              parallelism.mapElements(workers, worker -> worker.answer(localizer.getQuery()))));
+    }
+    return localizer.getResult();
+  }
+
+  /** Merges {@code answers} into at most {@link #MERGE_FAN_IN}. */
+  private List<byte[]> mergeAnswers(List<byte[]> answers) {
+    return answers.size() <= MERGE_FAN_IN
+        ? answers
+        : mergeAnswers(
+            parallelism.mapRanges(
+                answers.size(),
+                MERGE_FAN_IN,
+                (start, end) -> Summaries.merge(answers.subList(start, end))));
+  }
+}

@@ -1,0 +1,83 @@
+package io.waveline.detector.offline;
+
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+import io.waveline.flow.FlowMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+
+/** One window's messages, in shards of neighboring exporters. */
+final class WindowMessages {
+  private static final int MAX_SHARD_COUNT = 256;
+  private static final int BATCH_BYTES = 64 << 10;
+
+  /**
+   * A worker's fixed cost is that of about 20,000 records, plus one for each link. These keep it
+   * near a tenth of its work.
+   */
+  private static final int MIN_WORKER_RECORDS = 200_000;
+
+  private static final int MIN_WORKER_RECORDS_PER_LINK = 8;
+
+  private static final class Shard {
+    final List<BinaryWriter> batches = new ArrayList<>();
+    long recordCount;
+  }
+
+  private final Queue<BinaryWriter> freeBatches;
+  private final Topology topology;
+  private final Shard[] shards;
+  private long recordCount;
+
+  /** {@code freeBatches} are the buffers of analyzed windows, which are reused. */
+  WindowMessages(Topology topology, Queue<BinaryWriter> freeBatches) {
+    this.freeBatches = freeBatches;
+    this.topology = topology;
+    shards = new Shard[Math.min(MAX_SHARD_COUNT, topology.getSwitchCount() + 1)];
+    for (int index = 0; index < shards.length; index++) {
+      shards[index] = new Shard();
+    }
+  }
+
+  void add(FlowMessage message) {
+    // Exporters outside the inventory have the index -1 and go to the first shard.
+    long position = topology.findSwitch(message.getExporterHigh(), message.getExporterLow()) + 1L;
+    Shard shard = shards[(int) (position * shards.length / (topology.getSwitchCount() + 1))];
+    if (shard.batches.isEmpty()
+        || shard.batches.getLast().size() + message.getLength() > BATCH_BYTES) {
+      BinaryWriter batch =
+          Objects.requireNonNullElseGet(freeBatches.poll(), () -> new BinaryWriter(BATCH_BYTES));
+      batch.clear();
+      shard.batches.add(batch);
+    }
+    message.writeTo(shard.batches.getLast());
+    shard.recordCount += message.getRecordCount();
+    recordCount += message.getRecordCount();
+  }
+
+  /** Divides the shards into at most {@code maxWorkerCount} ranges with similar record counts. */
+  List<List<BinaryWriter>> divideAmongWorkers(int maxWorkerCount) {
+    long workerCount =
+        Math.clamp(
+            recordCount
+                / (MIN_WORKER_RECORDS
+                    + (long) MIN_WORKER_RECORDS_PER_LINK * topology.getLinkCount()),
+            1,
+            maxWorkerCount);
+    List<List<BinaryWriter>> batchesByWorker = new ArrayList<>();
+    long assignedRecordCount = 0;
+    for (Shard shard : shards) {
+
+      if (batchesByWorker.isEmpty()
+          || (shard.recordCount > 0
+              && assignedRecordCount * workerCount >= batchesByWorker.size() * recordCount)) {
+        batchesByWorker.add(new ArrayList<>());
+      }
+      batchesByWorker.getLast().addAll(shard.batches);
+      assignedRecordCount += shard.recordCount;
+    }
+    return batchesByWorker;
+  }
+}

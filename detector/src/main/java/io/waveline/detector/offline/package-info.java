@@ -1,0 +1,2 @@
+/** Runs the window step in a loop in one process. */
+package io.waveline.detector.offline;

@@ -1,0 +1,133 @@
+package io.waveline.detector.policy;
+
+import io.waveline.window.verdict.Symptom;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a link in a window in which its fault is the most probable cause.
+ *
+ * @param episodeStartMs the start of the first window with evidence against the link
+ * @param onsetMs a time at which the impairment had begun
+ * @param canAlarm whether the window is complete, and no other link can have the fault instead
+ * @param measuredLossRate the share of the packets that a {@link Source#PACKET_DEFICIT} lacks, or 0
+ * @param flows null if only the counts of switches show the fault
+ */
+public record FaultEvidence(
+    String linkId,
+    long windowEndMs,
+    long episodeStartMs,
+    long onsetMs,
+    boolean canAlarm,
+    boolean isHostLink,
+    Source source,
+    double measuredLossRate,
+    Symptom symptom,
+    Load load,
+    @Nullable Flows flows) {
+
+  /** The input that shows the fault. */
+  public enum Source {
+    FLOW_DURATIONS,
+    /** A port counts damaged frames, or reports a lower speed. */
+    PORT_COUNTERS,
+    /** Flows have fewer packets at a later switch. */
+    PACKET_DEFICIT,
+    /** The link's sampled packets have ceased. */
+    MISSING_TRAFFIC
+  }
+
+  /** What the port counters show of the time since the onset. */
+  public enum PortState {
+    UNKNOWN,
+    /** The port sends counters, but none of that time has arrived. */
+    PENDING,
+    /** Both directions had spare capacity, and hardly any discards. */
+    SPARE_CAPACITY,
+    /** A direction was full. */
+    FULL,
+    /** A queue overflowed, although its mean load was low. */
+    DISCARDING,
+    DOWN
+  }
+
+  /**
+   * The link's load.
+   *
+   * @param isKnown false if nearby records are missing, or a sampling interval or speed is in doubt
+   * @param mayBeUnexported whether the records can lack a load, and a queue fits the slow flows
+   * @param flowSamplingInterval N if one flow in N is exported, and 1 if no large flow is missed
+   */
+  public record Load(
+      double speedGbps,
+      boolean isKnown,
+      boolean mayBeUnexported,
+      int flowSamplingInterval,
+      PortState portState) {}
+
+  /**
+   * What the durations of the sampled flows show. Evidence is a log-likelihood ratio in nats.
+   *
+   * @param hostActivityEvidence for a host that starts flows during the outages of its link
+   * @param margins by the name of each other cause: the evidence for the fault against it
+   */
+  public record Flows(
+      int flowCount,
+      boolean isPacketSampled,
+      Impairment impairment,
+      Breadth breadth,
+      RoundTrips roundTrips,
+      Queues queues,
+      double hostActivityEvidence,
+      Map<String, Double> margins) {}
+
+  /**
+   * The fitted effect of the fault.
+   *
+   * @param evidence against a healthy link
+   * @param affectedShare the share of the flows that it reaches
+   * @param delayMs the time that it adds to each round trip
+   * @param msPerMegabyte the inverse of its throughput ceiling, or 0
+   * @param timeoutRate the probability of a retransmission timeout for a flow of one packet
+   * @param heavyLossEvidence for more timeouts than a loss of about 1% causes
+   */
+  public record Impairment(
+      double evidence,
+      double affectedShare,
+      double delayMs,
+      double msPerMegabyte,
+      double timeoutRate,
+      double heavyLossEvidence) {}
+
+  /**
+   * The evidence for the impairment in parts of the flows.
+   *
+   * @param directionEvidence in the direction with less of it. Between switches, a flow belongs to
+   *     the one direction that its data or ACKs take, and on a host link to that of its data
+   * @param serviceEvidences for each service port, in descending order; the last has all others
+   * @param serviceShares the shares of the flows, in the same order
+   */
+  public record Breadth(
+      double directionEvidence, List<Double> serviceEvidences, List<Double> serviceShares) {}
+
+  /**
+   * What the TCP flows within a region show that began after the onset and span a round trip.
+   *
+   * @param smallFlowCount those that end within slow start
+   * @param undelayedCount the small ones that are as fast as on a healthy link; if there are few
+   *     small ones, the flows of any size that are
+   * @param undelayedShare their share of the flows of those sizes
+   * @param windowMegabytes the most that a flow moved per fitted delay, in the slower direction
+   */
+  public record RoundTrips(
+      int smallFlowCount, int undelayedCount, double undelayedShare, double windowMegabytes) {}
+
+  /**
+   * The full queues that other links of the fabric have had.
+   *
+   * @param weight their number, where one that is less certain counts as a fraction
+   * @param similarWeight the same for those that would add about the fitted delay to this link
+   */
+  public record Queues(double weight, double similarWeight) {}
+}

@@ -1,0 +1,373 @@
+package io.waveline.detector.policy;
+
+import io.waveline.common.Windows;
+import io.waveline.detector.attribution.causes.ConnectionOverhead;
+import io.waveline.detector.policy.FaultEvidence.Breadth;
+import io.waveline.detector.policy.FaultEvidence.Flows;
+import io.waveline.detector.policy.FaultEvidence.Impairment;
+import io.waveline.detector.policy.FaultEvidence.Load;
+import io.waveline.detector.policy.FaultEvidence.PortState;
+import io.waveline.detector.policy.FaultEvidence.RoundTrips;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.window.verdict.Symptom;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The default {@link AlarmPolicy}. Each {@link Signature} has the events that can imitate it, and
+ * an alarm needs an observation that each of them cannot produce. Evidence is in nats.
+ */
+record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
+  private static final double MIN_DIRECTION_EVIDENCE = 10;
+  private static final double MIN_HEAVY_LOSS_EVIDENCE = 5;
+  private static final double MIN_HOST_ACTIVITY_EVIDENCE = 8;
+
+  private static final double MIN_CONNECTION_WAIT_MARGIN = 35;
+  private static final double OVERWHELMING_EVIDENCE = 40;
+
+  /** TCP's window is then 12 packets, with which a few flows cannot keep a link full. */
+  private static final double HEAVY_LOSS_RATE = 0.01;
+
+  /**
+   * A shaper that queues all flows of a host leaves each a smaller window, and less of the link.
+   */
+  private static final double MIN_WINDOW_MEGABYTES = 0.12;
+
+  private static final double MIN_LINK_SHARE = 0.06;
+
+  /** The rounds in which TCP recovers fit this delay, and the second times the timeout rate. */
+  private static final double MAX_LOSS_DELAY_MS = 0.25;
+
+  private static final double RECOVERY_DELAY_MS = 2.5;
+
+  /** Loss that times out fewer small flows than this lets a megabyte pass in the second value. */
+  private static final double RARE_TIMEOUT_RATE = 0.02;
+
+  private static final double MAX_MILD_LOSS_MS_PER_MEGABYTE = 1000;
+
+  /** Fewer small flows than this often come without a large one, which would show a ceiling. */
+  private static final int MIN_REPRESENTATIVE_FLOW_COUNT = 100;
+
+  /** A standing queue delays all flows that span a round trip, and heavy loss about half. */
+  private static final double MIN_HEAVY_LOSS_UNDELAYED_SHARE = 0.15;
+
+  private static final double MIN_UNDELAYED_SHARE = 0.45;
+
+  private static final int MIN_UNDELAYED_COUNT = 4;
+
+  /** Services with a lower share of the flows would not show a fault within two minutes. */
+  private static final double MIN_OTHER_SERVICE_SHARE = 0.05;
+
+  private static final double MIN_OTHER_SERVICE_EVIDENCE = 3;
+  private static final double SPARED_SERVICE_EVIDENCE = -20;
+
+  /** One of a NIC's receive queues has at most half of the flows. */
+  private static final double MAX_RECEIVE_QUEUE_SHARE = 0.5;
+
+  /** The fabric's queues are known from this weight on, and at most the second share may match. */
+  private static final double MIN_QUEUE_WEIGHT = 5;
+
+  private static final double MAX_SIMILAR_QUEUE_SHARE = 0.1;
+
+  /** At 100 Gbit/s, this takes a queue of 250 MB, which only external packet memory provides. */
+  private static final double LONG_DELAY_MS = 20;
+
+  private static final int CONFIRMED_WIN_COUNT = 2;
+
+  /** Sampling misses the flows that fill a link with a probability of e to minus their records. */
+  private static final double MIN_EXPECTED_BULK_RECORD_COUNT = 20;
+
+  /** Without large flows, a fitted ceiling can be too low by this factor. */
+  private static final double CEILING_ERROR_FACTOR = 10;
+
+  /**
+   * Consecutive wins: for a fit to be stable, for two more slices of each long flow to arrive, and
+   * in place of an observation that is missing.
+   */
+  private static final int REPEATED_WIN_COUNT = 4;
+
+  private static final int LOAD_WIN_COUNT = 5;
+
+  private static final int LASTING_WIN_COUNT = 10;
+
+  /** A fault needs about this many windows for its first win. */
+  private static final int USUAL_UNDECIDED_WINDOWS = 6;
+
+  /** What can still have caused the records instead of a fault. */
+  private enum Doubt {
+    FULL_LINK("the port's counters show a full link"),
+    UNKNOWN_LOAD("the link may be full, since the records that would show its load are unreliable"),
+    UNSEEN_LOAD("bulk transfers that the records do not show could fill the link"),
+    HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
+    CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
+    TENANT_LIMIT("a limit on some of the host's services could do the same"),
+    RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
+    PAUSED_HOST("the host may be pausing, since too few flows show it running during the outages"),
+    UNSTABLE_FIT("that has not lasted long enough for an alarm");
+
+    private final String description;
+
+    Doubt(String description) {
+      this.description = description;
+    }
+
+    Optional<Doubt> keepUnless(boolean isRuledOut) {
+      return isRuledOut ? Optional.empty() : Optional.of(this);
+    }
+  }
+
+  static Decision decide(FaultEvidence evidence, PolicyState previous) {
+    PolicyState state = previous.addWin(evidence);
+    Flows flows = evidence.flows();
+    if (evidence.source() == Source.PORT_COUNTERS
+        || evidence.source() == Source.MISSING_TRAFFIC
+        || flows == null) {
+      return new Decision(
+          evidence.canAlarm(), Signature.SWITCH_COUNTS, "no host or service causes that", state);
+    }
+    SignaturePolicy policy = new SignaturePolicy(evidence, flows, state);
+    Signature signature = policy.findSignature();
+    Optional<Doubt> doubt = policy.checkUnknownLoad().or(() -> policy.findDoubt(signature));
+    return new Decision(
+        evidence.canAlarm() && doubt.isEmpty(),
+        signature,
+        "a link fault is the most probable cause"
+            + doubt.map(open -> ", but " + open.description).orElse(""),
+        state);
+  }
+
+  private Signature findSignature() {
+    return evidence.isHostLink() ? findHostSignature() : findCoreSignature();
+  }
+
+  private Signature findHostSignature() {
+    if (evidence.source() == Source.PACKET_DEFICIT) {
+      return Signature.PACKET_DEFICIT;
+    }
+    return switch (evidence.symptom()) {
+      case BLACKHOLE -> Signature.HOST_BLACKHOLE;
+      case FLAPPING -> Signature.HOST_FLAPPING;
+      case LOSS -> Signature.HOST_LOSS;
+      case LATENCY, REDUCED_RATE, UNKNOWN -> Signature.HOST_SLOWDOWN;
+    };
+  }
+
+  private Signature findCoreSignature() {
+    if (evidence.symptom() == Symptom.BLACKHOLE || evidence.symptom() == Symptom.FLAPPING) {
+      return Signature.CORE_BLOCKING;
+    }
+    if (flows.breadth().directionEvidence() >= MIN_DIRECTION_EVIDENCE) {
+      return Signature.CORE_BOTH_DIRECTIONS;
+    }
+    if (evidence.source() == Source.PACKET_DEFICIT) {
+      return Signature.PACKET_DEFICIT;
+    }
+    return hasHeavyLoss() ? Signature.CORE_HEAVY_LOSS : Signature.CORE_ONE_DIRECTION;
+  }
+
+  private Optional<Doubt> findDoubt(Signature signature) {
+    return switch (signature) {
+      case SWITCH_COUNTS, CORE_BLOCKING -> Optional.empty();
+      case CORE_BOTH_DIRECTIONS -> checkOppositeQueues().or(this::checkMildImpairment);
+      case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION ->
+          checkBulkFlows().or(this::checkMildImpairment);
+      case HOST_BLACKHOLE -> isHostActive() ? Optional.empty() : checkStability();
+      case HOST_FLAPPING ->
+          Doubt.PAUSED_HOST.keepUnless(
+              isHostActive() || evidence.load().portState() == PortState.DOWN);
+      case HOST_LOSS ->
+          checkBulkFlows()
+              .or(this::checkUndelayedFlows)
+              .or(this::checkConnectionWait)
+              .or(this::checkBreadth)
+              .or(this::checkShallowShaper)
+              .or(
+                  () ->
+                      hasOverwhelmingLoss()
+                          ? Optional.empty()
+                          : checkRepeatedWins(REPEATED_WIN_COUNT));
+      case HOST_SLOWDOWN ->
+          checkBulkFlows()
+              .or(this::checkWindow)
+              .or(this::checkBreadth)
+              .or(
+                  () ->
+                      checkRepeatedWins(
+                          flows.roundTrips().smallFlowCount() >= MIN_REPRESENTATIVE_FLOW_COUNT
+                              ? 1
+                              : LOAD_WIN_COUNT));
+    };
+  }
+
+  private boolean hasHeavyLoss() {
+    return flows.impairment().heavyLossEvidence() >= MIN_HEAVY_LOSS_EVIDENCE
+        || evidence.measuredLossRate() >= HEAVY_LOSS_RATE;
+  }
+
+  private boolean hasOverwhelmingLoss() {
+    return flows.impairment().heavyLossEvidence() >= OVERWHELMING_EVIDENCE
+        && exceedsTenantLimit(OVERWHELMING_EVIDENCE);
+  }
+
+  private boolean isHostActive() {
+    return flows.hostActivityEvidence() >= MIN_HOST_ACTIVITY_EVIDENCE;
+  }
+
+  private Optional<Doubt> checkUnknownLoad() {
+    Load load = evidence.load();
+    return Doubt.UNKNOWN_LOAD.keepUnless(
+        !load.mayBeUnexported() || load.isKnown() || load.portState() == PortState.SPARE_CAPACITY);
+  }
+
+  /** Bulk flows fill a queue to its size, which the fabric's other congested links show. */
+  private Optional<Doubt> checkBulkFlows() {
+    Load load = evidence.load();
+    if (load.portState() == PortState.FULL) {
+      return Optional.of(Doubt.FULL_LINK);
+    }
+    if (load.portState() == PortState.SPARE_CAPACITY || hasHeavyLoss()) {
+      return Optional.empty();
+    }
+    double bulkFlowCount =
+        flows.impairment().msPerMegabyte() * load.speedGbps() / Byte.SIZE / CEILING_ERROR_FACTOR;
+    boolean wouldBeExported =
+        load.flowSamplingInterval() == 1
+            || bulkFlowCount / load.flowSamplingInterval() >= MIN_EXPECTED_BULK_RECORD_COUNT;
+    boolean isUnlikeQueues =
+        flows.queues().similarWeight() <= MAX_SIMILAR_QUEUE_SHARE * flows.queues().weight()
+            && state.winCount() >= selectQueueWinCount();
+    return Doubt.UNSEEN_LOAD.keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues));
+  }
+
+  /** Returns the wins after which a delay that no other link has had is taken to be no queue. */
+  private int selectQueueWinCount() {
+    if (!evidence.isHostLink()
+        && flows.impairment().delayMs() > LONG_DELAY_MS
+        && flows.queues().weight() > 0
+        && flows.queues().similarWeight() == 0) {
+      return CONFIRMED_WIN_COUNT;
+    }
+    return (flows.queues().weight() >= MIN_QUEUE_WEIGHT
+            && evidence.load().portState() != PortState.PENDING)
+        ? LOAD_WIN_COUNT
+        : LASTING_WIN_COUNT;
+  }
+
+  /** Returns the size of a queue that would add the fitted delay at the link's speed. */
+  private double computeQueueMegabytes() {
+    return flows.impairment().delayMs() * evidence.load().speedGbps() / Byte.SIZE;
+  }
+
+  /** Many flows can fill both directions, but their load shows within two active timeouts. */
+  private Optional<Doubt> checkOppositeQueues() {
+    return checkBulkFlows()
+        .filter(
+            _ ->
+                !hasHeavyLoss()
+                    && evidence.load().flowSamplingInterval() > 1
+                    && state.winCount() < LOAD_WIN_COUNT);
+  }
+
+  private Optional<Doubt> checkMildImpairment() {
+    boolean isLoadExact = evidence.load().isKnown() && evidence.load().flowSamplingInterval() == 1;
+    return (hasHeavyLoss() || isLoadExact) ? Optional.empty() : checkStability();
+  }
+
+  private Optional<Doubt> checkConnectionWait() {
+    return Doubt.CONNECTION_WAIT.keepUnless(
+        flows.margins().getOrDefault(ConnectionOverhead.NAME, MIN_CONNECTION_WAIT_MARGIN)
+            >= MIN_CONNECTION_WAIT_MARGIN);
+  }
+
+  private Optional<Doubt> checkUndelayedFlows() {
+    RoundTrips roundTrips = flows.roundTrips();
+    return Doubt.HOST_QUEUE.keepUnless(
+        (roundTrips.undelayedShare()
+                    >= (hasHeavyLoss() ? MIN_HEAVY_LOSS_UNDELAYED_SHARE : MIN_UNDELAYED_SHARE)
+                && roundTrips.undelayedCount() >= MIN_UNDELAYED_COUNT)
+            || hasLastedWithoutSmallFlows());
+  }
+
+  /**
+   * A shaper with a short queue drops packets too, and millisecond timestamps hide its delay in
+   * single flows. The fit of many flows shows it in most windows.
+   */
+  private Optional<Doubt> checkShallowShaper() {
+    Impairment impairment = flows.impairment();
+    boolean hasCeilingBeyondLoss =
+        impairment.timeoutRate() <= RARE_TIMEOUT_RATE
+            && impairment.msPerMegabyte() > MAX_MILD_LOSS_MS_PER_MEGABYTE;
+    return Doubt.HOST_QUEUE.keepUnless(
+        impairment.delayMs() <= MAX_LOSS_DELAY_MS + RECOVERY_DELAY_MS * impairment.timeoutRate()
+            || (hasOverwhelmingLoss() && !hasCeilingBeyondLoss));
+  }
+
+  private Optional<Doubt> checkRepeatedWins(int minWinCount) {
+    return Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= minWinCount).or(this::checkStability);
+  }
+
+  private Optional<Doubt> checkWindow() {
+
+    return Doubt.HOST_QUEUE.keepUnless(
+        flows.roundTrips().windowMegabytes()
+                > Math.min(MIN_WINDOW_MEGABYTES, MIN_LINK_SHARE * computeQueueMegabytes())
+            || hasLastedWithoutSmallFlows());
+  }
+
+  /**
+   * Packet sampling, whole seconds and bulk traffic show no round trips, however long one waits.
+   */
+  private boolean hasLastedWithoutSmallFlows() {
+    return flows.roundTrips().smallFlowCount() == 0 && state.winCount() >= LASTING_WIN_COUNT;
+  }
+
+  private Optional<Doubt> checkBreadth() {
+    return Doubt.TENANT_LIMIT
+        .keepUnless(
+            exceedsTenantLimit(MIN_OTHER_SERVICE_EVIDENCE)
+                && flows.breadth().serviceEvidences().stream()
+                    .allMatch(service -> service > SPARED_SERVICE_EVIDENCE))
+        .or(
+            () ->
+                Doubt.RECEIVE_QUEUE.keepUnless(
+                    flows.impairment().affectedShare() > MAX_RECEIVE_QUEUE_SHARE));
+  }
+
+  /**
+   * Returns whether the fault shows outside the slowest services, however many of them a tenant
+   * has. If the others have too few flows or too little evidence, each must favor the fault, and so
+   * must both directions, of which a policer has one.
+   */
+  private boolean exceedsTenantLimit(double minEvidence) {
+    Breadth breadth = flows.breadth();
+    List<Double> evidences = breadth.serviceEvidences();
+    double otherEvidence =
+        IntStream.range(1, evidences.size())
+            .filter(
+                count -> sumFromIndex(breadth.serviceShares(), count) >= MIN_OTHER_SERVICE_SHARE)
+            .mapToDouble(count -> sumFromIndex(evidences, count))
+            .min()
+            .orElse(0);
+    return otherEvidence >= minEvidence
+        || (evidences.stream().allMatch(service -> service > 0)
+            && breadth.directionEvidence() >= MIN_DIRECTION_EVIDENCE);
+  }
+
+  private static double sumFromIndex(List<Double> values, int index) {
+    return values.stream().skip(index).reduce(0.0, Double::sum);
+  }
+
+  /**
+   * The causes are compared anew in each window, so a long event gets many chances to pass for a
+   * fault. The fault must therefore win for as long as it has lost.
+   */
+  private Optional<Doubt> checkStability() {
+    long startMs = Math.max(evidence.episodeStartMs(), evidence.onsetMs());
+    long lostCount =
+        (evidence.windowEndMs() - startMs) / Windows.LENGTH_MS
+            - state.winCount()
+            - USUAL_UNDECIDED_WINDOWS;
+    return Doubt.UNSTABLE_FIT.keepUnless(state.winCount() > lostCount);
+  }
+}

@@ -1,0 +1,326 @@
+package io.waveline.detector.ports;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.scoring.LinkSpeeds;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The localizer's state for port counters. It keeps whole samples only of the ports of candidates
+ * and of ports with new errors or a reduced speed. Its indexes refer to one topology.
+ */
+public final class PortMonitor {
+  /** Outlasts one lost sample at the longest supported polling interval, 30 s. */
+  private static final long MAX_SAMPLE_AGE_MS = 65_000;
+
+  private static final int MAX_TRACKED_PORT_COUNT = 8192;
+
+  /** The time within which a fault must be named. */
+  private static final long IDLE_PORT_TIMEOUT_MS = 120_000;
+
+  /**
+   * Allows for an inventory that rounds speeds. The closest Ethernet speeds are 40 and 50 Gbit/s.
+   */
+  private static final double MIN_FULL_SPEED_SHARE = 0.9;
+
+  /** By port: the latest {@link CompactReading} at full speed. Empty until there is one. */
+  private long[] fullSpeedReadings = {};
+
+  /** The latest error count of each port that has had an error. */
+  private final Int2IntMap errorCounts = new Int2IntLinkedOpenHashMap();
+
+  private final Map<Integer, TrackedPort> trackedPorts = new TreeMap<>();
+
+  private final StatedSpeeds statedSpeeds = new StatedSpeeds();
+  private UsualLoads usualLoads = new UsualLoads(0);
+
+  /** The end of the latest window. */
+  private long nowMs;
+
+  static boolean hasFullSpeed(PortReading reading, Topology topology) {
+    return reading.isUp()
+        && reading.counters().speedBps() != 0
+        && !isBelowInventorySpeed(reading, topology);
+  }
+
+  static boolean isBelowInventorySpeed(PortReading reading, Topology topology) {
+    double speedGbps = reading.getSpeedGbps();
+    return speedGbps > 0
+        && speedGbps
+            < MIN_FULL_SPEED_SHARE * LinkSpeeds.getSpeedGbps(topology, reading.port() >> 1);
+  }
+
+  /**
+   * Takes in the samples of the window that ends at {@code endMs}.
+   *
+   * @param isActiveLink tests whether a link has its usual flows; any number of idle ports may be
+   *     at a standby speed
+   */
+  public void advanceWindow(
+      PortSummary summary,
+      Topology topology,
+      IntPredicate isCandidateLink,
+      IntPredicate isActiveLink,
+      long endMs) {
+    nowMs = endMs;
+    BitSet reportedPorts = new BitSet();
+    summary.sortEntries();
+    for (PortReading reading : summary.readings) {
+      int port = reading.port();
+      reportedPorts.set(port);
+      int errorCount = reading.countErrors();
+      int previousErrorCount =
+          errorCount == 0 ? errorCounts.remove(port) : errorCounts.put(port, errorCount);
+      if (reading.isUp()
+          && isBelowInventorySpeed(reading, topology)
+          && !isPolled(port >> 1)
+          && isActiveLink.test(port >> 1)) {
+        statedSpeeds.putSpeed(reading);
+      }
+      TrackedPort tracked = trackedPorts.get(port);
+      boolean isAbnormal =
+          errorCount - previousErrorCount > 0
+              || (hasReducedSpeed(reading, topology)
+                  && (isActiveLink.test(port >> 1) || isAwaitingFlows(reading)));
+      if (tracked != null && tracked.isRepeatedBy(reading)) {
+        continue;
+      }
+      if (tracked != null && (isAbnormal || isCandidateLink.test(port >> 1))) {
+        TrackedPort updated = tracked.addReading(reading);
+        trackedPorts.put(port, updated);
+        if (updated.isSpeedRefuted()) {
+          statedSpeeds.refuteSpeed(port >> 1);
+        }
+      } else if (isCandidateLink.test(port >> 1)
+          || (isAbnormal && trackedPorts.size() < MAX_TRACKED_PORT_COUNT)) {
+        PortReading previous =
+            isBelowInventorySpeed(reading, topology)
+                ? reading
+                : CompactReading.decode(getFullSpeedReading(port), previousErrorCount, reading);
+        trackedPorts.put(
+            port,
+            new TrackedPort(previous, previous, reading, reading.timeMs(), 0, reading.timeMs()));
+      } else {
+        trackedPorts.remove(port);
+      }
+    }
+    if (fullSpeedReadings.length == 0 && !summary.fullSpeedPorts.isEmpty()) {
+      allocatePorts(topology.getDirectedLinkCount());
+    }
+    for (PortSummary.FullSpeedPort entry : summary.fullSpeedPorts) {
+      int port = entry.port();
+      if (!isCandidateLink.test(port >> 1)) {
+        usualLoads.learnInterval(port, fullSpeedReadings[port], entry.reading());
+      }
+      fullSpeedReadings[port] = entry.reading();
+      if (!reportedPorts.get(port)) {
+        trackedPorts.remove(port);
+      }
+    }
+    trackedPorts
+        .values()
+        .removeIf(tracked -> endMs - tracked.latest().timeMs() > MAX_SAMPLE_AGE_MS);
+  }
+
+  /**
+   * One window of a quiet link can lack its usual flows by chance, so its port is tracked for a
+   * limited time anyway. Idle ports can take only half of the table.
+   */
+  private boolean isAwaitingFlows(PortReading reading) {
+    TrackedPort tracked = trackedPorts.get(reading.port());
+    return (tracked == null || !reading.hasSameSpeed(tracked.latest()))
+        ? trackedPorts.size() < MAX_TRACKED_PORT_COUNT / 2
+        : reading.timeMs() - tracked.speedSinceMs() <= IDLE_PORT_TIMEOUT_MS;
+  }
+
+  private void allocatePorts(int portCount) {
+    fullSpeedReadings = new long[portCount];
+    usualLoads = new UsualLoads(portCount);
+  }
+
+  /** Forgets the samples of {@code link}, so that those of a closed alarm raise no other. */
+  public void discardSamples(int link) {
+    trackedPorts.remove(2 * link);
+    trackedPorts.remove(2 * link + 1);
+  }
+
+  /**
+   * Returns the state for the new topology. A port has not had a speed that the inventory has just
+   * raised.
+   */
+  public PortMonitor changeTopology(TopologyChange change) {
+    PortMonitor moved = new PortMonitor();
+    moved.allocatePorts(
+        fullSpeedReadings.length == 0 ? 0 : change.current().getDirectedLinkCount());
+    for (int port = 0; port < fullSpeedReadings.length; port++) {
+      int target = change.mapDirectedLink(port);
+      if (target != Topology.NONE
+          && LinkSpeeds.getSpeedGbps(change.current(), target >> 1)
+              <= LinkSpeeds.getSpeedGbps(change.previous(), port >> 1)) {
+        moved.fullSpeedReadings[target] = fullSpeedReadings[port];
+        moved.usualLoads.copyPort(usualLoads, port, target);
+      }
+    }
+    moved.errorCounts.putAll(TopologyChange.mapKeys(errorCounts, change::mapDirectedLink));
+    TopologyChange.mapKeys(trackedPorts, change::mapDirectedLink)
+        .forEach((port, tracked) -> moved.trackedPorts.put(port, tracked.withPort(port)));
+    moved.statedSpeeds.copySpeeds(statedSpeeds, change);
+    return moved;
+  }
+
+  /** See {@link StatedSpeeds#findOverstatedLinks}. */
+  public SortedMap<Integer, Float> findOverstatedLinks(Topology topology) {
+    return statedSpeeds.findOverstatedLinks(topology, this::isPolled);
+  }
+
+  /** A port that never had the inventory's speed shows a mistake in the inventory, not a fault. */
+  private boolean hasReducedSpeed(PortReading reading, Topology topology) {
+    return reading.isUp()
+        && getFullSpeedReading(reading.port()) != CompactReading.NONE
+        && isBelowInventorySpeed(reading, topology);
+  }
+
+  /** Returns the links for which {@link #describeLink} has any samples. */
+  public IntStream listTrackedLinks() {
+    return trackedPorts.keySet().stream().mapToInt(port -> port >> 1).distinct();
+  }
+
+  /** Returns whether a port of {@code link} has ever sent a sample with the inventory's speed. */
+  public boolean isPolled(int link) {
+    return getFullSpeedReading(2 * link) != CompactReading.NONE
+        || getFullSpeedReading(2 * link + 1) != CompactReading.NONE;
+  }
+
+  private long getFullSpeedReading(int port) {
+    return port < fullSpeedReadings.length ? fullSpeedReadings[port] : CompactReading.NONE;
+  }
+
+  public LinkPorts describeLink(int link, Topology topology) {
+    List<TrackedPort> ends =
+        Stream.of(2 * link, 2 * link + 1).map(trackedPorts::get).filter(Objects::nonNull).toList();
+    if (ends.isEmpty()) {
+      return LinkPorts.UNKNOWN;
+    }
+    List<TrackedPort> slowEnds =
+        ends.stream()
+            .filter(end -> hasReducedSpeed(end.latest(), topology) && !end.isSpeedContradicted())
+            .toList();
+    int faults = 0;
+    int refutedFaults = 0;
+    for (TrackedPort end : ends) {
+      PortReading latest = end.latest();
+      faults |= encodeFaults(latest.port(), slowEnds.contains(end), end.hasExcessErrors());
+      refutedFaults |=
+          encodeFaults(
+              latest.port(),
+              hasFullSpeed(latest, topology) || end.isSpeedContradicted(),
+              end.computeTraffic(false).filter(traffic -> !traffic.hasExcessErrors()).isPresent());
+    }
+    return new LinkPorts(
+        ends.stream().mapToLong(end -> end.latest().timeMs()).max().orElseThrow(),
+        ends.stream().anyMatch(end -> !end.latest().isUp()),
+        slowEnds.stream()
+            .min(Comparator.comparingLong(TrackedPort::speedSinceMs))
+            .map(
+                end -> new LinkPorts.ReducedSpeed(end.latest().getSpeedGbps(), end.speedSinceMs())),
+        slowEnds.stream().anyMatch(TrackedPort::isSpeedRepeated),
+        List.of(listTraffic(2 * link), listTraffic(2 * link + 1)),
+        List.of(usualLoads.getUtilization(2 * link), usualLoads.getUtilization(2 * link + 1)),
+        ends.stream()
+            .flatMap(end -> findOwnErrors(end, topology).stream())
+            .max(Comparator.comparingDouble(PortTraffic::computeErrorRate)),
+        faults,
+        refutedFaults);
+  }
+
+  /** Returns the lasting input errors of {@code end}, unless another link may be their cause. */
+  private Optional<PortTraffic> findOwnErrors(TrackedPort end, Topology topology) {
+    return end.findLastingErrors()
+        .filter(
+            errors ->
+                !new ForwardedErrors(topology, new PortSamples(), nowMs)
+                    .mayBeForwarded(errors, end.errorsSinceMs()));
+  }
+
+  private final class PortSamples implements ForwardedErrors.Samples {
+    @Override
+    public Optional<PortTraffic> findInput(int port) {
+      return Optional.ofNullable(trackedPorts.get(port)).flatMap(end -> end.computeTraffic(false));
+    }
+
+    @Override
+    public Optional<Long> findSampleAgeMs(int port, long timeMs) {
+      long reading = getFullSpeedReading(port);
+      // A full table may have refused the port, whose new errors are then unknown.
+      boolean mayBeRefused =
+          trackedPorts.size() >= MAX_TRACKED_PORT_COUNT && errorCounts.containsKey(port);
+      return (reading == CompactReading.NONE || mayBeRefused)
+          ? Optional.empty()
+          : Optional.of(CompactReading.computeAgeMs(reading, timeMs));
+    }
+  }
+
+  private static int encodeFaults(int port, boolean includesSpeed, boolean includesErrors) {
+    return ((includesSpeed ? LinkPorts.SPEED_FAULT : 0)
+            | (includesErrors ? LinkPorts.ERROR_FAULT : 0))
+        << (port & 1);
+  }
+
+  private List<PortTraffic> listTraffic(int directedLink) {
+    return Stream.concat(
+            Stream.ofNullable(trackedPorts.get(directedLink))
+                .flatMap(end -> end.computeTraffic(true).stream()),
+            Stream.ofNullable(trackedPorts.get(directedLink ^ 1))
+                .flatMap(end -> end.computeTraffic(false).stream()))
+        .toList();
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeVarLong(fullSpeedReadings.length);
+    Arrays.stream(fullSpeedReadings).forEach(writer::writeVarLong);
+    writer.writeList(
+        errorCounts.int2IntEntrySet(),
+        (entry, _) ->
+            writer.writeVarLong(entry.getIntKey()).writeSignedVarLong(entry.getIntValue()));
+    writer.writeList(trackedPorts.values(), TrackedPort::writeTo);
+    usualLoads.writeTo(writer);
+    statedSpeeds.writeTo(writer);
+    writer.writeVarLong(nowMs);
+  }
+
+  public static PortMonitor readFrom(BinaryReader reader, int version) {
+    PortMonitor monitor = new PortMonitor();
+    monitor.allocatePorts(reader.readVarInt());
+    Arrays.setAll(monitor.fullSpeedReadings, _ -> reader.readVarLong());
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      monitor.errorCounts.put(reader.readVarInt(), (int) reader.readSignedVarLong());
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      TrackedPort tracked = TrackedPort.readFrom(reader, version);
+      monitor.trackedPorts.put(tracked.latest().port(), tracked);
+    }
+    if (version > 1) {
+      monitor.usualLoads.readFrom(reader);
+    }
+    if (version > 2) {
+      monitor.statedSpeeds.readSpeeds(reader);
+    }
+    monitor.nowMs = version > 4 ? reader.readVarLong() : 0;
+    return monitor;
+  }
+}

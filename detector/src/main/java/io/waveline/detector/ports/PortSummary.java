@@ -1,0 +1,42 @@
+package io.waveline.detector.ports;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/** One window's counter samples of some switches. Merging is a union. */
+public final class PortSummary {
+  final List<PortReading> readings = new ArrayList<>();
+  final List<FullSpeedPort> fullSpeedPorts = new ArrayList<>();
+
+  /** A port that is up at the inventory's speed, and its {@link CompactReading}. */
+  record FullSpeedPort(int port, long reading) {}
+
+  /** Adds the summary that {@link #writeTo} wrote. */
+  public void addFrom(BinaryReader reader) {
+    readings.addAll(reader.readList(PortReading::readFrom));
+    fullSpeedPorts.addAll(
+        reader.readList(_ -> new FullSpeedPort(reader.readVarInt(), reader.readVarLong())));
+  }
+
+  public void removeLinks(IntPredicate isRemovedLink) {
+    readings.removeIf(reading -> isRemovedLink.test(reading.port() >> 1));
+    fullSpeedPorts.removeIf(entry -> isRemovedLink.test(entry.port >> 1));
+  }
+
+  void sortEntries() {
+    readings.sort(PortReading.ORDER);
+    fullSpeedPorts.sort(
+        Comparator.comparingInt(FullSpeedPort::port).thenComparingLong(FullSpeedPort::reading));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    sortEntries();
+    writer.writeList(readings, PortReading::writeTo);
+    writer.writeList(
+        fullSpeedPorts, (entry, _) -> writer.writeVarLong(entry.port).writeVarLong(entry.reading));
+  }
+}

@@ -1,0 +1,2 @@
+/** The state of switch ports, from the sFlow counter samples of the switches that send them. */
+package io.waveline.detector.ports;

@@ -1,0 +1,138 @@
+package io.waveline.detector.rounds;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import java.util.Arrays;
+
+/**
+ * Sparse counters with non-negative keys, merged by addition. They are kept in sorted arrays, so a
+ * merge is one pass. Several threads may read the result of {@link #addFrom}.
+ */
+public final class CounterMap {
+  /** From this size on, repeated keys are joined before the arrays grow. */
+  private static final int MIN_COMPACTION_SIZE = 1 << 18;
+
+  private long[] keys = {};
+  private long[] counts = {};
+  private int size;
+
+  /** False if {@link #add} has appended a key out of order, or twice. */
+  private boolean isSorted = true;
+
+  public void add(long key, long increment) {
+    if (increment != 0) {
+      if (size == keys.length) {
+        makeRoom();
+      }
+      isSorted &= size == 0 || keys[size - 1] < key;
+      keys[size] = key;
+      counts[size++] = increment;
+    }
+  }
+
+  public long get(long key) {
+    sortKeys();
+    int index = Arrays.binarySearch(keys, 0, size, key);
+    return index < 0 ? 0 : counts[index];
+  }
+
+  /** Returns the number of keys below {@code key}. Indexes are valid until the next addition. */
+  public int findCeilingIndex(long key) {
+    sortKeys();
+    int index = Arrays.binarySearch(keys, 0, size, key);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  public long getKeyAt(int index) {
+    return keys[index];
+  }
+
+  public long getCountAt(int index) {
+    return counts[index];
+  }
+
+  /** Returns a count and sets it to 0. */
+  public long takeCountAt(int index) {
+    long count = counts[index];
+    counts[index] = 0;
+    return count;
+  }
+
+  /** Visits the keys and counts in ascending order of key. */
+  public void forEachCounter(LongLongBiConsumer visitor) {
+    sortKeys();
+    for (int index = 0; index < size; index++) {
+      visitor.accept(keys[index], counts[index]);
+    }
+  }
+
+  public long[] getSortedKeys() {
+    sortKeys();
+    return Arrays.copyOf(keys, size);
+  }
+
+  /** Adds the counters that {@link #writeTo} wrote. */
+  public void addFrom(BinaryReader reader) {
+    sortKeys();
+    long[] oldKeys = keys;
+    long[] oldCounts = counts;
+    int oldSize = size;
+    int remaining = reader.readVarInt();
+    keys = new long[oldSize + remaining];
+    counts = new long[keys.length];
+    size = 0;
+    int oldIndex = 0;
+    for (long key = 0; remaining > 0; remaining--) {
+      key += reader.readVarLong();
+      for (; oldIndex < oldSize && oldKeys[oldIndex] <= key; oldIndex++) {
+        appendInOrder(oldKeys[oldIndex], oldCounts[oldIndex]);
+      }
+      appendInOrder(key, reader.readVarLong());
+    }
+    for (; oldIndex < oldSize; oldIndex++) {
+      appendInOrder(oldKeys[oldIndex], oldCounts[oldIndex]);
+    }
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    sortKeys();
+    writer.writeVarLong(size);
+    for (int index = 0; index < size; index++) {
+      writer
+          .writeVarLong(keys[index] - (index == 0 ? 0 : keys[index - 1]))
+          .writeVarLong(counts[index]);
+    }
+  }
+
+  private void makeRoom() {
+    if (size >= MIN_COMPACTION_SIZE) {
+      sortKeys();
+    }
+    keys = LongArrays.grow(keys, 2 * size + 1);
+    counts = LongArrays.ensureCapacity(counts, keys.length);
+  }
+
+  private void sortKeys() {
+    if (isSorted) {
+      return;
+    }
+    LongArrays.radixSort(keys, counts, 0, size);
+    int oldSize = size;
+    size = 0;
+    for (int index = 0; index < oldSize; index++) {
+      appendInOrder(keys[index], counts[index]);
+    }
+    isSorted = true;
+  }
+
+  private void appendInOrder(long key, long count) {
+    if (size > 0 && keys[size - 1] == key) {
+      counts[size - 1] += count;
+    } else {
+      keys[size] = key;
+      counts[size++] = count;
+    }
+  }
+}

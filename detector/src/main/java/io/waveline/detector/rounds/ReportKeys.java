@@ -1,0 +1,52 @@
+package io.waveline.detector.rounds;
+
+/**
+ * The keys of {@link EvidenceSummary#getLinkReports}: the hops of single outliers, and the number
+ * of all records by hop. A hop is encoded like {@link OutlierFlow#hops}.
+ */
+public final class ReportKeys {
+  private static final int HOP_BITS = 25;
+  private static final int HOST_BITS = 7;
+
+  private ReportKeys() {}
+
+  /** The hosts extend the hash, because a collision would exclude an outlier's true hop. */
+  public static long getFlowKey(int flowHash, int firstHost, int secondHost) {
+    return ((long) flowHash << HOST_BITS
+            | (Math.abs(firstHost - secondHost) & ((1 << HOST_BITS) - 1)))
+        << HOP_BITS;
+  }
+
+  /**
+   * Both ends of a connection can send data, so {@code hop} has the role of data if its packets go
+   * to the host with the higher index.
+   */
+  public static long getOutlierKey(long flowKey, int hop) {
+    return flowKey | hop;
+  }
+
+  public static boolean hasFlow(long outlierKey, long flowKey) {
+    return outlierKey >> HOP_BITS == flowKey >> HOP_BITS;
+  }
+
+  public static int getFlowHash(long outlierKey) {
+    return (int) (outlierKey >> (HOP_BITS + HOST_BITS));
+  }
+
+  public static int getHop(long outlierKey) {
+    return (int) outlierKey & ((1 << HOP_BITS) - 1);
+  }
+
+  public static long getRecordCountKey(int hop) {
+    return getFlowKey(OutlierFlow.HASH_RANGE, 0, 0) | hop;
+  }
+
+  /** {@code role} is 0 for data and 1 for ACKs. */
+  public static int encodeHop(int directedLink, int role) {
+    return (directedLink >> 1) << 2 | role << 1 | (directedLink & 1);
+  }
+
+  public static int getDirectedLink(int hop) {
+    return 2 * (hop >> 2) + (hop & 1);
+  }
+}

@@ -1,0 +1,59 @@
+package io.waveline.detector.rounds;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.fabric.Topology;
+
+/**
+ * Which of the records that are not outliers are traced. Such a record is traced with probability 1
+ * / weight and then counts weight times on its core links, so their counts and loads are unbiased
+ * (Horvitz and Thompson). The weight falls as the record's load rises, which is threshold sampling
+ * and keeps the error of a link's load near the one that the exporters' sampling already gives it.
+ *
+ * @param stride the highest weight; 1 traces every record
+ * @param thresholdBytes no weight above 1 raises a record's load beyond this
+ */
+public record TraceSample(int stride, float thresholdBytes) {
+  public static final TraceSample ALL_RECORDS = new TraceSample(1, 0);
+
+  /** Beyond this stride, outliers are nearly all of the traced records. */
+  private static final int MAX_STRIDE = 16;
+
+  private static final int MIN_REFERENCE_STRIDE = 8;
+
+  /** The sample leaves a core link this many records on average. */
+  private static final int MIN_RECORDS_PER_CORE_LINK = 32;
+
+  /** Tracing this many records takes a fraction of a CPU-second, so they are never thinned. */
+  private static final int MIN_RECORD_COUNT = 1 << 20;
+
+  /** The threshold in multiples of the mean weighted load of a record with the full stride. */
+  private static final double THRESHOLD_FACTOR = 4;
+
+  public static TraceSample select(Topology topology, long recordCount, double meanLoadBytes) {
+    long coreLinkCount = (long) topology.getLinkCount() - topology.getHostCount();
+    int stride =
+        Math.clamp(
+            recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount),
+            1,
+            MAX_STRIDE);
+    return new TraceSample(stride, (float) (THRESHOLD_FACTOR * stride * meanLoadBytes));
+  }
+
+  /** One in this many records is retained with its paths whether it is slow or not. */
+  public static int computeReferenceStride(int stride) {
+    return Math.max(MIN_REFERENCE_STRIDE, stride);
+  }
+
+  public int computeWeight(float loadBytes) {
+    return Math.max(1, Math.min(stride, (int) (thresholdBytes / loadBytes)));
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeByte(stride).writeFloat(thresholdBytes);
+  }
+
+  static TraceSample readFrom(BinaryReader reader) {
+    return new TraceSample(reader.readByte(), reader.readFloat());
+  }
+}

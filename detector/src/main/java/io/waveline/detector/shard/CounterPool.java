@@ -1,0 +1,73 @@
+package io.waveline.detector.shard;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * The large arrays of workers, which those of later windows reuse, so that the garbage collector
+ * does not copy them. A worker returns its link counters with its answer in the count round, and
+ * its retained records with that in the evidence round. Thread-safe.
+ */
+public final class CounterPool {
+  private final Deque<long[]> idleWords = new ConcurrentLinkedDeque<>();
+
+  private final Deque<Deque<OutlierStore.Page>> idlePages = new ConcurrentLinkedDeque<>();
+
+  /** The stores of abandoned workers leave this map when they are collected. */
+  private final Map<OutlierStore, Integer> pageCounts = new WeakHashMap<>();
+
+  private final long maxPageCount;
+
+  /** Lets retained records take a quarter of the heap. */
+  public CounterPool() {
+    this(Runtime.getRuntime().maxMemory() / 4);
+  }
+
+  /**
+   * A worker whose records would take the pool beyond {@code maxRetainedBytes} discards them, and
+   * scans its messages again in the evidence round. Its answers stay the same.
+   */
+  public CounterPool(long maxRetainedBytes) {
+    maxPageCount = maxRetainedBytes / OutlierStore.PAGE_BYTES;
+  }
+
+  /** Returns a zeroed array of at least {@code wordCount} elements. */
+  long[] borrowWords(int wordCount) {
+    long[] words = idleWords.poll();
+    if (words == null || words.length < wordCount) {
+      return new long[wordCount];
+    }
+    Arrays.fill(words, 0);
+    return words;
+  }
+
+  void returnWords(long[] words) {
+    idleWords.push(words);
+  }
+
+  /** Returns the pages of one earlier worker. Those that the caller does not use are freed. */
+  Deque<OutlierStore.Page> borrowPages() {
+    return Objects.requireNonNullElseGet(idlePages.poll(), ArrayDeque::new);
+  }
+
+  /** Lets {@code store} keep {@code pageCount} pages, or returns false and counts none for it. */
+  synchronized boolean reservePages(OutlierStore store, int pageCount) {
+    pageCounts.remove(store);
+    if (pageCounts.values().stream().mapToLong(Integer::longValue).sum() + pageCount
+        > maxPageCount) {
+      return false;
+    }
+    pageCounts.put(store, pageCount);
+    return true;
+  }
+
+  synchronized void returnPages(OutlierStore store, Deque<OutlierStore.Page> pages) {
+    pageCounts.remove(store);
+    idlePages.push(pages);
+  }
+}

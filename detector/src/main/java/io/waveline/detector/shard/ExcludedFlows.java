@@ -1,0 +1,131 @@
+package io.waveline.detector.shard;
+
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.Statistic;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.PathColumns;
+import io.waveline.window.MaintainedLinks;
+import io.waveline.window.WindowContext;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Finds the records of a chunk that are no evidence for or against any link, because they crossed a
+ * link during its maintenance, or because their routes changed or are unknown. They count as load,
+ * and on their host links as arrivals.
+ */
+final class ExcludedFlows {
+  private final Topology topology;
+  private final MaintainedLinks maintained;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+  private final TracedRecords traced;
+
+  private final BitSet rows = new BitSet();
+  private long excludedCount;
+  private long untracedCount;
+  private long ambiguousCount;
+  private final CounterMap ambiguousLoads = new CounterMap();
+
+  ExcludedFlows(
+      WindowContext context, RecordTraits traits, RecordScorer scorer, TracedRecords traced) {
+    topology = context.topology();
+    maintained = context.getMaintainedLinks();
+    this.traits = traits;
+    this.scorer = scorer;
+    this.traced = traced;
+  }
+
+  /** Discards the scores of the excluded rows among those whose {@code evidenceCounts} is 1. */
+  void excludeRecords(int rowCount, int[] evidenceCounts, HopCounters counters) {
+    rows.clear();
+    if (maintained.isEmpty()) {
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      if (isMaintained(traits.senderLinks[row], row)
+          || isMaintained(traits.receiverLinks[row], row)) {
+        rows.set(row);
+      }
+    }
+    for (PathColumns paths : List.of(traced.batch.getDataPaths(), traced.batch.getAckPaths())) {
+      for (int step = 0; step < paths.getStepCount(); step++) {
+        int flow = paths.getStepFlows()[step];
+        int row = traced.rows[flow];
+        if (evidenceCounts[row] == 1
+            && !rows.get(row)
+            && isMaintained(paths.getStepHops()[step], row)) {
+          rows.set(row);
+          countUntracedRecords(flow, counters);
+        }
+      }
+    }
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      excludedCount += evidenceCounts[row];
+      scorer.discardScore(row);
+    }
+  }
+
+  void excludeAmbiguousFlow(int flow, HopCounters counters) {
+    ambiguousCount++;
+    countUntracedRecords(flow, counters);
+    scorer.discardScore(traced.rows[flow]);
+  }
+
+  /** Counts by rack the load of a flow that no link between switches has. */
+  void addAmbiguousLoad(int flow) {
+    int row = traced.rows[flow];
+    double mebibytes = traits.loadBytes[row] * 0x1p-20;
+    // A flow-sampled record stands for several flows, which are hashed independently.
+    int flowCount =
+        traits.hasTrait(row, RecordTraits.PACKET_SAMPLED) ? 1 : traits.samplingIntervals[row];
+    for (int direction = 0; direction < 2; direction++) {
+      int host = direction == 0 ? traits.sourceHosts[row] : traits.destinationHosts[row];
+      int index = 2 * topology.getAttachedSwitch(host) + direction;
+      ambiguousLoads.add(
+          Statistic.AMBIGUOUS_LOAD_BYTES.getKey(index),
+          traced.weights[flow] * (long) traits.loadBytes[row]);
+      ambiguousLoads.add(
+          Statistic.AMBIGUOUS_SQUARED_LOAD.getKey(index),
+          traced.weights[flow] * (long) (mebibytes * mebibytes / flowCount));
+    }
+  }
+
+  /** Returns whether maintenance excludes the record. */
+  boolean containsRow(int row) {
+    return rows.get(row);
+  }
+
+  /** Leaves the excluded flows only their load on the links between switches. */
+  void clearCounts(HopIncrements flowIncrements) {
+    for (int flow = 0; !rows.isEmpty() && flow < traced.batch.size(); flow++) {
+      if (rows.get(traced.rows[flow])) {
+        flowIncrements.countWords[flow] = 0;
+      }
+    }
+  }
+
+  void addStatistics(CounterMap statistics) {
+    ambiguousLoads.forEachCounter(statistics::add);
+    statistics.add(Statistic.AMBIGUOUS_UNSCORABLE.getKey(), ambiguousCount);
+    statistics.add(Statistic.EXCLUDED.getKey(), excludedCount);
+    statistics.add(Statistic.EXCLUDED_UNTRACED.getKey(), untracedCount);
+  }
+
+  /**
+   * The link index of a bundle is above that of every link, so a bundle is never in maintenance.
+   */
+  private boolean isMaintained(int hop, int row) {
+    long endMs = maintained.getEndMs(hop >> 1);
+    return endMs != Long.MIN_VALUE && traced.computeEarliestMs(row) < endMs;
+  }
+
+  /** A traced flow stands for others on such paths, which stay scored. */
+  private void countUntracedRecords(int flow, HopCounters counters) {
+    int row = traced.rows[flow];
+    int count = (traced.weights[flow] - 1) * scorer.scoredCounts[row];
+    counters.addUntracedAmbiguous(traits.senderLinks[row], count);
+    counters.addUntracedAmbiguous(traits.receiverLinks[row], count);
+    untracedCount += count;
+  }
+}

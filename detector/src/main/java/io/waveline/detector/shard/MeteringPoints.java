@@ -1,0 +1,231 @@
+package io.waveline.detector.shard;
+
+import static io.waveline.detector.shard.Predicates.testZero;
+import static io.waveline.detector.shard.RecordTraits.ACK_ONLY;
+import static io.waveline.detector.shard.RecordTraits.KNOWN_HOSTS;
+import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
+
+import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.detector.rounds.ExporterCounts;
+import io.waveline.detector.rounds.UnknownLoad;
+import io.waveline.detector.scoring.FabricLayout;
+import io.waveline.detector.scoring.HostProfile;
+import io.waveline.fabric.Topology;
+import io.waveline.flow.FlowRecord;
+import io.waveline.flow.RecordColumns;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+
+/**
+ * Where on its path each record of a chunk was metered, as far as that is known without a trace.
+ */
+final class MeteringPoints {
+  /** A mask that keeps a sum of octets from overflowing. */
+  private static final long MAX_OCTETS = (1L << 42) - 1;
+
+  /** An independent packet sampler also finds a flow with this many sampled packets. */
+  private static final int MIN_SHARED_PACKET_COUNT = 16;
+
+  /** The rows that do not come from the ingress of their source's switch, or lack a host. */
+  final int[] laterRows = new int[CAPACITY];
+
+  int laterRowCount;
+
+  private final FabricLayout layout;
+  private final Int2ObjectMap<ExporterCorrection> corrections;
+  private final RecordColumns columns;
+  private final int[] exporters;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+
+  /** The {@link ExporterCorrection#flags} by switch index plus one. */
+  private final byte[] exporterFlags;
+
+  // By row.
+  private final int[] sourceSwitches = new int[CAPACITY];
+
+  /** 1 for a flow from the exporter's hosts to another switch that is no repetition, or else 0. */
+  private final int[] outboundCounts = new int[CAPACITY];
+
+  MeteringPoints(
+      Topology topology,
+      Int2ObjectMap<ExporterCorrection> corrections,
+      RecordChunks chunks,
+      RecordTraits traits,
+      RecordScorer scorer) {
+    this.corrections = corrections;
+    this.traits = traits;
+    this.scorer = scorer;
+    layout = FabricLayout.of(topology);
+    columns = chunks.columns;
+    exporters = chunks.exporters;
+    exporterFlags = new byte[topology.getSwitchCount() + 1];
+    corrections.forEach(
+        (int device, ExporterCorrection correction) ->
+            exporterFlags[device + 1] = (byte) correction.flags());
+  }
+
+  /** Classifies a chunk whose host profiles are set, and adds it to its exporters' counts. */
+  void classifyChunk(ExportTally tally) {
+    int rowCount = columns.size;
+    findSourceSwitches(rowCount);
+    selectLaterRows(rowCount);
+    countLaterRows(tally);
+    for (int firstRow = 0; firstRow < rowCount; ) {
+      long[] counts = tally.getExporterRow(exporters[firstRow]);
+      int endRow = countExporterRows(firstRow, rowCount, counts);
+      countUnknownLongFlows(firstRow, endRow, tally);
+      if ((exporterFlags[exporters[firstRow] + 1] & ExporterCorrection.MAY_REPEAT_OWN_FLOWS) != 0) {
+        sketchOwnFlows(firstRow, endRow, counts);
+      }
+      firstRow = endRow;
+    }
+  }
+
+  boolean isSourceSwitch(int row) {
+    return exporters[row] == sourceSwitches[row];
+  }
+
+  /** Returns whether the switch of the record's source exports the flows that leave it. */
+  boolean isExportedAtSource(int row) {
+    int device = sourceSwitches[row];
+    int omissionFlags =
+        ExporterCorrection.OMITS_OUTBOUND_FLOWS
+            | (columns.isReverseRow(row) ? ExporterCorrection.OMITS_RESPONSES : 0);
+    return layout.isExporting(device) && (exporterFlags[device + 1] & omissionFlags) == 0;
+  }
+
+  /** Returns whether the record is from the egress of a switch that meters it at ingress too. */
+  boolean isRepetition(int row) {
+    int flag =
+        isSourceSwitch(row)
+            ? ExporterCorrection.REPEATS_OWN_FLOWS
+            : ExporterCorrection.REPEATS_OTHER_FLOWS;
+    return isEgress(row) && (exporterFlags[exporters[row] + 1] & flag) != 0;
+  }
+
+  private boolean isEgress(int row) {
+    return (columns.flags[row] & FlowRecord.EGRESS) != 0;
+  }
+
+  private void findSourceSwitches(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int sender = HostProfile.getSwitch(scorer.senderProfiles[row]);
+      int receiver = HostProfile.getSwitch(scorer.receiverProfiles[row]);
+      int source = sender ^ ((sender ^ receiver) & -traits.testTrait(row, ACK_ONLY));
+      sourceSwitches[row] = source;
+      outboundCounts[row] =
+          traits.testTrait(row, KNOWN_HOSTS)
+              & ~testZero(sender ^ receiver)
+              & testZero((source + 1) ^ (exporters[row] + 1));
+    }
+  }
+
+  private void selectLaterRows(int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int bits =
+          (exporters[row] ^ sourceSwitches[row])
+              | (columns.flags[row] & FlowRecord.EGRESS)
+              | (~traits.traits[row] & 1 << KNOWN_HOSTS);
+      if (bits != 0) {
+        laterRows[count++] = row;
+      }
+    }
+    laterRowCount = count;
+  }
+
+  /**
+   * Moves the later rows out of the direction class in which {@link #countExporterRows} has all.
+   */
+  private void countLaterRows(ExportTally tally) {
+    for (int position = 0; position < laterRowCount; position++) {
+      int row = laterRows[position];
+      long[] counts = tally.getExporterRow(exporters[row]);
+      int column = ExporterCounts.DESCENDING_ADDRESSES * testDescending(row);
+      counts[column]--;
+      if (!traits.hasTrait(row, KNOWN_HOSTS)) {
+        continue;
+      }
+      if (!isSourceSwitch(row)) {
+        column |= ExporterCounts.OTHER_SOURCE;
+        long[] sourceCounts = tally.getExporterRow(sourceSwitches[row]);
+        sourceCounts[ExporterCounts.LATER_RECORDS]++;
+        sourceCounts[ExporterCounts.REVERSE_RESPONSES] +=
+            columns.isReverseRow(row) ? testResponse(row) : 0;
+      }
+      counts[column | (isEgress(row) ? ExporterCounts.EGRESS : 0)]++;
+      outboundCounts[row] &= isRepetition(row) ? 0 : 1;
+    }
+  }
+
+  /** Counts the rows from {@code firstRow} on that have its exporter, and returns their end. */
+  private int countExporterRows(int firstRow, int rowCount, long[] counts) {
+    int descendingCount = 0;
+    int recordCount = 0;
+    int responseCount = 0;
+    long octets = 0;
+    long intervals = 0;
+    int row = firstRow;
+    for (int exporter = exporters[row]; row < rowCount && exporters[row] == exporter; row++) {
+      descendingCount += testDescending(row);
+      recordCount += outboundCounts[row];
+      octets += columns.octets[row] & -outboundCounts[row] & MAX_OCTETS;
+      responseCount += outboundCounts[row] & testResponse(row);
+      intervals += traits.samplingIntervals[row] & -outboundCounts[row];
+    }
+    counts[0] += row - firstRow - descendingCount;
+    counts[ExporterCounts.DESCENDING_ADDRESSES] += descendingCount;
+    counts[ExporterCounts.OUTBOUND_RECORDS] += recordCount;
+    counts[ExporterCounts.OWN_RESPONSES] += responseCount;
+    counts[ExporterCounts.OUTBOUND_OCTETS] += octets;
+    counts[ExporterCounts.OUTBOUND_INTERVALS] += intervals;
+    return row;
+  }
+
+  /** Returns 1 for data from a service port, and otherwise 0. */
+  private int testResponse(int row) {
+    return scorer.serviceSides[row] & ~traits.testTrait(row, ACK_ONLY);
+  }
+
+  /** A long flow can fill any link between its racks, so doubt about its size extends to both. */
+  private void countUnknownLongFlows(int firstRow, int endRow, ExportTally tally) {
+    double missingShare = corrections.get(exporters[firstRow]).intervalFactor() - 1;
+    for (int row = firstRow; row < endRow; row++) {
+      boolean isUnbounded = (columns.flags[row] & UnknownLoadScan.UNKNOWN_SIZE_FLAGS) != 0;
+      if ((isUnbounded || missingShare > 0) && traits.hasTrait(row, RecordTraits.LONG)) {
+        double maxBytes =
+            isUnbounded ? Double.POSITIVE_INFINITY : missingShare * traits.loadBytes[row];
+        tally.addUnknownLoad(
+            HostProfile.getSwitch(scorer.senderProfiles[row]), UnknownLoad.LONG_FLOW, maxBytes);
+        tally.addUnknownLoad(
+            HostProfile.getSwitch(scorer.receiverProfiles[row]), UnknownLoad.LONG_FLOW, maxBytes);
+      }
+    }
+  }
+
+  private void sketchOwnFlows(int firstRow, int endRow, long[] counts) {
+    for (int row = firstRow; row < endRow; row++) {
+      if (isSourceSwitch(row)
+          && traits.hasTrait(row, KNOWN_HOSTS)
+          && !traits.hasTrait(row, ACK_ONLY)) {
+        int direction = isEgress(row) ? ExporterCounts.EGRESS : 0;
+        int hashColumn = ExporterCounts.MAX_FLOW_HASH + direction;
+        counts[ExporterCounts.OWN_DATA_RECORDS + direction]++;
+        if (!traits.hasTrait(row, RecordTraits.PACKET_SAMPLED)
+            || columns.packets[row] >= MIN_SHARED_PACKET_COUNT) {
+          counts[hashColumn] = Math.max(counts[hashColumn], traits.hashes[row] >>> Integer.SIZE);
+        }
+      }
+    }
+  }
+
+  /** Returns 1 if the source address is greater than the destination address, and otherwise 0. */
+  private int testDescending(int row) {
+    boolean hasSameHigh = columns.sourceHigh[row] == columns.destinationHigh[row];
+    long source = hasSameHigh ? columns.sourceLow[row] : columns.sourceHigh[row];
+    long destination = hasSameHigh ? columns.destinationLow[row] : columns.destinationHigh[row];
+    // The borrow of an unsigned subtraction.
+    return (int)
+        (((~destination & source) | (~(destination ^ source) & (destination - source))) >>> 63);
+  }
+}

@@ -1,0 +1,245 @@
+package io.waveline.detector.shard;
+
+import static io.waveline.detector.shard.Predicates.testLess;
+import static io.waveline.detector.shard.Predicates.testZero;
+import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
+
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.TraceSample;
+import io.waveline.detector.scoring.FabricLayout;
+import io.waveline.detector.scoring.HostProfile;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FlowBatch;
+import io.waveline.fabric.tracing.PathColumns;
+import io.waveline.fabric.tracing.Tracer;
+import io.waveline.flow.RecordColumns;
+import io.waveline.window.WindowContext;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Selects the records of a scored chunk that need their paths, and traces them: the outliers, the
+ * {@link TraceSample} of the others, and those whose first exporter only the path tells. A "flow"
+ * is an index into {@link #batch}.
+ */
+final class TracedRecords {
+  /** With this time between packets, a flow may still be backing off from an earlier path. */
+  private static final long BACKOFF_PACKET_GAP_US = 30_000;
+
+  private static final long BACKOFF_MS = 15_000;
+  private static final int DRAW_BITS = 24;
+
+  final Tracer tracer;
+  final FlowBatch batch = new FlowBatch();
+
+  // By flow.
+  final int[] rows = new int[CAPACITY];
+
+  /** The number of records that the flow stands for. */
+  final int[] weights = new int[CAPACITY];
+
+  /** The core link by which the exporter says that the flow left, or {@link Topology#NONE}. */
+  final int[] pinnedLinks = new int[CAPACITY];
+
+  // By row.
+
+  private final int[] rowWeights = new int[CAPACITY];
+
+  /** 1 for a traced record, and otherwise 0. */
+  private final int[] tracedCounts = new int[CAPACITY];
+
+  /** Valid for a traced record. */
+  private final int[] flows = new int[CAPACITY];
+
+  private final WindowContext context;
+  private final Topology topology;
+  private final long uncertaintyMs;
+  private final FabricLayout layout;
+  private final TraceSample sample;
+  private final RecordColumns columns;
+  private final int[] exporters;
+  private final long[] exportTimesMs;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+  private final MeteringPoints points;
+
+  /** Each window draws another sample, so that the errors for long flows average out. */
+  private final long hashMultiplier;
+
+  TracedRecords(
+      WindowContext context,
+      CountQuery query,
+      RecordChunks chunks,
+      RecordTraits traits,
+      RecordScorer scorer,
+      MeteringPoints points) {
+    this.points = points;
+    this.context = context;
+    this.traits = traits;
+    this.scorer = scorer;
+    topology = context.topology();
+    uncertaintyMs = context.settings().computeRouteUncertaintyMs();
+    layout = FabricLayout.of(topology);
+    sample = query.traceSample();
+
+    columns = chunks.columns;
+    exporters = chunks.exporters;
+    exportTimesMs = chunks.exportTimesMs;
+    tracer = new Tracer(context.routing(), query.distrustedSwitches());
+    hashMultiplier = HashCommon.murmurHash3(context.startMs() + 1) | 1;
+  }
+
+  void traceChunk() {
+
+    computeWeights(columns.size);
+    drawSample(columns.size);
+    int flowCount = selectRecords(columns.size);
+    batch.setFlows(
+        columns.sourceHigh,
+        columns.sourceLow,
+        columns.destinationHigh,
+        columns.destinationLow,
+        columns.sourcePort,
+        columns.destinationPort,
+        columns.protocol,
+        rows,
+        flowCount);
+    setSpans(flowCount);
+    pinEgressLinks(flowCount);
+    tracer.trace(batch);
+  }
+
+  /** Returns the paths of a connection's data for role 0, and of its ACKs for role 1. */
+  PathColumns getPaths(int flow, int role) {
+    return traits.testTrait(rows[flow], RecordTraits.ACK_ONLY) == role
+        ? batch.getDataPaths()
+        : batch.getAckPaths();
+  }
+
+  /** Returns whether no switch that exports the flow precedes the exporter. */
+  boolean isFirstExporter(int row) {
+    int exporter = exporters[row];
+    if (!needsPathForExporter(row)) {
+      return !points.isExportedAtSource(row) || points.isSourceSwitch(row);
+    }
+    PathColumns paths = batch.getDataPaths();
+    for (int index = 1; index < paths.getHopCount(flows[row]) - 1; index++) {
+      int hop = paths.getHop(flows[row], index);
+      boolean isBundle = hop >= topology.getDirectedLinkCount();
+      int device =
+          topology.getTargetDevice(isBundle ? tracer.getBundle(hop).directedLinks()[0] : hop);
+      if (layout.isExporting(device)) {
+        return device == exporter
+            || (isBundle
+                && exporter != Topology.NONE
+                && topology.getTier(device) == topology.getTier(exporter));
+      }
+    }
+    return true;
+  }
+
+  private boolean needsPathForExporter(int row) {
+    return !points.isSourceSwitch(row)
+        && !points.isExportedAtSource(row)
+        && (layout.hasUpperExporters() || exporters[row] == Topology.NONE);
+  }
+
+  /** The records of hosts near a masked link are all traced, so that they are masked exactly. */
+  private void computeWeights(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      rowWeights[row] = sample.computeWeight(traits.loadBytes[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      int profiles = (int) (scorer.senderProfiles[row] | scorer.receiverProfiles[row]);
+      int reasons = scorer.levels[row] | (profiles & 1 << HostProfile.NEAR_MASK_SHIFT);
+      rowWeights[row] = 1 + ((rowWeights[row] - 1) & -testZero(reasons));
+    }
+    for (int position = 0; position < points.laterRowCount; position++) {
+      if (needsPathForExporter(points.laterRows[position])) {
+        rowWeights[points.laterRows[position]] = 1;
+      }
+    }
+  }
+
+  private void drawSample(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      tracedCounts[row] =
+          testDraw(row, rowWeights[row]) & traits.testTrait(row, RecordTraits.KNOWN_HOSTS);
+    }
+  }
+
+  /**
+   * Returns 1 if the record is in the reference sample, which is always traced, and otherwise 0.
+   */
+  int testReference(int row) {
+    return testDraw(row, TraceSample.computeReferenceStride(sample.stride()));
+  }
+
+  /**
+   * Returns 1 for a traced record that attribution may ask for although it is no outlier: one of
+   * the reference sample, of a host whose records are all traced, or with a large load. Otherwise
+   * 0.
+   */
+  int testRetained(int row) {
+    int profiles = (int) (scorer.senderProfiles[row] | scorer.receiverProfiles[row]);
+    int isSampled = testReference(row) | profiles >> HostProfile.NEAR_MASK_SHIFT;
+    return (isSampled & scorer.scoredCounts[row])
+        | (traits.loadBytes[row] > sample.thresholdBytes() ? 1 : 0);
+  }
+
+  private int testDraw(int row, int stride) {
+    int draw = (int) ((traits.hashes[row] * hashMultiplier) >>> -DRAW_BITS);
+    return testZero((draw * stride) >>> DRAW_BITS);
+  }
+
+  private int selectRecords(int rowCount) {
+    int flowCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int tracedCount = tracedCounts[row];
+      rows[flowCount] = row;
+      flowCount += tracedCount;
+    }
+    for (int flow = 0; flow < flowCount; flow++) {
+      int row = rows[flow];
+      weights[flow] = rowWeights[row];
+      flows[row] = flow;
+    }
+    return flowCount;
+  }
+
+  private void setSpans(int flowCount) {
+
+    for (int flow = 0; flow < flowCount; flow++) {
+      int row = rows[flow];
+      long endUs = columns.endUs[row];
+      long lastRoutedMs = context.settings().getTracedToMs(exportTimesMs[row]);
+      long toMs =
+          Math.min(lastRoutedMs, (endUs + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
+      batch.setSpan(flow, Math.min(toMs, computeEarliestMs(row)), toMs);
+    }
+  }
+
+  /** Returns the earliest time at which the state of its path can have affected a record. */
+  long computeEarliestMs(int row) {
+    long startUs = columns.startUs[row];
+    // Every packet of a stalled record was lost on the path that it took during the record.
+    long backoffMs =
+        BACKOFF_MS
+            * (testLess(BACKOFF_PACKET_GAP_US * columns.packets[row], columns.endUs[row] - startUs)
+                & ~traits.testTrait(row, RecordTraits.STALLED));
+    return startUs / 1000 - uncertaintyMs - backoffMs;
+  }
+
+  private void pinEgressLinks(int flowCount) {
+    int firstCoreLink = 2 * topology.getHostCount();
+    for (int flow = 0; flow < flowCount; flow++) {
+      int exporter = exporters[rows[flow]];
+      int ifindex = columns.egressIfindex[rows[flow]];
+      int link =
+          exporter == Topology.NONE || ifindex == 0
+              ? Topology.NONE
+              : topology.findEgressLink(exporter, ifindex);
+      pinnedLinks[flow] = link | ((link - firstCoreLink) >> 31);
+      batch.pinLink(flow, pinnedLinks[flow]);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.waveline.detector.step;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.coverage.CoverageEstimator;
+import io.waveline.coverage.StreamKey;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The encoded {@link AgentLeases} of sFlow sub-agents. sFlow has no export time, so two relays may
+ * assign one datagram to different windows; only the first of these counts it. The worker that has
+ * an agent's datagrams advances its leases, and the localizer only stores them.
+ */
+final class SflowHistory {
+  private static final Section SECTION = new Section("sflow_history", 3);
+
+  /** Shared by all agents, at about 8 bytes each. */
+  private static final int RECENT_HASH_BUDGET = 1 << 16;
+
+  private static final int MIN_RECENT_COUNT = 16;
+  private static final int MAX_RECENT_COUNT = 1 << 14;
+
+  /** Bounds the checkpoint if a faulty switch keeps changing its sub-agent id. */
+  private static final int MAX_AGENT_COUNT = 1 << 19;
+
+  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
+  private record Entry(long endMs, byte[] encoded) {}
+
+  private final NavigableMap<StreamKey, Entry> agents = new TreeMap<>();
+
+  /** The number of agents that {@link #readFrom} left out. */
+  private int skippedCount;
+
+  /** {@code coverage} supplies the counted numbers if {@code checkpoint} predates this section. */
+  static SflowHistory readCheckpoint(Checkpoint checkpoint, CoverageEstimator coverage) {
+    long endMs = checkpoint.getEndMs();
+    return checkpoint
+        .readAnyVersion(
+            SECTION,
+            (reader, version) ->
+                version == SECTION.version()
+                    ? readFrom(reader, _ -> true)
+                    : SflowMigration.readEpochs(reader, endMs))
+        .orElseGet(() -> SflowMigration.convertSequences(coverage.getCountedSequences(), endMs));
+  }
+
+  /** Retains only the agents that {@code isNeeded} accepts. */
+  static SflowHistory readFrom(BinaryReader reader, Predicate<StreamKey> isNeeded) {
+    SflowHistory history = new SflowHistory();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      StreamKey key = StreamKey.readFrom(reader);
+      Entry entry = new Entry(reader.readVarLong(), reader.readBytes());
+      if (isNeeded.test(key)) {
+        history.agents.put(key, entry);
+      } else {
+        history.skippedCount++;
+      }
+    }
+    return history;
+  }
+
+  AgentLeases decodeAgent(StreamKey key) {
+    Entry entry = agents.get(key);
+    return entry == null ? new AgentLeases() : AgentLeases.decode(entry.encoded);
+  }
+
+  void putAgent(StreamKey key, AgentLeases agent) {
+    agents.put(key, new Entry(agent.getEndMs(), agent.encode()));
+  }
+
+  /** Returns how many hashes of recent datagrams each agent may retain. */
+  int getRecentCount() {
+    return Math.clamp(
+        RECENT_HASH_BUDGET / Math.max(1, agents.size() + skippedCount),
+        MIN_RECENT_COUNT,
+        MAX_RECENT_COUNT);
+  }
+
+  void putAll(SflowHistory changes) {
+    agents.putAll(changes.agents);
+  }
+
+  /** Applies a window's changes, and removes the longest silent agents beyond the limit. */
+  void addWindow(SflowHistory changes) {
+    putAll(changes);
+    if (agents.size() > MAX_AGENT_COUNT) {
+      agents.entrySet().stream()
+          .sorted(Comparator.comparingLong(entry -> entry.getValue().endMs))
+          .limit(agents.size() - MAX_AGENT_COUNT)
+          .map(Map.Entry::getKey)
+          .toList()
+          .forEach(agents::remove);
+    }
+  }
+
+  void writeCheckpoint(Checkpoint checkpoint) {
+    if (!agents.isEmpty()) {
+      checkpoint.writeSection(SECTION, this::writeTo);
+    }
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        agents.entrySet(),
+        (entry, _) -> {
+          entry.getKey().writeTo(writer);
+          writer.writeVarLong(entry.getValue().endMs).writeBytes(entry.getValue().encoded);
+        });
+  }
+}

@@ -1,0 +1,179 @@
+package io.waveline.detector.step;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An unbroken series of one agent's datagrams as one clock dates them, and its right to reuse the
+ * numbers of earlier series. A restart of the agent, another agent at its address, and a receiver
+ * with another clock or delay each need a lease of their own.
+ */
+final class SflowLease {
+  /** Of the numbers of consecutive datagrams, through loss and reordering. */
+  private static final int MAX_SEQUENCE_JITTER = 64;
+
+  /** Of the difference between capture time and uptime in consecutive datagrams. */
+  private static final long MAX_DELAY_JITTER_MS = 5_000;
+
+  /** During a silence, the numbers may advance this many times faster than on average. */
+  private static final int MAX_RATE_FACTOR = 4;
+
+  private static final long MAX_REORDER_MS = 100;
+
+  /** An agent sends at least its counters this often. */
+  private static final long MAX_FIRST_INTERVAL_MS = 60_000;
+
+  final CountedSet counted;
+
+  /** The other leases that have another hash for one of the numbers of this series. */
+  final List<SflowLease> distinctLeases = new ArrayList<>();
+
+  private final SflowDatagram first;
+
+  /** The datagram with the highest number. */
+  private SflowDatagram head;
+
+  /** The end of the latest window that counted a datagram. */
+  private long endMs;
+
+  /** Whether a copy has met all conditions of a handover since the latest datagram. */
+  private boolean hasLateCopy;
+
+  SflowLease(SflowDatagram first, CountedSet counted, long endMs) {
+    this.first = first;
+    this.counted = counted;
+    this.endMs = endMs;
+    head = first;
+  }
+
+  long getStartMs() {
+    return first.captureMs();
+  }
+
+  long getEndMs() {
+    return endMs;
+  }
+
+  /** Returns whether {@code datagram} continues the series, and is certainly not yet part of it. */
+  boolean isRenewedBy(SflowDatagram datagram) {
+    return fitsSeries(datagram)
+        && (!counted.hasHashOf(datagram.getSequence()) || hasConstantSequence(datagram))
+        && counted.findPossibleCountMs(datagram) == CountedSet.NOT_COUNTED;
+  }
+
+  /**
+   * Returns whether a second series fits this one, so that numbers and times do not show which of a
+   * window's {@code datagrams}, in sequence order, continue it.
+   */
+  boolean isContestedBy(List<SflowDatagram> datagrams) {
+    SflowDatagram previous = head;
+    for (SflowDatagram datagram : datagrams) {
+      if (!fitsSeries(datagram) || counted.hasFingerprint(datagram.fingerprint())) {
+        continue;
+      }
+      boolean isAhead = datagram.getSequence() > head.getSequence();
+      if (counted.hasHashOf(datagram.getSequence())
+          || datagram.getSequence() == previous.getSequence()
+          || distinctLeases.stream()
+              .anyMatch(other -> other.counted.hasFingerprint(datagram.fingerprint()))) {
+        return true;
+      }
+      previous = isAhead ? datagram : previous;
+    }
+    return false;
+  }
+
+  /** A series that a copy from another lease fits is not distinct from that lease. */
+  void revokeRefutedRights(List<SflowDatagram> datagrams) {
+    distinctLeases.removeIf(
+        other ->
+            datagrams.stream()
+                .anyMatch(
+                    datagram ->
+                        !datagram.hasToken()
+                            && fitsSeries(datagram)
+                            && other.counted.hasFingerprint(datagram.fingerprint())));
+  }
+
+  /** Returns whether {@code datagram} follows the highest number, apart from a brief reordering. */
+  boolean isAdvancedBy(SflowDatagram datagram) {
+    return datagram.getSequence() > head.getSequence()
+        || datagram.captureMs() <= head.captureMs() + MAX_REORDER_MS;
+  }
+
+  /**
+   * Returns whether the agent of {@code datagram} may have booted after this series. Only then can
+   * it repeat the series' uptimes; a copy that the network has delayed can have a later token too.
+   */
+  boolean endsBeforeBootOf(SflowDatagram datagram) {
+    return !hasLateCopy
+        && head.captureMs() <= datagram.captureMs() - datagram.uptimeMs() + MAX_DELAY_JITTER_MS;
+  }
+
+  /** Notes a recognized {@code copy} whose token follows this series. */
+  void recordDelayedCopy(SflowDatagram copy) {
+    hasLateCopy |= endsBeforeBootOf(copy);
+  }
+
+  private boolean fitsSeries(SflowDatagram datagram) {
+    long gap = datagram.getSequence() - head.getSequence();
+    double expectedGap =
+        (double) (head.getSequence() - first.getSequence())
+            * (double) Math.max(0, datagram.captureMs() - head.captureMs())
+            / (double) Math.max(MAX_DELAY_JITTER_MS, head.captureMs() - first.captureMs());
+    // Without uptimes, only a steady advance tells the series from a delayed one with its numbers.
+    boolean hasUptimes = datagram.uptimeMs() != 0 && head.uptimeMs() != 0;
+    boolean isSteady =
+        first.getSequence() == head.getSequence()
+            ? datagram.captureMs() - head.captureMs() <= MAX_FIRST_INTERVAL_MS
+            : gap + MAX_RATE_FACTOR >= expectedGap / MAX_RATE_FACTOR;
+    return gap >= -MAX_SEQUENCE_JITTER
+        && gap <= MAX_SEQUENCE_JITTER + MAX_RATE_FACTOR * expectedGap
+        && (hasUptimes || isSteady)
+        && measureDelayChangeMs(datagram) <= MAX_DELAY_JITTER_MS;
+  }
+
+  /** Returns 0 if an uptime is unknown. */
+  long measureDelayChangeMs(SflowDatagram datagram) {
+    return datagram.uptimeMs() == 0 || head.uptimeMs() == 0
+        ? 0
+        : Math.abs(
+            datagram.captureMs()
+                - head.captureMs()
+                - (int) (datagram.uptimeMs() - head.uptimeMs()));
+  }
+
+  long measureSequenceGap(SflowDatagram datagram) {
+    return Math.abs(datagram.getSequence() - head.getSequence() - 1);
+  }
+
+  void addDatagram(SflowDatagram datagram) {
+    counted.addDatagram(datagram);
+    head = datagram.getSequence() >= head.getSequence() ? datagram : head;
+    endMs = datagram.getWindowEndMs();
+    hasLateCopy = false;
+  }
+
+  private boolean hasConstantSequence(SflowDatagram datagram) {
+    return first.getSequence() == head.getSequence()
+        && datagram.getSequence() == head.getSequence();
+  }
+
+  /** Leaves out {@link #distinctLeases}. */
+  void writeTo(BinaryWriter writer) {
+    SflowDatagram.writeAll(List.of(first, head), writer);
+    counted.writeTo(writer);
+    writer.writeVarLong(endMs).writeBoolean(hasLateCopy);
+  }
+
+  static SflowLease readFrom(BinaryReader reader) {
+    List<SflowDatagram> ends = SflowDatagram.readAll(reader);
+    SflowLease lease =
+        new SflowLease(ends.getFirst(), CountedSet.readFrom(reader), reader.readVarLong());
+    lease.head = ends.getLast();
+    lease.hasLateCopy = reader.readBoolean();
+    return lease;
+  }
+}

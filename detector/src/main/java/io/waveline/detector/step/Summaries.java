@@ -1,0 +1,44 @@
+package io.waveline.detector.step;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.DetectorSummaries;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges answers to one query. An answer is a flag, the {@link InputSummary} if the flag is set (in
+ * the first round), and the detector's summary.
+ */
+public final class Summaries {
+  private Summaries() {}
+
+  /** Merges one or more answers or merged answers. Associative and commutative. */
+  public static byte[] merge(List<byte[]> summaries) {
+    if (summaries.size() == 1) {
+      return summaries.getFirst();
+    }
+    List<BinaryReader> readers = summaries.stream().map(BinaryReader::new).toList();
+    InputSummary input = readInput(readers);
+    BinaryWriter writer =
+        new BinaryWriter(summaries.stream().mapToInt(summary -> summary.length).sum())
+            .writeBoolean(input != null);
+    if (input != null) {
+      input.writeTo(writer);
+    }
+    DetectorSummaries.merge(readers, writer);
+    return writer.toByteArray();
+  }
+
+  /** Advances to the detector's summaries, and returns the merged input summary if there is one. */
+  static @Nullable InputSummary readInput(List<BinaryReader> readers) {
+    List<InputSummary> inputs = new ArrayList<>();
+    for (BinaryReader reader : readers) {
+      if (reader.readBoolean()) {
+        inputs.add(InputSummary.readFrom(reader));
+      }
+    }
+    return inputs.isEmpty() ? null : InputSummary.merge(inputs);
+  }
+}

@@ -1,0 +1,10 @@
+package io.waveline.detector.step;
+
+import io.waveline.window.verdict.Verdict;
+
+/**
+ * The output of one step.
+ *
+ * @param checkpoint the uncompressed input of the next window's {@link Localizer}
+ */
+public record WindowResult(Verdict verdict, byte[] checkpoint, RejectedMessages rejected) {}

@@ -1,0 +1,124 @@
+package io.waveline.detector.topology;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Topology;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Maps the indexes of one topology to those of the next, or to {@link Topology#NONE}. */
+public record TopologyChange(Topology previous, Topology current) {
+  /** Returns the device with the same name, or else the one that it was renamed to. */
+  public int mapDevice(int device) {
+    int sameName = current.findDevice(previous.getDeviceName(device));
+    if (sameName != Topology.NONE) {
+      return sameName;
+    }
+    IpAddress address = previous.getDevice(device).address();
+    int target;
+    if (address == null) {
+      target = findSwitchWithSamePorts(device);
+    } else {
+      target =
+          device < previous.getSwitchCount()
+              ? current.findSwitch(address)
+              : current.findHost(address);
+    }
+    return target != Topology.NONE
+            && previous.findDevice(current.getDeviceName(target)) == Topology.NONE
+        ? target
+        : Topology.NONE;
+  }
+
+  /** Returns the switch whose ports have the link ids and ifindexes of those of {@code device}. */
+  private int findSwitchWithSamePorts(int device) {
+    Map<Integer, String> ports = listPorts(previous, device);
+    return ports.values().stream()
+        .limit(1)
+        .mapToInt(current::findLink)
+        .filter(link -> link != Topology.NONE)
+        .flatMap(link -> IntStream.of(2 * link, 2 * link + 1))
+        .map(current::getSourceDevice)
+        .filter(end -> end < current.getSwitchCount() && listPorts(current, end).equals(ports))
+        .findFirst()
+        .orElse(Topology.NONE);
+  }
+
+  private static Map<Integer, String> listPorts(Topology topology, int device) {
+    Map<Integer, String> linkIdByIfindex = new TreeMap<>();
+    for (int port = 0; port < topology.getPortCount(device); port++) {
+      int link = topology.getEgressLink(device, port);
+      linkIdByIfindex.put(topology.getSourceIfindex(link), topology.getLinkId(link >> 1));
+    }
+    return linkIdByIfindex;
+  }
+
+  public int mapSwitch(int device) {
+    int target = mapDevice(device);
+    return target < current.getSwitchCount() ? target : Topology.NONE;
+  }
+
+  /** Returns the link that leaves the same device by the same interface for the same neighbor. */
+  public int mapDirectedLink(int directedLink) {
+    int source = mapDevice(previous.getSourceDevice(directedLink));
+    int target =
+        source == Topology.NONE
+            ? Topology.NONE
+            : current.findEgressLink(source, previous.getSourceIfindex(directedLink));
+    return (target != Topology.NONE
+            && current.getTargetDevice(target) == mapDevice(previous.getTargetDevice(directedLink)))
+        ? target
+        : Topology.NONE;
+  }
+
+  /** Returns the link with the same interfaces at both ends, and the same orientation. */
+  public int mapLink(int link) {
+    int target = mapDirectedLink(2 * link);
+    return (target != Topology.NONE
+            && (target & 1) == 0
+            && mapDirectedLink(2 * link + 1) == target + 1)
+        ? target >> 1
+        : Topology.NONE;
+  }
+
+  /** Returns whether the cable of {@code link} remains under another id. */
+  public boolean hasOtherId(int link) {
+    int target = mapDirectedLink(2 * link);
+    return target != Topology.NONE
+        && mapDirectedLink(2 * link + 1) == (target ^ 1)
+        && !current.getLinkId(target >> 1).equals(previous.getLinkId(link));
+  }
+
+  /**
+   * Returns whether a remaining switch or core link was edited, so that earlier traces may be
+   * wrong.
+   */
+  public boolean hasCorrectedPaths() {
+    return IntStream.range(0, previous.getSwitchCount())
+            .anyMatch(
+                device ->
+                    mapDevice(device) != Topology.NONE
+                        && !previous.getDevice(device).equals(current.getDevice(mapDevice(device))))
+        || IntStream.range(previous.getHostCount(), previous.getLinkCount())
+            .anyMatch(
+                link ->
+                    mapLink(link) == Topology.NONE
+                        && current.findLink(previous.getLinkId(link)) != Topology.NONE);
+  }
+
+  /** Returns the entries of {@code values} for which {@code mapIndex} has a new key. */
+  public static <T> Map<Integer, T> mapKeys(Map<Integer, T> values, IntUnaryOperator mapIndex) {
+    Map<Integer, T> moved = new TreeMap<>();
+    values.forEach((index, value) -> moved.put(mapIndex.applyAsInt(index), value));
+    moved.remove(Topology.NONE);
+    return moved;
+  }
+
+  /** Replaces the entries of {@code values} by the result of {@link #mapKeys}. */
+  public static <T> void replaceKeys(Map<Integer, T> values, IntUnaryOperator mapIndex) {
+    Map<Integer, T> moved = mapKeys(values, mapIndex);
+    values.clear();
+    values.putAll(moved);
+  }
+}

@@ -1,0 +1,258 @@
+package io.waveline.detector.volume;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.Windows;
+import io.waveline.detector.lifecycle.Conclusion;
+import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.localization.Location;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.Symptom;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds blackholes under packet sampling. A blocked connection sends only a few packets, so its
+ * records disappear instead of becoming outliers. See {@link VolumeDrop} for the evidence.
+ */
+public final class MissingTraffic {
+  /** Collapses that begin within this time at one device have one cause. */
+  private static final long MAX_ONSET_DIFFERENCE_MS = 10_000;
+
+  /** More links that collapse together are those of a switch, and not one path. */
+  private static final int MAX_SERIES_LENGTH = 4;
+
+  /** Bounds the work of a window in which the links of whole switches collapse. */
+  private static final int MAX_PROBED_LINK_COUNT = 16;
+
+  private static final int MAX_RECHECKED_LINK_COUNT = 8;
+
+  /** The links that an older collapse began with may have left the set for reasons of their own. */
+  private static final long MAX_AGE_MS = 45_000;
+
+  /** By directed link. */
+  private final TreeMap<Integer, VolumeDrop> collapses = new TreeMap<>();
+
+  /** Returns the links that may have a conclusion in the next window. */
+  public Stream<Integer> listBlockedLinks() {
+    return collapses.entrySet().stream()
+        .filter(entry -> entry.getValue().mayBeBlackhole())
+        .map(entry -> entry.getKey() >> 1);
+  }
+
+  /** Renumbers the collapses. Those of core links are forgotten unless {@code keepsPaths}. */
+  public void changeTopology(TopologyChange change, boolean keepsPaths) {
+    TopologyChange.replaceKeys(
+        collapses,
+        link ->
+            (keepsPaths || change.previous().isHostLink(link >> 1))
+                ? change.mapDirectedLink(link)
+                : Topology.NONE);
+  }
+
+  /** Takes in one window, and returns the conclusions by link. */
+  public Map<Integer, Conclusion> advanceWindow(Observation observation) {
+
+    collapses.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
+    for (int link = 0; link < observation.getTopology().getDirectedLinkCount(); link++) {
+      if (VolumeDrop.hasCollapsed(link, observation)) {
+        collapses.computeIfAbsent(link, key -> VolumeDrop.create(key, observation));
+      }
+    }
+    measureRoutes(observation);
+    if (observation.coverage().isComplete()) {
+      restartReturnedLinks(observation);
+    }
+    int probedCount = 0;
+    for (Map.Entry<Integer, VolumeDrop> entry : collapses.entrySet()) {
+      VolumeDrop next = entry.getValue().addWindow(entry.getKey(), observation);
+      boolean isNew =
+          next.isBlackhole()
+              && !entry.getValue().isBlackhole()
+              && !observation.getTopology().isHostLink(entry.getKey() >> 1);
+      if (isNew) {
+        next =
+            ++probedCount > MAX_PROBED_LINK_COUNT
+                ? next.withProbeCount(0)
+                : next.measureRoutes(entry.getKey(), observation);
+      }
+      boolean isUnobserved =
+          !next.isBlackhole()
+              && !observation.coverage().isComplete()
+              && observation.context().startMs() - next.onsetMs() >= MAX_AGE_MS / 2;
+      entry.setValue(
+          (isUnobserved
+                  || (isNew && !next.hasUsualRoutes(entry.getKey(), next.onsetMs(), observation)))
+              ? next.markRerouted()
+              : next);
+    }
+
+    Map<Integer, Conclusion> conclusions = new TreeMap<>();
+    collapses.forEach(
+        (link, collapse) -> {
+          if (collapse.isBlackhole()
+              && !collapse.isRecovering(link, observation)
+              && observation.context().startMs() - collapse.onsetMs() < MAX_AGE_MS) {
+            locateBlackhole(link, collapse, observation)
+                .ifPresent(
+                    links ->
+                        conclusions.put(
+                            link >> 1,
+                            createConclusion(link, links, collapse, observation.getTopology())));
+          }
+        });
+    return conclusions;
+  }
+
+  /** Measures the routes from before each onset while the routing view still has them. */
+  private void measureRoutes(Observation observation) {
+    collapses.tailMap(2 * observation.getTopology().getHostCount()).entrySet().stream()
+        .filter(entry -> entry.getValue().isUnmeasured())
+        .limit(MAX_RECHECKED_LINK_COUNT)
+        .forEach(
+            entry -> entry.setValue(entry.getValue().measureRoutes(entry.getKey(), observation)));
+  }
+
+  /**
+   * A collapse that outlasts the drain or gap that accounted for it begins anew. Core links are
+   * probed in turns.
+   */
+  private void restartReturnedLinks(Observation observation) {
+    long startMs = observation.context().startMs();
+    List<Map.Entry<Integer, VolumeDrop>> pending = new ArrayList<>();
+    for (Map.Entry<Integer, VolumeDrop> entry : collapses.entrySet()) {
+      VolumeDrop collapse = entry.getValue();
+      if (collapse.isRerouted() && observation.getTopology().isHostLink(entry.getKey() >> 1)) {
+        entry.setValue(collapse.restartAt(startMs));
+      } else if (collapse.isRerouted()
+          && collapse.usualProbeCount() > 0
+          && observation.context().routing().isRouted(entry.getKey())) {
+        pending.add(entry);
+      }
+    }
+    for (int index = 0; index < Math.min(pending.size(), MAX_RECHECKED_LINK_COUNT); index++) {
+      Map.Entry<Integer, VolumeDrop> entry =
+          pending.get(
+              Math.floorMod(
+                  startMs / Windows.LENGTH_MS * MAX_RECHECKED_LINK_COUNT + index, pending.size()));
+      int link = entry.getKey();
+      if (entry.getValue().isRerouted()
+          && entry
+              .getValue()
+              .hasUsualRoutes(
+                  link, startMs - observation.getSliceLatencyMs(link >> 1), observation)) {
+        restartSeries(link, entry.getValue().onsetMs(), observation);
+      }
+    }
+  }
+
+  /** Restarts the collapse of {@code firstLink} and the connected ones with the same onset. */
+  private void restartSeries(int firstLink, long onsetMs, Observation observation) {
+    List<Integer> links = new ArrayList<>(List.of(firstLink));
+    BitSet restartedLinks = new BitSet();
+    while (!links.isEmpty()) {
+      for (int link : listAdjacentLinks(links.removeLast(), observation.getTopology()).toArray()) {
+        VolumeDrop collapse = collapses.get(link);
+        if (collapse != null
+            && !restartedLinks.get(link)
+            && Math.abs(collapse.onsetMs() - onsetMs) <= MAX_ONSET_DIFFERENCE_MS) {
+          collapses.put(link, collapse.restartAt(observation.context().startMs()));
+          restartedLinks.set(link);
+          links.add(link);
+        }
+      }
+    }
+  }
+
+  /**
+   * Links in series with a blackhole collapse with it. So do those in series with a drained link,
+   * those of a switch or a rack that is down, and all parallel links if their destinations are.
+   */
+  private Optional<List<Integer>> locateBlackhole(
+      int directedLink, VolumeDrop collapse, Observation observation) {
+    Topology topology = observation.getTopology();
+    boolean isHostLink = topology.isHostLink(directedLink >> 1);
+    if (!isHostLink && !VolumeDrop.hasHealthyParallelLinks(directedLink, observation)) {
+      return Optional.empty();
+    }
+    List<Integer> links = new ArrayList<>(List.of(directedLink >> 1));
+    for (int index = 0; index < links.size(); index++) {
+      for (int adjacent : listAdjacentLinks(2 * links.get(index), topology).toArray()) {
+        VolumeDrop other = collapses.get(adjacent);
+        if (other == null
+            || Math.abs(other.onsetMs() - collapse.onsetMs()) > MAX_ONSET_DIFFERENCE_MS
+            || links.contains(adjacent >> 1)
+            || (topology.isHostLink(adjacent >> 1) && !(isHostLink && other.mayBeBlackhole()))) {
+          continue;
+        }
+        if (isHostLink || other.isRerouted() || links.size() == MAX_SERIES_LENGTH) {
+          return Optional.empty();
+        }
+        links.add(adjacent >> 1);
+      }
+    }
+    return Optional.of(links);
+  }
+
+  /**
+   * Returns both directions of all links of the devices of {@code directedLink}, itself included.
+   */
+  private static IntStream listAdjacentLinks(int directedLink, Topology topology) {
+    return IntStream.of(
+            topology.getSourceDevice(directedLink), topology.getTargetDevice(directedLink))
+        .flatMap(
+            device ->
+                IntStream.range(0, topology.getPortCount(device))
+                    .map(port -> topology.getEgressLink(device, port)))
+        .flatMap(link -> IntStream.of(link, link ^ 1));
+  }
+
+  private static Conclusion createConclusion(
+      int directedLink, List<Integer> links, VolumeDrop collapse, Topology topology) {
+    boolean isHostLink = topology.isHostLink(directedLink >> 1);
+    Location location =
+        new Location(
+            links,
+            Double.POSITIVE_INFINITY,
+            "the sampled packets of all of these links are missing");
+    return new Conclusion(
+        isHostLink ? Conclusion.Kind.HOST_OR_LINK : Conclusion.Kind.LINK_FAULT,
+        Symptom.BLACKHOLE,
+        collapse.onsetMs(),
+        Topology.NONE,
+        "most of the link's sampled packets are missing, "
+            + (isHostLink
+                ? "while connection attempts go on"
+                : "although its routes and its parallel links are unchanged"),
+        Optional.of(
+            new Measurement(
+                Source.MISSING_TRAFFIC,
+                location,
+                true,
+                directedLink & 1,
+                collapse.summarizeEvidence())));
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(
+        collapses.entrySet(),
+        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
+  }
+
+  public static MissingTraffic readFrom(BinaryReader reader, int version) {
+    MissingTraffic traffic = new MissingTraffic();
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      traffic.collapses.put(reader.readVarInt(), VolumeDrop.readFrom(reader, version));
+    }
+    return traffic;
+  }
+}

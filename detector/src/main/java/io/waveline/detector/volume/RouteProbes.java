@@ -1,0 +1,87 @@
+package io.waveline.detector.volume;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.tracing.LinkBundle;
+import io.waveline.fabric.tracing.Tracer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Random flows between hosts that could use a directed link, which measure how much the routes send
+ * over it.
+ */
+final class RouteProbes {
+  private static final int PROBE_COUNT = 2048;
+  private static final int TCP_PROTOCOL = 6;
+
+  private final Topology topology;
+  private final int directedLink;
+  private final Tracer tracer;
+
+  /** Its sequence is specified, and so is the same on every node. */
+  private final Random random = new Random(1);
+
+  private final List<FlowKey> probes;
+
+  RouteProbes(RoutingView routing, int directedLink) {
+    this.directedLink = directedLink;
+    topology = routing.getTopology();
+    tracer = new Tracer(routing);
+    int source = topology.getSourceDevice(directedLink);
+    int target = topology.getTargetDevice(directedLink);
+    probes =
+        Stream.generate(
+                () ->
+                    new FlowKey(
+                        drawAddress(source, target),
+                        drawAddress(target, source),
+                        random.nextInt(1 << 16),
+                        random.nextInt(1 << 16),
+                        TCP_PROTOCOL))
+            .limit(PROBE_COUNT)
+            .toList();
+  }
+
+  /** Returns the expected number of probes that cross the link at {@code timeMs}. */
+  double countCrossings(long timeMs) {
+    double count = 0;
+    for (FlowKey probe : probes) {
+      for (LinkBundle hop : tracer.traceFlow(probe, timeMs, timeMs).hops()) {
+        int index = Arrays.binarySearch(hop.directedLinks(), directedLink);
+        count += index < 0 ? 0 : hop.probabilities()[index];
+      }
+    }
+    return count;
+  }
+
+  /** Draws a host below {@code end}, or any host if that is the upper end of the link. */
+  private IpAddress drawAddress(int end, int otherEnd) {
+    int host = topology.getTier(end) > topology.getTier(otherEnd) ? drawHost() : drawHostBelow(end);
+    return Objects.requireNonNull(topology.getDevice(host).address(), "a host has no address");
+  }
+
+  private int drawHost() {
+    return topology.getSwitchCount() + random.nextInt(topology.getHostCount());
+  }
+
+  private int drawHostBelow(int device) {
+    if (topology.isHost(device)) {
+      return device;
+    }
+    int[] lowerDevices =
+        IntStream.range(0, topology.getPortCount(device))
+            .map(port -> topology.getTargetDevice(topology.getEgressLink(device, port)))
+            .filter(neighbor -> topology.getTier(neighbor) < topology.getTier(device))
+            .toArray();
+    return lowerDevices.length == 0
+        ? drawHost()
+        : drawHostBelow(lowerDevices[random.nextInt(lowerDevices.length)]);
+  }
+}

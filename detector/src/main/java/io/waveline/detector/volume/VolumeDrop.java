@@ -1,0 +1,283 @@
+package io.waveline.detector.volume;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.window.verdict.Evidence;
+import io.waveline.window.verdict.Rounding;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The counts of a directed link since most of its packet-sampled records disappeared.
+ *
+ * @param usualCount the records of a window before the onset
+ * @param usualProbeCount the {@link RouteProbes} that crossed the link before the onset; {@link
+ *     #UNMEASURED} at first, and 0 if it cannot be known
+ * @param isRerouted whether routes, or a long gap in the records, may account for the collapse
+ * @param selectiveWindowCount the windows in which the parallel links kept their connections, and
+ *     this one lost both those whose data and those whose ACKs the hashes assign to it
+ * @param attemptWindowCount the windows with a sampled connection attempt
+ * @param missingCount the records that are missing since the onset
+ */
+record VolumeDrop(
+    long onsetMs,
+    float usualCount,
+    float usualProbeCount,
+    boolean isRerouted,
+    int selectiveWindowCount,
+    int attemptWindowCount,
+    float recordCount,
+    float missingCount,
+    float attemptCount,
+    float expectedAttemptCount) {
+
+  /** A direction has collapsed below this share of its usual records, and recovered at twice it. */
+  private static final double COLLAPSED_SHARE = 0.2;
+
+  /** With fewer traced records in a usual window, a collapse is too often chance. */
+  private static final double MIN_USUAL_COUNT = 15;
+
+  /** Under packet sampling, at least this share of the records has one packet and so no score. */
+  private static final double MIN_UNSCORED_SHARE = 0.25;
+
+  /** The evidence, in nats, that the remaining records have more attempts than usual ones. */
+  private static final double MIN_ATTEMPT_EVIDENCE = 10;
+
+  /** Traffic is uneven, so routes may explain a collapse if they keep less of the probes. */
+  private static final double MIN_ROUTED_SHARE = 0.95;
+
+  /** Either sign of a blackhole must show in this many windows. */
+  private static final int MIN_WINDOW_COUNT = 3;
+
+  private static final float UNMEASURED = -1;
+
+  static boolean hasCollapsed(int directedLink, Observation observation) {
+    float usualCount = getUsualCount(directedLink, observation);
+    // A link in series with one that just has enough records may have slightly fewer.
+    return usualCount >= getMinUsualCount(directedLink, observation) / 2
+        && countRecords(directedLink, 0, observation) < COLLAPSED_SHARE * usualCount
+        && observation.baselines().getMeanExposure(directedLink, Severity.MILD)
+            <= (1 - MIN_UNSCORED_SHARE) * usualCount;
+  }
+
+  static VolumeDrop create(int directedLink, Observation observation) {
+    return new VolumeDrop(
+        observation.context().startMs(),
+        getUsualCount(directedLink, observation),
+        UNMEASURED,
+        false,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0);
+  }
+
+  boolean isUnmeasured() {
+    return usualProbeCount == UNMEASURED;
+  }
+
+  /** Returns the collapse with its {@link #usualProbeCount}. */
+  VolumeDrop measureRoutes(int directedLink, Observation observation) {
+    if (!isUnmeasured()) {
+      return this;
+    }
+    RoutingView routing = observation.context().routing();
+    RouteProbes probes = new RouteProbes(routing, directedLink);
+    long exportMs = observation.getSliceLatencyMs(directedLink >> 1);
+    return withProbeCount(
+        onsetMs - exportMs < routing.getFromMs()
+            ? 0
+            : LongStream.of(routing.getFromMs(), onsetMs - 4 * exportMs, onsetMs - exportMs)
+                .mapToDouble(timeMs -> probes.countCrossings(Math.max(routing.getFromMs(), timeMs)))
+                .max()
+                .orElseThrow());
+  }
+
+  VolumeDrop withProbeCount(double probeCount) {
+    return new VolumeDrop(
+        onsetMs,
+        usualCount,
+        (float) probeCount,
+        isRerouted,
+        selectiveWindowCount,
+        attemptWindowCount,
+        recordCount,
+        missingCount,
+        attemptCount,
+        expectedAttemptCount);
+  }
+
+  /**
+   * Returns whether the routes send the usual traffic over the link, at {@code sinceMs} and now.
+   */
+  boolean hasUsualRoutes(int directedLink, long sinceMs, Observation observation) {
+    if (usualProbeCount <= 0) {
+      return false;
+    }
+    RoutingView routing = observation.context().routing();
+    RouteProbes probes = new RouteProbes(routing, directedLink);
+    return LongStream.of(Math.max(routing.getFromMs(), sinceMs), observation.context().getEndMs())
+        .allMatch(timeMs -> probes.countCrossings(timeMs) > MIN_ROUTED_SHARE * usualProbeCount);
+  }
+
+  /** A collapse without a blackhole also ends when the baseline has learned it. */
+  boolean hasEnded(int directedLink, Observation observation) {
+    return countRecords(directedLink, 0, observation) >= 2 * COLLAPSED_SHARE * usualCount
+        || (!isBlackhole()
+            && getUsualCount(directedLink, observation) < 2 * COLLAPSED_SHARE * usualCount
+            && !hasCollapsed(directedLink, observation));
+  }
+
+  VolumeDrop addWindow(int directedLink, Observation observation) {
+    int link = directedLink >> 1;
+    boolean isComplete = observation.coverage().isComplete();
+    float records = countRecords(directedLink, 0, observation);
+    float attempts = countAttempts(directedLink, observation);
+    double attemptRate = observation.model().getRate(link, directedLink & 1, Severity.STALLED);
+    boolean isSelective = isComplete && isSelective(directedLink, observation);
+    boolean hasAttempts = isComplete && attempts >= 1;
+    return new VolumeDrop(
+        onsetMs,
+        usualCount,
+        usualProbeCount,
+        isRerouted || !observation.context().routing().isRouted(directedLink),
+        selectiveWindowCount + (isSelective ? 1 : 0),
+        attemptWindowCount + (hasAttempts ? 1 : 0),
+        recordCount + records,
+        missingCount + usualCount - records,
+        attemptCount + attempts,
+        expectedAttemptCount + records * (float) attemptRate);
+  }
+
+  VolumeDrop markRerouted() {
+    return new VolumeDrop(onsetMs, usualCount, usualProbeCount, true, 0, 0, 0, 0, 0, 0);
+  }
+
+  VolumeDrop restartAt(long timeMs) {
+    return new VolumeDrop(timeMs, usualCount, usualProbeCount, false, 0, 0, 0, 0, 0, 0);
+  }
+
+  boolean isBlackhole() {
+    return !isRerouted
+        && (selectiveWindowCount >= MIN_WINDOW_COUNT
+            || (attemptWindowCount >= MIN_WINDOW_COUNT
+                && FastLog.computeExcessEvidence(attemptCount, expectedAttemptCount)
+                    >= MIN_ATTEMPT_EVIDENCE));
+  }
+
+  /** Links in series recover together, but may not reach {@link #hasEnded} in the same window. */
+  boolean isRecovering(int directedLink, Observation observation) {
+    return countRecords(directedLink, 0, observation) - countAttempts(directedLink, observation)
+        >= COLLAPSED_SHARE / 2 * usualCount;
+  }
+
+  boolean mayBeBlackhole() {
+    return !isRerouted && selectiveWindowCount + attemptWindowCount > 0;
+  }
+
+  /** The missing records count as flows and as outliers. */
+  Evidence summarizeEvidence() {
+    return new Evidence(
+        Math.round(recordCount + missingCount),
+        Math.round(attemptCount + missingCount),
+        Rounding.roundFigure(expectedAttemptCount));
+  }
+
+  /**
+   * A route change that the feed missed moves the reported data paths, but not the traced ACK
+   * paths. The records of masked flows do not count, but their load does.
+   */
+  private boolean isSelective(int directedLink, Observation observation) {
+    return !observation.getTopology().isHostLink(directedLink >> 1)
+        && observation.getUtilization(directedLink)
+            < 2 * COLLAPSED_SHARE * observation.capacities().getUsualUtilization(directedLink)
+        && IntStream.of(0, 2)
+            .allMatch(
+                channel -> {
+                  double expectedCount =
+                      usualCount
+                          * Math.min(1, computeParallelShare(directedLink, channel, observation));
+                  return expectedCount >= getMinUsualCount(directedLink, observation)
+                      && countRecords(directedLink, channel, observation)
+                          < COLLAPSED_SHARE / 2 * expectedCount;
+                });
+  }
+
+  /** Returns whether the parallel links of a core link have not collapsed with it. */
+  static boolean hasHealthyParallelLinks(int directedLink, Observation observation) {
+    return computeParallelShare(directedLink, 0, observation) >= 2 * COLLAPSED_SHARE;
+  }
+
+  /** Returns the records of the parallel links over their usual ones. */
+  private static double computeParallelShare(
+      int directedLink, int firstChannel, Observation observation) {
+    double count = 0;
+    double usualCount = 1;
+    for (int link : ParallelLinks.of(observation.getTopology()).getSet(directedLink)) {
+      if (link != directedLink) {
+        count += countRecords(link, firstChannel, observation);
+        usualCount += getUsualCount(link, observation);
+      }
+    }
+    return count / usualCount;
+  }
+
+  /** {@code firstChannel} is 0 for the flows whose data crosses the link, and 2 for their ACKs. */
+  private static float countRecords(int directedLink, int firstChannel, Observation observation) {
+    return observation
+        .counts()
+        .getExposure(directedLink >> 1, firstChannel + (directedLink & 1), Severity.STALLED);
+  }
+
+  private static float countAttempts(int directedLink, Observation observation) {
+    return observation
+        .counts()
+        .getOutlierCount(directedLink >> 1, directedLink & 1, Severity.STALLED);
+  }
+
+  private static float getUsualCount(int directedLink, Observation observation) {
+    return observation.baselines().getMeanExposure(directedLink, Severity.STALLED);
+  }
+
+  private static double getMinUsualCount(int directedLink, Observation observation) {
+    return MIN_USUAL_COUNT
+        * (observation.getTopology().isHostLink(directedLink >> 1)
+            ? 1
+            : observation.counts().getTraceStride());
+  }
+
+  void writeTo(BinaryWriter writer) {
+    writer
+        .writeLong(onsetMs)
+        .writeFloat(usualCount)
+        .writeFloat(usualProbeCount)
+        .writeBoolean(isRerouted)
+        .writeVarLong(selectiveWindowCount)
+        .writeVarLong(attemptWindowCount)
+        .writeFloat(recordCount)
+        .writeFloat(missingCount)
+        .writeFloat(attemptCount)
+        .writeFloat(expectedAttemptCount);
+  }
+
+  static VolumeDrop readFrom(BinaryReader reader, int version) {
+    return new VolumeDrop(
+        reader.readLong(),
+        reader.readFloat(),
+        version == 1 ? UNMEASURED : reader.readFloat(),
+        reader.readBoolean(),
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readFloat(),
+        reader.readFloat(),
+        reader.readFloat(),
+        reader.readFloat());
+  }
+}

@@ -1,0 +1,2 @@
+/** Blackholes under packet sampling, found from the records that stop arriving. */
+package io.waveline.detector.volume;

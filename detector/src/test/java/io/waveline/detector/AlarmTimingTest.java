@@ -1,0 +1,63 @@
+package io.waveline.detector;
+
+import static io.waveline.detector.TestFabric.HEALTHY;
+import static io.waveline.detector.TestFabric.HOSTS_PER_RACK;
+import static io.waveline.detector.TestFabric.delayFlows;
+import static io.waveline.detector.TestFabric.slowFlows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.detector.TestFabric.Flow;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * An alarm waits for one active timeout only if flows that are not yet exported could be the cause.
+ */
+class AlarmTimingTest {
+  private static final String HOST_LINK = "host20";
+  private static final int RACK = 2;
+  private static final String UPLINK = TestFabric.getUplinkId(RACK, 1);
+  private static final int ACTIVE_TIMEOUT_WINDOWS = 2;
+
+  private final TestFabric fabric = new TestFabric().runWindows(12, HEALTHY);
+
+  @ParameterizedTest
+  @MethodSource("listHarmsThatNoQueueCauses")
+  void alarmsInTheFirstWindowIfNoQueueCouldCauseTheHarm(String link, Consumer<Flow> harm) {
+    assertThat(fabric.runWindows(1, harm).listAlarmChanges()).containsExactly(link + " raised");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listHarmsThatAQueueCauses")
+  void waitsOneActiveTimeoutIfAQueueCouldCauseTheHarm(String link, Consumer<Flow> harm) {
+    assertThat(fabric.runWindows(ACTIVE_TIMEOUT_WINDOWS, harm).listAlarmChanges()).isEmpty();
+    assertThat(fabric.runWindows(2, harm).listAlarmChanges()).containsExactly(link + " raised");
+  }
+
+  static Stream<Arguments> listHarmsThatNoQueueCauses() {
+    return Stream.of(
+        createCase("blocking", HOST_LINK, flow -> flow.isStalled = flow.crosses(HOST_LINK)),
+        createCase("blocking", UPLINK, flow -> flow.isStalled = flow.crosses(UPLINK)),
+        createCase("delay in both directions", UPLINK, delayFlows(flow -> flow.crosses(UPLINK))),
+        createCase(
+            "reduced rate in both directions",
+            UPLINK,
+            slowFlows(flow -> flow.sendsDataOver(UPLINK))));
+  }
+
+  static Stream<Arguments> listHarmsThatAQueueCauses() {
+    return Stream.of(
+        createCase("delay", HOST_LINK, delayFlows(flow -> flow.crosses(HOST_LINK))),
+        createCase(
+            "reduced rate in one direction",
+            UPLINK,
+            slowFlows(flow -> flow.source / HOSTS_PER_RACK == RACK && flow.sendsDataOver(UPLINK))));
+  }
+
+  private static Arguments createCase(String harmName, String link, Consumer<Flow> harm) {
+    return Arguments.argumentSet(harmName + " on " + link, link, harm);
+  }
+}

@@ -1,0 +1,129 @@
+package io.waveline.detector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.IpAddress;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.Verdict;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The drain advice for one of the four 40 Gbit/s uplinks of rack 2, whose traced load is 0%. */
+class DrainLoadsTest {
+  private static final String UPLINK = TestFabric.getUplinkId(2, 1);
+
+  private final TestFabric fabric = new TestFabric();
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.2.1, 192.0.2.1, 108, false, about 90% load",
+    "192.0.2.1, 10.0.2.1, 108, false, about 90% load",
+    "192.0.2.1, 10.0.4.1, 108, false, about 90% load",
+    "192.0.2.1, 192.0.2.2, 108, false, about 90% load",
+    "10.0.2.1, 192.0.2.1, 60, true, about 50% load"
+  })
+  void countsTheLoadOfOutsideAddresses(
+      String source, String destination, int gbps, boolean expectedSafe, String expectedReason) {
+    addTraffic(2, source, destination, gbps, Integer.MAX_VALUE);
+
+    AlarmChange alarm = raiseAlarm();
+
+    assertThat(alarm.drainReason()).contains(expectedReason);
+    assertThat(alarm.safeToDrain()).isEqualTo(expectedSafe);
+  }
+
+  @Test
+  void countsAFlowOnceIfItsGatewayExportsItToo() {
+    addTraffic(2, "10.0.2.1", "192.0.2.1", 60, Integer.MAX_VALUE);
+    addTraffic(4, "10.0.2.1", "192.0.2.1", 60, Integer.MAX_VALUE);
+
+    assertThat(raiseAlarm().drainReason()).contains("about 50% load");
+  }
+
+  @Test
+  void countsTheRepliesThatLeaveThroughAGateway() {
+    addTraffic(2, "192.0.2.1", "10.0.4.1", 4, Integer.MAX_VALUE);
+    addTraffic(4, "10.0.4.1", "192.0.2.1", 108, Integer.MAX_VALUE);
+
+    assertThat(raiseAlarm().drainReason()).contains("about 90% load");
+  }
+
+  @Test
+  void countsTheUsualOutsideLoadIfTheFaultSuppressesIt() {
+    addTraffic(2, "10.0.2.1", "192.0.2.1", 124, 12);
+
+    assertThat(raiseAlarm().safeToDrain()).isFalse();
+  }
+
+  @Test
+  void refusesIfAnotherRackDoesNotExport() {
+    fabric.unexportedRack = 4;
+    fabric.silentRack = 4;
+
+    AlarmChange alarm = raiseAlarm();
+
+    assertThat(alarm.drainReason()).startsWith("Its load is not known");
+    assertThat(alarm.safeToDrain()).isFalse();
+  }
+
+  @Test
+  void countsAnAdvisoryInTheWindowThatRaisesIt() {
+    raiseAlarm();
+    for (int window = 0;
+        window < 20 && fabric.verdicts.getLast().advisoryChanges().isEmpty();
+        window++) {
+      fabric.runWindows(
+          1,
+          TestFabric.slowLink(UPLINK)
+              .andThen(
+                  flow ->
+                      flow.isStalled =
+                          flow.key.sourcePort() % 3 == 0
+                              && IntStream.range(0, TestFabric.RACK_COUNT)
+                                  .anyMatch(
+                                      rack -> flow.crosses(TestFabric.getUplinkId(rack, 3)))));
+    }
+
+    Verdict verdict = fabric.verdicts.getLast();
+    assertThat(verdict.advisoryChanges())
+        .anyMatch(change -> change.links().contains(TestFabric.getUplinkId(2, 3)));
+    assertThat(verdict.details().links())
+        .filteredOn(link -> link.link().equals(UPLINK))
+        .singleElement()
+        .satisfies(link -> assertThat(link.drainReason()).contains("keep 2 healthy links"));
+  }
+
+  /** Adds one record of 1 Gbit/s for each of {@code gbps} to the first {@code windowCount}. */
+  private void addTraffic(
+      int exporter, String source, String destination, int gbps, int windowCount) {
+    TestFabric.RecordExport previous = fabric.rackExport;
+    int[] nextWindow = {0};
+    fabric.rackExport =
+        (rack, record, writer) -> {
+          previous.exportRecord(rack, record, writer);
+          if (rack == exporter
+              && nextWindow[0] == fabric.verdicts.size()
+              && nextWindow[0]++ < windowCount) {
+            record.setAddresses(IpAddress.parse(source), IpAddress.parse(destination));
+            record.octets = 625_000_000;
+            record.packets = record.octets / 1450;
+            record.startUs = record.endUs - 3_000_000;
+            for (int index = 0; index < gbps; index++) {
+              record.sourcePort++;
+              writer.addRecord(record);
+            }
+          }
+        };
+  }
+
+  private AlarmChange raiseAlarm() {
+    fabric.runWindows(12, TestFabric.HEALTHY).runWindows(8, TestFabric.slowLink(UPLINK));
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    return fabric.verdicts.stream()
+        .flatMap(verdict -> verdict.alarmChanges().stream())
+        .findFirst()
+        .orElseThrow();
+  }
+}

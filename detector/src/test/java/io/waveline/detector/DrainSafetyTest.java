@@ -1,0 +1,309 @@
+package io.waveline.detector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
+import io.waveline.fabric.derivation.ShortestPathRoutes;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.WindowContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DrainSafetyTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          4 | r0-s0 |       | 0.3 | 0.3 | true  | r0 would keep 3 healthy links for its traffic, at about 40% load
+          4 | r0-s0 |       | 0.1 | 0.7 | false | about 93% load
+          4 | r0-s0 |       | 0.7 | 0.1 | false | about 93% load
+          4 | r0-s0 |       | 1.2 | 0.1 | false | It is at 100% load
+          4 | r0-s0 |       | 0.5 | 0.5 | true  | about 67% load
+          4 | r0-s0 | r0-s1 | 0.5 | 0.5 | false | 2 healthy links for its traffic, at about 100% load
+          3 | r0-s0 | r0-s1 | 0   | 0   | false | r0 would keep only one healthy link
+          2 | r0-s0 |       | 0   | 0   | false | r0 would keep only one healthy link
+          1 | r0-s0 |       | 0   | 0   | false | r0 would keep no healthy link
+          4 | r0-s0 | r1-s0 | 0   | 0   | false | No other healthy path
+          4 | h0    |       | 0   | 0   | false | only link of host h0
+          """)
+  void countsRemainingLinksAndTheirLoad(
+      int spineCount,
+      String link,
+      String impairedLink,
+      double latest,
+      double baseline,
+      boolean expectedSafe,
+      String expectedReason) {
+    RoutingView routing = createLeafSpine(spineCount);
+    Topology topology = routing.getTopology();
+
+    DrainSafety.Advice advice =
+        new DrainSafety(
+                routing,
+                topology.findLink(link),
+                other -> topology.getLinkId(other).equals(impairedLink))
+            .assessLoad(new DrainSafety.Loads(_ -> latest, _ -> baseline, _ -> false, _ -> true));
+
+    assertThat(advice.reason()).contains(expectedReason);
+    assertThat(advice.isSafe()).isEqualTo(expectedSafe);
+  }
+
+  @Test
+  void refusesWhileARestoredRouteIsUnknown() {
+    Topology topology = buildLeafSpine(4).build();
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    RoutingHistory history = new RoutingHistory();
+    history.apply(RouteBatch.of(new ShortestPathRoutes(topology).deriveUpdates(0), 1_000));
+    history.markRestored();
+    List.of("r0-s1", "r0-s2", "r0-s3")
+        .forEach(id -> routes.setLinkState(topology.findLink(id), false));
+    history.apply(RouteBatch.of(routes.deriveUpdates(9_000), 9_000));
+
+    DrainSafety.Advice advice =
+        new DrainSafety(history.getView(topology, 0, 5_000), topology.findLink("r0-s0"), _ -> false)
+            .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> true));
+
+    assertThat(advice.isSafe()).isFalse();
+    assertThat(advice.reason()).contains("near it are unknown");
+  }
+
+  @Test
+  void refusesWhileTheLoadIsUnknown() {
+    RoutingView routing = createLeafSpine(4);
+
+    DrainSafety.Advice advice =
+        new DrainSafety(routing, routing.getTopology().findLink("r0-s0"), _ -> false)
+            .assessLoad(new DrainSafety.Loads(_ -> 0, _ -> 0, _ -> false, _ -> false));
+
+    assertThat(advice.reason()).startsWith("Its load is not known");
+    assertThat(advice.isSafe()).isFalse();
+  }
+
+  @Test
+  void movesDownwardTrafficToTheOtherDownlinksOfTheRack() {
+    RoutingView routing = createLeafSpine(4);
+
+    DrainSafety.Advice advice =
+        new DrainSafety(routing, routing.getTopology().findLink("r0-s0"), _ -> false)
+            .assessLoad(
+                new DrainSafety.Loads(
+                    _ -> 0, directedLink -> 0.75 * (directedLink & 1), _ -> false, _ -> true));
+
+    assertThat(advice.reason()).contains("about 100% load");
+    assertThat(advice.isSafe()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r0-s0,false", "r0-s1,false", "r1-s1,true"})
+  void refusesWhileTheLinkOrAMemberOfItsGroupIsCongested(
+      String congestedLink, boolean expectedSafe) {
+    RoutingView routing = createLeafSpine(4);
+    Topology topology = routing.getTopology();
+    DrainSafety.Loads loads =
+        new DrainSafety.Loads(
+            _ -> 0.1, _ -> 0.1, link -> link == topology.findLink(congestedLink), _ -> true);
+
+    assertThat(
+            new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false)
+                .assessLoad(loads)
+                .isSafe())
+        .isEqualTo(expectedSafe);
+  }
+
+  @Test
+  void countsTheUplinksOfARackThatNoLongerRoutesOverTheLink() {
+    Topology topology = buildLeafSpine(4).build();
+    RoutingView routing =
+        createRouting(
+            topology, new RouteUpdate(1, "r0", Prefix.parse("10.0.1.1/32"), new int[] {1, 2, 3}));
+    int link = topology.findLink("r0-s0");
+    assertThat(routing.isRouted(2 * link)).isFalse();
+
+    DrainSafety.Advice advice =
+        new DrainSafety(routing, link, _ -> false)
+            .assessLoad(new DrainSafety.Loads(_ -> 0.3, _ -> 0, _ -> false, _ -> true));
+
+    assertThat(advice.reason()).startsWith("r0 would keep 3 healthy links");
+    assertThat(advice.isSafe()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.6, true, about 40% load", "0.75, false, uplinks of s1 could reach 85% load"})
+  void addsTheMovedTrafficToTheTiersAbove(
+      double upperUtilization, boolean expectedSafe, String expectedReason) {
+    TopologyBuilder builder =
+        buildLeafSpine(4)
+            .addDevice(createSwitch("core"))
+            .addDevice(createSwitch("s4"))
+            .addDevice(createSwitch("r2"))
+            .addDevice(Device.ofHost("h2", "", IpAddress.parse("10.0.2.1")))
+            .addLink(new Link("h2", "h2", 1, "r2", 100, 25))
+            .addLink(new Link("r2-s4", "r2", 1, "s4", 1, 100));
+    for (int spine = 0; spine <= 4; spine++) {
+      builder.addLink(new Link("core" + spine, "s" + spine, 50, "core", spine, 100));
+    }
+    Topology topology = builder.build();
+
+    DrainSafety.Advice advice =
+        new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
+            .assessLoad(
+                new DrainSafety.Loads(
+                    directedLink ->
+                        topology.getLinkId(directedLink >> 1).startsWith("core")
+                            ? upperUtilization
+                            : 0.3,
+                    _ -> 0,
+                    _ -> false,
+                    _ -> true));
+
+    assertThat(advice.reason()).contains(expectedReason);
+    assertThat(advice.isSafe()).isEqualTo(expectedSafe);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.0.0.0/0, false", "192.0.2.1/32, true"})
+  void refusesALinkThatRoutesOnlyOutsideNetworks(String prefix, boolean expectedSafe) {
+    Topology topology =
+        buildLeafSpine(4)
+            .addDevice(createSwitch("border"))
+            .addLink(new Link("exit", "s0", 50, "border", 1, 100))
+            .build();
+    RoutingView routing =
+        createRouting(
+            topology,
+            new RouteUpdate(1, "border", Prefix.parse("0.0.0.0/0"), new int[0]),
+            new RouteUpdate(1, "s0", Prefix.parse("10.0.0.1/32"), new int[] {0}),
+            new RouteUpdate(1, "s0", Prefix.parse("10.0.1.1/32"), new int[] {1}),
+            new RouteUpdate(1, "s0", Prefix.parse(prefix), new int[] {50}));
+
+    assertThat(new DrainSafety(routing, topology.findLink("exit"), _ -> false).assessRoutes())
+        .map(DrainSafety.Advice::isSafe)
+        .contains(expectedSafe);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"r0-s0, 1, false", "r0-s0, 2, false", "r0-s0, 3, true", "r0-s3, 1, true"})
+  void countsTheGroupOfARouteToOutsideNetworks(
+      String linkId, int nextHopCount, boolean expectedSafe) {
+    Topology topology = buildLeafSpine(4).build();
+    RoutingView routing =
+        createRouting(
+            topology,
+            new RouteUpdate(1, "r0", Prefix.parse("10.0.0.0/8"), new int[] {0, 1, 2, 3}),
+            new RouteUpdate(
+                1, "r0", Prefix.parse("0.0.0.0/0"), IntStream.range(0, nextHopCount).toArray()));
+
+    assertThat(
+            new DrainSafety(routing, topology.findLink(linkId), _ -> false)
+                .assessLoad(new DrainSafety.Loads(_ -> 0.1, _ -> 0, _ -> false, _ -> true))
+                .isSafe())
+        .isEqualTo(expectedSafe);
+  }
+
+  /** With two racks, all of the moved traffic goes to r1's other links, which are slower. */
+  @Test
+  void refusesADrainThatFillsTheLinksAtTheFarEnd() {
+    TopologyBuilder builder = new TopologyBuilder();
+    Topology uniform = buildLeafSpine(4).build();
+    IntStream.range(0, uniform.getDeviceCount())
+        .mapToObj(uniform::getDevice)
+        .forEach(builder::addDevice);
+    IntStream.range(0, uniform.getLinkCount())
+        .filter(link -> !uniform.getLinkId(link).startsWith("r1-"))
+        .mapToObj(uniform::getLink)
+        .forEach(builder::addLink);
+    for (int spine = 0; spine < 4; spine++) {
+      builder.addLink(new Link("r1-s" + spine, "r1", spine, "s" + spine, 1, 40));
+    }
+    Topology topology = builder.build();
+    DrainSafety.Loads loads =
+        new DrainSafety.Loads(
+            directedLink -> 30 / topology.getSpeedGbps(directedLink >> 1),
+            _ -> 0,
+            _ -> false,
+            _ -> true);
+
+    assertThat(
+            new DrainSafety(createRouting(topology), topology.findLink("r0-s0"), _ -> false)
+                .assessLoad(loads)
+                .isSafe())
+        .as("safe to drain although r1's links would be full")
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3, 0.6, true", "0.3, 0.75, false", "0.01, 0.75, true"})
+  void addsOnlyTheMovedTrafficAtTheFarEnd(
+      double nearUtilization, double farUtilization, boolean expectedSafe) {
+    RoutingView routing = createLeafSpine(4);
+    Topology topology = routing.getTopology();
+    for (int direction : new int[] {0, 1}) {
+      IntToDoubleFunction utilization =
+          directedLink ->
+              topology.getLinkId(directedLink >> 1).startsWith("r0")
+                  ? nearUtilization * ((directedLink ^ direction) & 1)
+                  : farUtilization * (~(directedLink ^ direction) & 1);
+
+      assertThat(
+              new DrainSafety(routing, topology.findLink("r0-s0"), _ -> false)
+                  .assessLoad(new DrainSafety.Loads(utilization, _ -> 0, _ -> false, _ -> true))
+                  .isSafe())
+          .isEqualTo(expectedSafe);
+    }
+  }
+
+  private static RoutingView createLeafSpine(int spineCount) {
+    return createRouting(buildLeafSpine(spineCount).build());
+  }
+
+  private static TopologyBuilder buildLeafSpine(int spineCount) {
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int spine = 0; spine < spineCount; spine++) {
+      builder.addDevice(createSwitch("s" + spine));
+    }
+    for (int rack = 0; rack < 2; rack++) {
+      builder
+          .addDevice(createSwitch("r" + rack))
+          .addDevice(Device.ofHost("h" + rack, "", IpAddress.parse("10.0." + rack + ".1")))
+          .addLink(new Link("h" + rack, "h" + rack, 1, "r" + rack, 100, 25));
+      for (int spine = 0; spine < spineCount; spine++) {
+        builder.addLink(
+            new Link("r" + rack + "-s" + spine, "r" + rack, spine, "s" + spine, rack, 100));
+      }
+    }
+    return builder;
+  }
+
+  private static RoutingView createRouting(Topology topology, RouteUpdate... changes) {
+    List<RouteUpdate> updates = new ArrayList<>(new ShortestPathRoutes(topology).deriveUpdates(0));
+    for (RouteUpdate change : changes) {
+      updates.removeIf(update -> update.deviceName().equals(change.deviceName()));
+    }
+    updates.addAll(List.of(changes));
+    RoutingHistory history = new RoutingHistory();
+    history.apply(RouteBatch.of(updates, 2_000_000));
+    return WindowContext.create(1_000_000, topology, topology, history, AnalysisSettings.DEFAULT)
+        .routing();
+  }
+
+  private static Device createSwitch(String name) {
+    return new Device(name, "switch", "", null, EcmpHash.MURMUR3, 0, SamplingMode.NONE, 0);
+  }
+}

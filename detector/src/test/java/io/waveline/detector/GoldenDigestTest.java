@@ -1,0 +1,73 @@
+package io.waveline.detector;
+
+import static io.waveline.detector.TestFabric.HEALTHY;
+import static io.waveline.detector.TestFabric.slowFlows;
+import static io.waveline.detector.TestFabric.slowLink;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.ContentHash;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.window.AnalysisSettings;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Nodes with one analysis version share windows, so they must compute the same verdicts. */
+class GoldenDigestTest {
+  /** The entry of a released version changes only together with the inputs below. */
+  private static final Map<Integer, String> DIGEST_BY_VERSION =
+      Map.of(
+          3,
+          "b7e0fb51a77d99d13cef344a52dc494f",
+          4,
+          "de0bcc32d126cbdb257a67a0f2c2d0ad",
+          5,
+          "5bd3f564fa0e0852f7b569f094753d80",
+          6,
+          "b31d78bb03cfad65620f0091b495b584",
+          7,
+          "f7049b1e771cb3e3bde61e3c5ad8e294",
+          8,
+          "d009d05e74ed23d40ddb51ab097ce968");
+
+  private static final String UPLINK = TestFabric.getUplinkId(2, 1);
+  private static final int HOST = 20;
+
+  @Test
+  void verdictsChangeOnlyWithTheAnalysisVersion() {
+    BinaryWriter verdicts = new BinaryWriter();
+    for (EcmpHash hash : List.of(EcmpHash.MURMUR3, EcmpHash.OPAQUE)) {
+      TestFabric fabric = runEvents(hash);
+      assertThat(fabric.listAlarmChanges()).contains(UPLINK + " raised");
+      fabric.verdicts.forEach(verdict -> verdicts.writeString(verdict.window().digest()));
+    }
+    String digest = ContentHash.of(verdicts.toByteArray()).toString();
+
+    assertThat(digest)
+        .withFailMessage(
+            "Verdicts or checkpoints have changed. Raise ANALYSIS_VERSION if version %d is released, and enter digest %s for it.",
+            AnalysisSettings.ANALYSIS_VERSION, digest)
+        .isEqualTo(DIGEST_BY_VERSION.get(AnalysisSettings.ANALYSIS_VERSION));
+  }
+
+  /** An incast, a slow service, a slow uplink that is drained, and a blackhole that recovers. */
+  private static TestFabric runEvents(EcmpHash hash) {
+    TestFabric fabric = new TestFabric();
+    fabric.statedHash = hash;
+    fabric.spinesExport = hash == EcmpHash.OPAQUE;
+    fabric.runWindows(12, HEALTHY);
+    for (int window = 0; window < 4; window++) {
+      for (int sender = 0; sender < 200; sender++) {
+        fabric.extraFlows.add(fabric.new Flow(sender % HOST, HOST));
+      }
+      fabric.runWindows(1, slowFlows(flow -> flow.destination == HOST));
+    }
+    fabric.runWindows(
+        4, slowFlows(flow -> flow.destination == 3 && flow.key.destinationPort() == 80));
+    fabric.runWindows(14, slowLink(UPLINK).andThen(flow -> flow.isStalled = flow.hasHost(HOST)));
+    fabric.drainUplink(2, 1);
+    fabric.runWindows(22, HEALTHY).silentRack = 0;
+    return fabric.runWindows(2, HEALTHY);
+  }
+}

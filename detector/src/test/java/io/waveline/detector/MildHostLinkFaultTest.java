@@ -1,0 +1,55 @@
+package io.waveline.detector;
+
+import static io.waveline.detector.TestFabric.HEALTHY;
+import static io.waveline.detector.TestFabric.delayFlows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.detector.TestFabric.Flow;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.Symptom;
+import io.waveline.window.verdict.Verdict;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mild faults of a host link raise one alarm with the right symptom within a minute. */
+class MildHostLinkFaultTest {
+  private static final int HOST = 20;
+  private static final int WINDOWS_PER_MINUTE = 12;
+
+  @Test
+  void namesADelayOfOneMillisecondPerRoundTrip() {
+    assertAlarm(delayFlows(1, flow -> flow.hasHost(HOST)), Symptom.LATENCY);
+  }
+
+  /** The lowest probability gives about 6% of the flows of {@link TestFabric} a timeout. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.0003, 0.001, 0.003})
+  void namesRetransmissionTimeoutsThatGrowWithAFlowsPackets(double timeoutProbabilityPerPacket) {
+    Random random = new Random(1);
+    assertAlarm(
+        flow -> {
+          long packetCount = 2 + flow.octets / 1450;
+          double noTimeoutProbability =
+              StrictMath.pow(1 - timeoutProbabilityPerPacket, (double) packetCount);
+          if (flow.hasHost(HOST) && random.nextDouble() > noTimeoutProbability) {
+            flow.durationMs += 200;
+          }
+        },
+        Symptom.LOSS);
+  }
+
+  private static void assertAlarm(Consumer<Flow> fault, Symptom expectedSymptom) {
+    TestFabric fabric =
+        new TestFabric()
+            .runWindows(WINDOWS_PER_MINUTE, HEALTHY)
+            .runWindows(WINDOWS_PER_MINUTE, fault);
+    assertThat(fabric.listAlarmChanges()).containsExactly("host" + HOST + " raised");
+    assertThat(fabric.verdicts)
+        .flatExtracting(Verdict::alarmChanges)
+        .extracting(AlarmChange::symptom)
+        .containsExactly(expectedSymptom);
+  }
+}

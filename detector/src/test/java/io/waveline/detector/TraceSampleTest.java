@@ -1,0 +1,166 @@
+package io.waveline.detector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.detector.deficit.DeficitMonitor;
+import io.waveline.detector.rounds.CountQuery;
+import io.waveline.detector.rounds.CountSummary;
+import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.Round;
+import io.waveline.detector.rounds.TraceSample;
+import io.waveline.detector.scoring.GroupHistograms;
+import io.waveline.detector.scoring.PeerModel;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.shard.CountScan;
+import io.waveline.detector.shard.CounterPool;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Topology;
+import io.waveline.flow.FlowMessage;
+import io.waveline.window.WindowContext;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TraceSampleTest {
+  /** A message then has about 1,600 records, more than a chunk. */
+  private static final int FLOW_COUNT = 48_000;
+
+  private static final TraceSample SAMPLE = new TraceSample(8, 4e6f);
+
+  private final TestFabric fabric = new TestFabric();
+  private final PeerModel peers = new PeerModel();
+  private GroupHistograms histograms;
+  private WindowContext context = fabric.createContext();
+  private final Topology topology = context.topology();
+  private final List<TestFabric.Flow> flows =
+      fabric.createFlows(FLOW_COUNT, flow -> flow.isStalled = flow.key.sourcePort() % 50 == 0);
+  private final List<List<byte[]>> messagesByRack =
+      IntStream.range(0, TestFabric.RACK_COUNT)
+          .mapToObj(rack -> fabric.exportFlows(rack, flows))
+          .toList();
+
+  @Test
+  void countsHostLinksAndOutliersExactly() {
+    LinkCounts counts = countLinks(SAMPLE, 1);
+    for (int host = 0; host < topology.getHostCount(); host++) {
+      int source = host;
+      assertThat(counts.getExposure(topology.findLink("host" + host), 0, Severity.STALLED))
+          .isEqualTo((float) flows.stream().filter(flow -> flow.source == source).count());
+    }
+    LinkCounts expected = countLinks(TraceSample.ALL_RECORDS, 1);
+    for (int link = 0; link < topology.getLinkCount(); link++) {
+      for (int channel = 0; channel < (topology.isHostLink(link) ? 2 : 4); channel++) {
+        assertThat(counts.getOutlierCount(link, channel, Severity.STALLED))
+            .isPositive()
+            .isEqualTo(expected.getOutlierCount(link, channel, Severity.STALLED));
+      }
+    }
+  }
+
+  @Test
+  void countsTheMultiplicityOfUnreportedHops() {
+    fabric.statedHash = EcmpHash.OPAQUE;
+    context = fabric.createContext();
+    countLinks(TraceSample.ALL_RECORDS, 1);
+    peers.learnWindow(histograms, 0);
+    LinkCounts counts = countLinks(TraceSample.ALL_RECORDS, 2);
+    int link = topology.findLink(TestFabric.getUplinkId(2, 1));
+    assertThat(counts.getMultiplicity(link, 0)).isEqualTo(1);
+    assertThat(counts.getMultiplicity(link, 2)).isEqualTo(TestFabric.SPINE_COUNT);
+  }
+
+  @Test
+  void estimatesTheRecordsAndLoadOfCoreLinksWithoutBias() {
+    LinkCounts counts = countLinks(SAMPLE, 1);
+    LinkCounts expected = countLinks(TraceSample.ALL_RECORDS, 1);
+    double errorSum = 0;
+    double exposureSum = 0;
+    for (int link = topology.getHostCount(); link < topology.getLinkCount(); link++) {
+      for (int channel = 0; channel < LinkCounts.CHANNEL_COUNT; channel++) {
+        float exposure = expected.getExposure(link, channel, Severity.STALLED);
+        double error = counts.getExposure(link, channel, Severity.STALLED) - exposure;
+        assertThat(error).isCloseTo(0, within(4 * Math.sqrt(SAMPLE.stride() * exposure)));
+        errorSum += error;
+        exposureSum += exposure;
+      }
+      assertThat(counts.getLoadBytes(2 * link))
+          .isCloseTo(expected.getLoadBytes(2 * link), withinPercentage(25));
+    }
+    assertThat(Math.abs(errorSum) / exposureSum).isPositive().isLessThan(0.04);
+  }
+
+  @Test
+  void estimatesTheExposureOfHostsWithoutBiasDuringARouteChange() {
+    countLinks(TraceSample.ALL_RECORDS, 1);
+    peers.learnWindow(histograms, 1);
+    double unchangedExposure = sumHostExposures(countLinks(SAMPLE, 1));
+    TestFabric rerouted = new TestFabric();
+    rerouted.avoidSpine(0);
+    context = rerouted.createContext();
+
+    double expected = sumHostExposures(countLinks(TraceSample.ALL_RECORDS, 1));
+    assertThat(expected).isPositive().isLessThan(0.8 * unchangedExposure);
+    assertThat(sumHostExposures(countLinks(SAMPLE, 4))).isCloseTo(expected, withinPercentage(5));
+  }
+
+  private double sumHostExposures(LinkCounts counts) {
+    return IntStream.range(0, 2 * topology.getHostCount())
+        .mapToDouble(counts::estimateHostExposure)
+        .sum();
+  }
+
+  @Test
+  void selectsTheSameRecordsOnAnyNumberOfWorkers() {
+    assertThat(countLinks(SAMPLE, 4)).usingRecursiveComparison().isEqualTo(countLinks(SAMPLE, 1));
+  }
+
+  @Test
+  void thinsOnlyLargeWindowsAndSparesLargeRecords() {
+    assertThat(TraceSample.select(topology, 2_000_000, 1e5).stride()).isEqualTo(1);
+    TraceSample sample = TraceSample.select(topology, 1_000_000_000, 1e5);
+    assertThat(sample.computeWeight(0)).isEqualTo(16);
+    assertThat(sample.computeWeight(1e5f)).isEqualTo(16);
+    assertThat(sample.computeWeight(1e7f)).isEqualTo(1);
+  }
+
+  private LinkCounts countLinks(TraceSample sample, int workerCount) {
+    CountQuery query =
+        new CountQuery(
+            1,
+            false,
+            new byte[2 * topology.getHostCount()],
+            ExporterCorrection.createMap(),
+            TestFabric.SERVICE_PORTS,
+            peers.createThresholds(),
+            new BitSet(),
+            new BitSet(),
+            new BitSet(),
+            false,
+            false,
+            false,
+            0,
+            sample,
+            new DeficitMonitor().getQuery());
+
+    List<BinaryReader> summaries = new ArrayList<>();
+    for (int worker = 0; worker < workerCount; worker++) {
+      CountScan scan = new CountScan(context, query, new CounterPool());
+      for (int rack = worker; rack < TestFabric.RACK_COUNT; rack += workerCount) {
+        for (byte[] message : messagesByRack.get(rack)) {
+          scan.addMessage(new FlowMessage().wrap(message, 0), topology.findDevice("rack" + rack));
+        }
+      }
+      summaries.add(new BinaryReader(scan.createSummary().encode()));
+    }
+    Round.readFrom(summaries);
+    CountSummary.readStatistics(summaries);
+    histograms = CountSummary.readHistograms(summaries);
+    return new LinkCounts(topology, summaries, sample.stride());
+  }
+}

@@ -1,0 +1,226 @@
+package io.waveline.detector.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Windows;
+import io.waveline.detector.policy.FaultEvidence.PortState;
+import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.window.verdict.Symptom;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SignaturePolicyTest {
+  private static final long ONSET_MS = 1_800_000_000_000L;
+  private static final int WINDOW_COUNT = 60;
+
+  // The defaults describe a delay in one direction between switches, under flow sampling.
+  private boolean canAlarm = true;
+  private boolean isHostLink;
+  private Source source = Source.FLOW_DURATIONS;
+  private Symptom symptom = Symptom.LATENCY;
+  private double measuredLossRate;
+  private boolean isLoadKnown = true;
+  private boolean mayBeUnexported;
+  private int samplingInterval = 100;
+  private PortState portState = PortState.UNKNOWN;
+  private double affectedShare = 1;
+  private double delayMs = 2;
+  private double heavyLossEvidence;
+  private double directionEvidence;
+  private List<Double> serviceEvidences = List.of(90.0, 80.0, 70.0, 20.0, 10.0);
+  private double undelayedShare = 0.7;
+  private double windowMegabytes = 1;
+  private double queueWeight = 20;
+  private double similarQueueWeight = 15;
+  private double hostActivityEvidence;
+  private IntPredicate isWin = _ -> true;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void raisesNoAlarmForTheDelayOfKnownQueuesUnlessCountersShowSpareCapacity(boolean isHost) {
+    isHostLink = isHost;
+    assertThat(findAlarmWindow()).isEmpty();
+    portState = PortState.SPARE_CAPACITY;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @Test
+  void waitsLongerForAnUnusualDelayIfFewQueuesAreKnownOrCountersAreDue() {
+    similarQueueWeight = 0;
+    assertThat(findAlarmWindow()).hasValue(5);
+    portState = PortState.PENDING;
+    assertThat(findAlarmWindow()).hasValue(10);
+    portState = PortState.UNKNOWN;
+    queueWeight = 1;
+    assertThat(findAlarmWindow()).hasValue(10);
+    isWin = window -> window != 5;
+    assertThat(findAlarmWindow()).hasValue(15);
+    delayMs = 30;
+    assertThat(findAlarmWindow()).hasValue(2);
+  }
+
+  @Test
+  void raisesNoAlarmWhileCountersShowAFullLink() {
+    symptom = Symptom.LOSS;
+    heavyLossEvidence = 100;
+    assertThat(findAlarmWindow()).hasValue(1);
+    portState = PortState.FULL;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmForAPacketDeficitThatBulkFlowsCanCause() {
+    source = Source.PACKET_DEFICIT;
+    symptom = Symptom.LOSS;
+    measuredLossRate = 0.003;
+    assertThat(findAlarmWindow()).isEmpty();
+    measuredLossRate = 0.03;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @Test
+  void raisesAnAlarmUnderAnUnknownLoadOnlyIfNoQueueFitsTheFlows() {
+    isLoadKnown = false;
+    mayBeUnexported = true;
+    samplingInterval = 1;
+    heavyLossEvidence = 100;
+    assertThat(findAlarmWindow()).isEmpty();
+    symptom = Symptom.BLACKHOLE;
+    mayBeUnexported = false;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @Test
+  void raisesTheAlarmForBothDirectionsOnceTheLinkIsLocalized() {
+    directionEvidence = 30;
+    assertThat(findAlarmWindow()).hasValue(5);
+    canAlarm = false;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmForFlappingUnlessTheHostRunsOrItsPortIsDown() {
+    isHostLink = true;
+    symptom = Symptom.FLAPPING;
+    hostActivityEvidence = Math.log(21);
+    assertThat(findAlarmWindow()).isEmpty();
+    portState = PortState.DOWN;
+    assertThat(findAlarmWindow()).hasValue(1);
+    portState = PortState.UNKNOWN;
+    hostActivityEvidence = 20;
+    assertThat(findAlarmWindow()).hasValue(1);
+  }
+
+  @Test
+  void raisesNoAlarmForLossThatDelaysEveryFlow() {
+    setHostLoss();
+    undelayedShare = 0.02;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmForLossThatSparesTheOtherServices() {
+    setHostLoss();
+    serviceEvidences = List.of(900.0, 800.0, 700.0, 1.0, -1.0);
+    assertThat(findAlarmWindow()).isEmpty();
+    serviceEvidences = List.of(900.0, 800.0, 700.0, 600.0, 500.0, 400.0, -1.0);
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void raisesNoAlarmForLossOnTheFlowsOfOneReceiveQueue() {
+    setHostLoss();
+    affectedShare = 0.3;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void delaysTheAlarmAfterLostWindowsUnlessTheLossIsOverwhelming() {
+    setHostLoss();
+    isWin = window -> window > 20;
+    assertThat(findAlarmWindow()).hasValue(35);
+    heavyLossEvidence = 100;
+    serviceEvidences = Collections.nCopies(5, 50.0);
+    assertThat(findAlarmWindow()).hasValue(21);
+  }
+
+  @Test
+  void raisesNoAlarmForALateWinOnceCountersShowThatTheLoadHasEnded() {
+    portState = PortState.SPARE_CAPACITY;
+    isWin = window -> window == 18 || window == 19;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsBothDirectionsForLossOnAHostWithOneService() {
+    setHostLoss();
+    serviceEvidences = List.of(900.0);
+    assertThat(findAlarmWindow()).isEmpty();
+    directionEvidence = 300;
+    assertThat(findAlarmWindow()).hasValue(4);
+  }
+
+  @Test
+  void raisesNoAlarmForLossWithTheDelayOfAShortQueue() {
+    setHostLoss();
+    delayMs = 0.5;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  private void setHostLoss() {
+    isHostLink = true;
+    symptom = Symptom.LOSS;
+    delayMs = 0.1;
+    heavyLossEvidence = 20;
+    assertThat(findAlarmWindow()).isPresent();
+  }
+
+  /** Returns the window of the alarm, counted from 1. */
+  private OptionalInt findAlarmWindow() {
+    PolicyState state = PolicyState.INITIAL;
+    for (int window = 1; window <= WINDOW_COUNT; window++) {
+      if (isWin.test(window)) {
+        Decision decision = AlarmPolicy.DEFAULT.decide(createEvidence(window), state);
+        if (decision.isAlarm()) {
+          return OptionalInt.of(window);
+        }
+        state = decision.state();
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private FaultEvidence createEvidence(int window) {
+    int serviceCount = serviceEvidences.size();
+    return new FaultEvidence(
+        "L1",
+        ONSET_MS + window * Windows.LENGTH_MS,
+        ONSET_MS,
+        ONSET_MS,
+        canAlarm,
+        isHostLink,
+        source,
+        measuredLossRate,
+        symptom,
+        new FaultEvidence.Load(100, isLoadKnown, mayBeUnexported, samplingInterval, portState),
+        new FaultEvidence.Flows(
+            500,
+            /* isPacketSampled= */ false,
+            new FaultEvidence.Impairment(270, affectedShare, delayMs, 0, 0, heavyLossEvidence),
+            new FaultEvidence.Breadth(
+                directionEvidence,
+                serviceEvidences,
+                Collections.nCopies(serviceCount, 1.0 / serviceCount)),
+            new FaultEvidence.RoundTrips(
+                100, (int) (100 * undelayedShare), undelayedShare, windowMegabytes),
+            new FaultEvidence.Queues(queueWeight, similarQueueWeight),
+            hostActivityEvidence,
+            Map.of()));
+  }
+}

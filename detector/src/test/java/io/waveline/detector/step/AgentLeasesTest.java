@@ -1,0 +1,451 @@
+package io.waveline.detector.step;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.Windows;
+import io.waveline.common.testing.ExpectedFailure;
+import io.waveline.detector.step.AgentLeases.Novelty;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.LeaseToken;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Unless stated otherwise, an agent retains the fewest hashes, as in the largest fabrics. */
+class AgentLeasesTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final long COMMIT_DELAY_MS = 4_500;
+  private static final long MAX_HANDOVER_MS = 15_000;
+
+  /** What a sender states with each datagram. */
+  enum Sender {
+    WITHOUT_UPTIME,
+    WITHOUT_TOKEN,
+    RELAY
+  }
+
+  /** A numbering that is at 0 at {@code startMs} and {@code startUptimeMs}. */
+  private record Numbering(long startMs, long startUptimeMs, long intervalMs) {}
+
+  private final SortedMap<Long, SortedMap<Fingerprint, SflowDatagram>> windows = new TreeMap<>();
+  private final Map<Fingerprint, Long> sendTimesMs = new HashMap<>();
+  private Sender sender = Sender.RELAY;
+  private int recentCount = 16;
+  private int maxEncodedLength;
+
+  /** Whether datagrams are delayed before they reach the receiver, and so get later tokens. */
+  private boolean hasNetworkDelay;
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_001_000})
+  void countsARestartedAgentWhoseFirstThousandDatagramsWereLost(long uptimeAtRestartMs) {
+    captureDatagrams(new Numbering(0, 0, 200), 1, 10_000, 0);
+    captureDatagrams(new Numbering(2_001_000, uptimeAtRestartMs, 200), 1_030, 12_000, 0);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RELAY, 16", "WITHOUT_TOKEN, 16384", "WITHOUT_UPTIME, 16384"})
+  void countsAnAgentThatRebootsWithinAMinuteAndIsNextHeardAtAUsedNumber(Sender kind, int count) {
+    sender = kind;
+    recentCount = count;
+    captureDatagrams(new Numbering(0, 0, 5), 1, 10_000, 0);
+    captureDatagrams(new Numbering(55_000, 0, 5), 1_030, 12_000, 0);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
+  void refusesARestartWithoutATokenUntilItReachesARetainedHash() {
+    sender = Sender.WITHOUT_UPTIME;
+    captureDatagrams(new Numbering(0, 0, 5), 1, 10_000, 0);
+    captureDatagrams(new Numbering(55_000, 0, 5), 1_030, 12_000, 0);
+
+    assertThat(listRefusedTimes()).hasSize(1_280 - 1_030);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void countsARestartedAgentThroughAllItsEarlierNumbers(Sender kind) {
+    sender = kind;
+    captureDatagrams(new Numbering(0, 0, 50), 1, 10_000, 0);
+    captureDatagrams(new Numbering(500_000, 0, 50), 1, 20_000, 0);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void countsNoCopyThatIsDelayedByOverADay(Sender kind) {
+    sender = kind;
+    Numbering numbering = new Numbering(0, 0, 5_000);
+    captureDatagrams(numbering, 1, 20_000, 0);
+    captureDatagrams(numbering, 1_030, 1_040, 90_000_000);
+    captureDatagrams(numbering, 2_060, 2_070, 900_000_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+    assertThat(maxEncodedLength).isLessThan(800);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5000, 310, 76000",
+    "5000, 1000, 76000",
+    "3700, 1000, 75000",
+    "3700, 310, 75000",
+    "3700, 310, 200000"
+  })
+  void countsNoCopyFromARelayThatPausedJustAfterTheBoot(
+      int lastSequence, int lastCopiedSequence, long resumeMs) {
+    for (Sender kind : Sender.values()) {
+      startRun(kind);
+      Numbering numbering = new Numbering(0, 0, 20);
+      captureDatagrams(numbering, 1, lastSequence, 0);
+      for (int sequence = 290; sequence <= lastCopiedSequence; sequence++) {
+        captureDatagrams(numbering, sequence, sequence, resumeMs - 20L * sequence);
+      }
+
+      assertThat(listRefusedTimes()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16777216, 256", "4294967296, 20"})
+  void countsNoCopyWhenTheUptimeOrTheNumberWraps(long wrapSequence, long intervalMs) {
+    Numbering numbering = new Numbering(0, 0, intervalMs);
+    captureDatagrams(numbering, wrapSequence - 2_000, wrapSequence + 2_000, 0);
+    captureDatagrams(numbering, wrapSequence - 2_000, wrapSequence + 2_000, 120_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  /** A second relay delivers copies 400 ms later. */
+  @ParameterizedTest
+  @CsvSource({
+    "30000, 100",
+    "30700, 100",
+    "120000, 100",
+    "120000, 130",
+    "6000, 100",
+    "4823, 100",
+    "60000, 80",
+    "81140, 383"
+  })
+  void countsTwoAgentsBehindOneAddressOnce(long leadMs, long intervalMs) {
+    for (Sender kind : List.of(Sender.WITHOUT_TOKEN, Sender.RELAY)) {
+      startRun(kind);
+      for (long delayMs : new long[] {0, 400}) {
+        captureDatagrams(new Numbering(1_000_000, 86_400_000, 100), 1, 4_000, delayMs);
+        captureDatagrams(
+            new Numbering(1_000_000 - leadMs, 86_400_000, intervalMs),
+            leadMs / intervalMs + 1,
+            4_000,
+            delayMs);
+      }
+
+      assertThat(listRefusedTimes()).as("%s", kind).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_TOKEN", "RELAY"})
+  void countsDatagramsWithAConstantNumberOnce(Sender kind) {
+    sender = kind;
+    for (int index = 1; index < 1_000; index++) {
+      for (long delayMs : new long[] {0, 60_000}) {
+        captureDatagram(new Fingerprint(0, index), 100L * index, 100L * index, delayMs);
+      }
+    }
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Property(seed = "1", tries = 300)
+  void countsEachDatagramOnceAcrossRestartsInOutagesWithADelayedPartner(@ForAll long seed) {
+    captureRestartsInOutages(Sender.RELAY, seed);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  /**
+   * Each of three restarts is first heard below 2,000, and loses up to a quarter of that number.
+   */
+  @Property(seed = "1", tries = 300)
+  void countsNoCopyWithoutTokensAcrossRestartsInOutagesWithADelayedPartner(@ForAll long seed) {
+    captureRestartsInOutages(Sender.WITHOUT_TOKEN, seed);
+
+    assertThat(listRefusedTimes().size()).isLessThan(3 * 2_000 / 4);
+  }
+
+  private void captureRestartsInOutages(Sender kind, long seed) {
+    startRun(kind);
+    Random random = new Random(seed);
+    long delayMs = random.nextLong(50_000);
+    long startMs = 0;
+    long bootMs = 0;
+    for (int restart = 0; restart < 4; restart++) {
+      bootMs = random.nextBoolean() ? startMs : bootMs;
+      Numbering numbering = new Numbering(startMs, startMs - bootMs, random.nextLong(100, 400));
+      int firstSequence = random.nextInt(1, 2_000);
+      int lastSequence = firstSequence + random.nextInt(600, 2_000);
+      captureDatagrams(numbering, firstSequence, lastSequence, 0);
+      captureDatagrams(numbering, firstSequence, lastSequence, delayMs);
+      startMs += lastSequence * numbering.intervalMs() + random.nextLong(60_000);
+    }
+  }
+
+  /** Every boot repeats the numbers and uptimes of the one before. */
+  @Property(seed = "1", tries = 300)
+  void countsNoCopyAcrossRestartsDespiteLossAtBothRelays(@ForAll long seed) {
+    captureFrequentRestarts(Sender.RELAY, seed);
+
+    assertThat(listRefusedTimes().size()).isLessThan(sendTimesMs.size() * 15 / 100);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "tokenless-sflow-pair", message = "misclassified datagrams")
+  void countsNoCopyWithoutTokensIfAPartnerIsDelayedByAboutABoot() {
+    for (long seed = 0; seed < 100; seed++) {
+      captureFrequentRestarts(Sender.WITHOUT_TOKEN, seed);
+      assertThat(listRefusedTimes().size()).isLessThan(sendTimesMs.size());
+    }
+  }
+
+  @Property(seed = "1", tries = 500)
+  void countsNoCopyAcrossARestartWithoutUptimesDespiteLossAtBothRelays(@ForAll long seed) {
+    startRun(Sender.WITHOUT_UPTIME);
+    Random random = new Random(seed);
+    long intervalMs = 5_000 / random.nextInt(1, 100);
+    long delayMs = 5_000L * random.nextInt(1, 8);
+    captureWithLoss(new Numbering(0, 0, intervalMs), 150_000, delayMs, random);
+    captureWithLoss(new Numbering(150_000, 0, intervalMs), 75_000, delayMs, random);
+
+    assertThat(sendTimesMs.size() - listRefusedTimes().size())
+        .isGreaterThan((int) (225_000 / intervalMs * 85 / 100));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5000", "1, 20000", "30, 10000", "100, 5000", "100, 20000", "300, 60000"})
+  void countsNoCopyWhenARestartedAgentPassesItsFormerHeadInAnOutage(int lostCount, long lagMs) {
+    sender = Sender.WITHOUT_UPTIME;
+    captureDatagrams(new Numbering(0, 0, 50), 1, 4_410, 0);
+    for (long delayMs : new long[] {0, lagMs}) {
+      captureDatagrams(new Numbering(225_000, 0, 50), 1, 4_410 - lostCount, delayMs);
+      captureDatagrams(new Numbering(225_000, 0, 50), 4_411, 7_000, delayMs);
+    }
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  private void captureWithLoss(Numbering numbering, long durationMs, long delayMs, Random random) {
+    for (long sequence = 1; sequence <= durationMs / numbering.intervalMs(); sequence++) {
+      for (long relayDelayMs : new long[] {0, delayMs}) {
+        if (random.nextInt(10) > 0) {
+          captureDatagrams(numbering, sequence, sequence, relayDelayMs);
+        }
+      }
+    }
+  }
+
+  private void captureFrequentRestarts(Sender kind, long seed) {
+    startRun(kind);
+    Random random = new Random(seed);
+    long intervalMs = 5_000 / random.nextInt(1, 100);
+    long delayMs = random.nextLong(100_000);
+    for (long startMs = 0; startMs < 200_000; ) {
+      long durationMs = random.nextLong(20_000, 150_000);
+      captureWithLoss(new Numbering(startMs, 0, intervalMs), durationMs, delayMs, random);
+      startMs += durationMs;
+    }
+  }
+
+  /** The second boot reuses every number, and a relay with a fast clock takes over during it. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_000, 20_000, 200_000, 600_000, 3_600_000})
+  void refusesAtMostFifteenSecondsAtAHandover(long clockOffsetMs) {
+    captureDatagrams(new Numbering(0, 0, 50), 1, 12_000, 0);
+    captureDatagrams(new Numbering(600_000, 0, 50), 1, 4_200, 0);
+    captureDatagrams(new Numbering(600_000, 0, 50), 3_000, 9_000, clockOffsetMs);
+
+    assertThat(listRefusedTimes())
+        .allMatch(timeMs -> timeMs > 810_000 && timeMs <= 810_000 + MAX_HANDOVER_MS);
+  }
+
+  @Test
+  void countsNoCopyOfARelayThatLosesItsTokenAfterAHandoverAndBack() {
+    Numbering numbering = new Numbering(0, 0, 50);
+    captureDatagrams(numbering, 1, 1_000, 0);
+    captureDatagrams(numbering, 3_000, 9_000, 0);
+    captureDatagrams(numbering, 1, 3_100, 30_000);
+    sender = Sender.WITHOUT_TOKEN;
+    captureDatagrams(numbering, 3_101, 9_000, 30_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
+  void countsNoCopyThatTheNetworkDelaysWhileItsAgentIsHeard() {
+    captureDatagrams(new Numbering(0, 0, 50), 1, 4_000, 0);
+    captureDatagram(new Fingerprint(1_030, 0), 150_000, 1_030 * 50, 0);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 8000", "50, 12000", "50, 30000", "50, 180000", "1000, 30000"})
+  void countsNoCopyThatTheNetworkDelaysAfterTheFasterRelayHasStopped(
+      long intervalMs, long delayMs) {
+    hasNetworkDelay = true;
+    Numbering numbering = new Numbering(0, 0, intervalMs);
+    captureDatagrams(numbering, 1, 200_000 / intervalMs - 1, 0);
+    captureDatagrams(numbering, 1, 300_000 / intervalMs, delayMs);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "network-delayed-sflow-copy", message = "misclassified datagrams")
+  void countsNoIsolatedCopyThatTheNetworkDelaysByMoreThanTheUptime() {
+    hasNetworkDelay = true;
+    captureDatagrams(new Numbering(0, 0, 200), 1, 3_000, 0);
+    captureDatagrams(new Numbering(0, 0, 200), 290, 310, 3_600_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Test
+  void countsNoCopyThatTheNetworkDelaysByMoreThanTheUptime() {
+    hasNetworkDelay = true;
+    countsNoCopyOfAReceiverThatIsDelayedByMoreThanTheUptime(Sender.RELAY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void countsNoCopyOfAReceiverThatIsDelayedByMoreThanTheUptime(Sender kind) {
+    sender = kind;
+    Numbering numbering = new Numbering(0, 0, 200);
+    captureDatagrams(numbering, 1, 3_000, 0);
+    captureDatagrams(numbering, 1, 3_000, 3_600_000);
+
+    assertThat(listRefusedTimes()).isEmpty();
+  }
+
+  @Property(seed = "1", tries = 100)
+  void countsEachDatagramOnceDespiteLossAndADelayedPartner(@ForAll long seed, @ForAll Sender kind) {
+    startRun(kind);
+    Random random = new Random(seed);
+    long intervalMs = 5_000 / random.nextInt(1, 300);
+    long delayMs = 5_000L * random.nextInt(1, 40);
+    long firstSequence = random.nextLong(1L << 32);
+    for (long sendMs = intervalMs; sendMs < 300_000; sendMs += intervalMs) {
+      if (random.nextInt(20) > 0) {
+        Fingerprint fingerprint = new Fingerprint(firstSequence + sendMs / intervalMs, 0);
+        captureDatagram(fingerprint, sendMs, sendMs, 0);
+        captureDatagram(fingerprint, sendMs, sendMs, delayMs);
+      }
+    }
+
+    assertThat(listRefusedTimes()).isEmpty();
+    assertThat(maxEncodedLength).isLessThan(2_000);
+  }
+
+  @Test
+  void limitsATokenOfALostHistoryToTheWindowsThatTheRestoredOneShares() {
+    AgentLeases agent = new AgentLeases();
+    assertThat(agent.readMessage(createMessage(7, 10_000), 7).tokenMs())
+        .isEqualTo(START_MS + 5_000);
+    AgentLeases restored = AgentLeases.decode(agent.encode());
+
+    assertThat(restored.readMessage(createMessage(7, 60_000), 8).tokenMs())
+        .isEqualTo(START_MS + 15_000);
+    assertThat(restored.readMessage(createMessage(9, 60_000), 8).tokenMs()).isEqualTo(1);
+  }
+
+  private static FlowMessage createMessage(long historyId, long captureMs) {
+    return new FlowMessageWriter()
+        .start(ExportProtocol.SFLOW5, 0, 1, 0, 0, 1, START_MS + captureMs)
+        .setLeaseToken(LeaseToken.encode(historyId, START_MS + captureMs - COMMIT_DELAY_MS))
+        .finish();
+  }
+
+  private void startRun(Sender kind) {
+    sender = kind;
+    windows.clear();
+    sendTimesMs.clear();
+  }
+
+  private void captureDatagrams(
+      Numbering numbering, long firstSequence, long lastSequence, long delayMs) {
+    for (long sequence = firstSequence; sequence <= lastSequence; sequence++) {
+      long elapsedMs = sequence * numbering.intervalMs();
+      captureDatagram(
+          new Fingerprint(sequence % (1L << 32), (int) numbering.startMs()),
+          numbering.startMs() + elapsedMs,
+          (numbering.startUptimeMs() + elapsedMs) % (1L << 32),
+          delayMs);
+    }
+  }
+
+  /** The receiver is paused for {@code delayMs}, or its clock is ahead by as much. */
+  private void captureDatagram(Fingerprint fingerprint, long sendMs, long uptimeMs, long delayMs) {
+    SflowDatagram datagram =
+        new SflowDatagram(
+            fingerprint,
+            START_MS + sendMs + delayMs,
+            sender == Sender.WITHOUT_UPTIME ? 0 : uptimeMs,
+            sender == Sender.RELAY
+                ? Windows.getStartMs(
+                    START_MS + sendMs + (hasNetworkDelay ? delayMs : 0) - COMMIT_DELAY_MS)
+                : SflowDatagram.NO_TOKEN);
+    sendTimesMs.put(fingerprint, sendMs);
+    windows
+        .computeIfAbsent(datagram.getWindowEndMs(), _ -> new TreeMap<>())
+        .putIfAbsent(fingerprint, datagram);
+  }
+
+  /** Asserts that no datagram counts twice, and returns when those that never count were sent. */
+  private List<Long> listRefusedTimes() {
+    byte[] encoded = new AgentLeases().encode();
+    Set<Fingerprint> counted = new HashSet<>();
+    List<SflowDatagram> misclassified = new ArrayList<>();
+    for (SortedMap<Fingerprint, SflowDatagram> window : windows.values()) {
+      List<SflowDatagram> datagrams = List.copyOf(window.values());
+      AgentLeases agent = AgentLeases.decode(encoded);
+      Novelty[] novelties = agent.admitWindow(datagrams);
+      for (int index = 0; index < datagrams.size(); index++) {
+        Fingerprint fingerprint = datagrams.get(index).fingerprint();
+        if ((novelties[index] == Novelty.NEW && !counted.add(fingerprint))
+            || (novelties[index] == Novelty.COPY && !counted.contains(fingerprint))) {
+          misclassified.add(datagrams.get(index));
+        }
+      }
+      agent.limitSize(recentCount);
+      encoded = agent.encode();
+      maxEncodedLength = Math.max(maxEncodedLength, encoded.length);
+    }
+    assertThat(misclassified.stream().limit(3))
+        .as("misclassified datagrams of %s", sender)
+        .isEmpty();
+    return sendTimesMs.keySet().stream()
+        .filter(fingerprint -> !counted.contains(fingerprint))
+        .map(sendTimesMs::get)
+        .sorted()
+        .toList();
+  }
+}

@@ -1,0 +1,2 @@
+/** The HTTP client of a cluster. */
+package io.waveline.protocol.client;

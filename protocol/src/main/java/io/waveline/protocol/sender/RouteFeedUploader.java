@@ -1,0 +1,141 @@
+package io.waveline.protocol.sender;
+
+import io.waveline.common.InvalidInputException;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteFeedReader;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.client.ClusterClient;
+import io.waveline.protocol.client.ClusterSeeds;
+import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.EventLoop;
+import io.waveline.runtime.system.SystemRuntime;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Streams a route feed through a {@link Sender}, which fails over between all members. */
+public final class RouteFeedUploader implements SenderListener {
+  private static final long DISCOVERY_DELAY_MS = 10_000;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RouteFeedUploader.class);
+
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+
+  private RouteFeedUploader() {}
+
+  /** Commits the feed up to its end or its first invalid line, and returns the update count. */
+  public static long uploadFeed(
+      ClusterClient cluster, RouteFeedReader reader, RouteFeedOptions options)
+      throws IOException, InterruptedException {
+    List<Endpoint> seeds = cluster.discoverSeeds().endpoints();
+    RouteFeedUploader uploader = new RouteFeedUploader();
+    try (SystemRuntime runtime = new SystemRuntime("routes", 1, cluster.getCredentials())) {
+      EventLoop loop = runtime.getLoop();
+      Sender sender =
+          runtime.call(
+              () -> new Sender(loop, runtime.getNetwork(), seeds, Long.MAX_VALUE, uploader));
+      loop.execute(() -> sender.setRouteOptions(options));
+      // A refusal ends the call even while the input is silent.
+      Thread thread =
+          Thread.ofPlatform()
+              .daemon()
+              .name("route-reader")
+              .uncaughtExceptionHandler(
+                  (_, failure) -> uploader.result.completeExceptionally(failure))
+              .start(() -> uploader.readFeed(reader, options, loop, sender));
+      Thread discoveryThread =
+          Thread.ofPlatform()
+              .daemon()
+              .name("route-discovery")
+              .start(() -> followMembers(cluster, loop, sender));
+      try {
+        return uploader.result.get();
+      } catch (ExecutionException failure) {
+        throw failure.getCause() instanceof IOException cause
+            ? cause
+            : new IOException(failure.getCause());
+      } finally {
+        thread.interrupt();
+        discoveryThread.interrupt();
+      }
+    }
+  }
+
+  @Override
+  public void onRoutesRefused(String reason) {
+    result.completeExceptionally(
+        new InvalidInputException("the cluster refused the routes: " + reason));
+  }
+
+  @Override
+  public void onOutcome(MessageBatch batch, Frame.Outcome outcome, long latencyMs) {}
+
+  @Override
+  public void onBatchRefused(MessageBatch batch, String reason) {}
+
+  /** The sender learns new members from the known ones, so it needs this only if all have moved. */
+  private static void followMembers(ClusterClient cluster, EventLoop loop, Sender sender) {
+    Semaphore stalls = new Semaphore(0);
+    loop.execute(
+        () ->
+            loop.scheduleRepeating(
+                DISCOVERY_DELAY_MS / 2,
+                () -> {
+                  if (sender.getRouteWaitMs() >= DISCOVERY_DELAY_MS) {
+                    stalls.release();
+                  }
+                }));
+    while (true) {
+      try {
+        stalls.drainPermits();
+        stalls.acquire();
+        ClusterSeeds seeds = cluster.discoverSeeds();
+        loop.execute(() -> sender.setCluster(seeds));
+      } catch (IOException | InvalidInputException failure) {
+        LOGGER.warn("cannot list the cluster's nodes; retrying: {}", failure.getMessage());
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
+
+  private void readFeed(
+      RouteFeedReader reader, RouteFeedOptions options, EventLoop loop, Sender sender) {
+    try {
+      long updateCount = queueBatches(reader, options, loop, sender);
+      loop.execute(() -> sender.finish(() -> result.complete(updateCount)));
+    } catch (IOException | InvalidInputException failure) {
+      loop.execute(() -> sender.finish(() -> result.completeExceptionally(failure)));
+    } catch (InterruptedException failure) {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  private static long queueBatches(
+      RouteFeedReader reader, RouteFeedOptions options, EventLoop loop, Sender sender)
+      throws IOException, InterruptedException {
+    Semaphore capacity = new Semaphore(0);
+    long updateCount = 0;
+    while (true) {
+      RouteBatch batch = reader.readBatch();
+      if (batch == null) {
+        return updateCount;
+      }
+      if (!options.isRecorded() && !reader.isLastBatchTerminated()) {
+        throw new InvalidInputException(
+            "the stream ended with %d updates after its last watermark; they were not sent, because more may follow at the same time_ms"
+                .formatted(batch.getUpdateCount()));
+      }
+      updateCount += batch.countRoutes();
+      loop.execute(
+          () -> {
+            sender.addRoutes(batch);
+            sender.runWhenReady(capacity::release);
+          });
+      capacity.acquire();
+    }
+  }
+}

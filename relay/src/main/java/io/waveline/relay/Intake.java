@@ -1,0 +1,277 @@
+package io.waveline.relay;
+
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.IpAddress;
+import io.waveline.common.Windows;
+import io.waveline.flow.Datagram;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.SflowAgents;
+import io.waveline.flow.admission.Admission;
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.AdmissionSink;
+import io.waveline.flow.admission.Refusal;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.client.DatagramBlock;
+import io.waveline.protocol.sender.OutcomeCounts;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Filters datagrams by the inventory, admits them, and appends their messages to the spool. */
+final class Intake implements AdmissionSink {
+  static final String UNKNOWN_EXPORTER = "unknown_exporter";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Intake.class);
+  private static final long PAUSE_MARGIN_MS = 3_000;
+  private static final long TEMPLATE_SAVE_INTERVAL_US = 1_000_000;
+
+  private final AdmissionSettings settings;
+  private final Spool spool;
+  private final OutcomeCounts counts;
+  private final CaptureClock clock;
+  private final Runnable onBackwardStep;
+  private final BinaryWriter messages = new BinaryWriter(DatagramBlock.CAPACITY_BYTES);
+  private final ProblemLog problems = new ProblemLog();
+  private final AtomicReference<byte @Nullable []> templateSnapshot = new AtomicReference<>();
+  private Admission admission;
+  private @Nullable Inventory latestInventory;
+  private long lastExportTimeMs = Frame.NO_TIME;
+  private volatile long spooledWatermarkMs = Frame.NO_TIME;
+  private long savedTemplateRevision;
+  private long lastTemplateSaveUs = Long.MIN_VALUE / 2;
+
+  private long datagramCount;
+  private long lastBlockEndUs = Long.MAX_VALUE;
+
+  /** The last period in which the sockets were not read, in capture time. */
+  private long pauseStartMs;
+
+  private long pauseEndMs;
+  private volatile long publishedDatagramCount;
+  private volatile long clockErrorUs;
+  private volatile long clockOffsetUs;
+  private volatile long committedMs = Frame.NO_TIME;
+  private volatile long knownWindowEndMs = Frame.NO_TIME;
+
+  Intake(
+      AdmissionSettings settings,
+      CaptureClock clock,
+      byte @Nullable [] templates,
+      Spool spool,
+      OutcomeCounts counts,
+      Runnable onBackwardStep) {
+    this.onBackwardStep = onBackwardStep;
+    clockOffsetUs = clock.getOffsetUs();
+    this.settings = settings;
+    this.clock = clock;
+    this.spool = spool;
+    this.counts = counts;
+    admission = new Admission(settings, this);
+    if (templates != null) {
+      admission.restoreTemplates(templates);
+    }
+    savedTemplateRevision = admission.getTemplateRevision();
+  }
+
+  /**
+   * Drains {@code block}; the system clock is {@code systemOffsetUs} ahead of the monotonic one.
+   * {@link Spool#writeDeferredChunks} must follow the last of the blocks that are queued.
+   */
+  void processBlock(DatagramBlock block, long systemOffsetUs, Inventory inventory) {
+    latestInventory = inventory;
+    if (clock.update(block.getEndUs(), systemOffsetUs, committedMs)) {
+      LOGGER.warn("following a step of the system clock by {} ms", clock.getErrorUs() / 1000);
+      restartAdmission();
+      clockOffsetUs = clock.getOffsetUs();
+      if (clock.getErrorUs() < 0) {
+        knownWindowEndMs = Frame.NO_TIME;
+        onBackwardStep.run();
+      }
+    }
+    problems.advanceTo(block.getEndUs());
+    if (lastBlockEndUs < block.getEndUs() - PAUSE_MARGIN_MS * 1000) {
+      pauseStartMs = (lastBlockEndUs + clock.getOffsetUs()) / 1000;
+      pauseEndMs = (block.getEndUs() + clock.getOffsetUs()) / 1000;
+      LOGGER.warn(
+          "the relay read no datagram for {} ms, so those that waited may be late",
+          pauseEndMs - pauseStartMs);
+    }
+    lastBlockEndUs = block.getEndUs();
+    for (Datagram datagram = block.readNext(); datagram != null; datagram = block.readNext()) {
+      datagram.captureTimeUs += clock.getOffsetUs();
+      admitDatagram(datagram, inventory);
+    }
+    admission.advanceTo(block.getEndUs() + clock.getOffsetUs());
+    spoolMessages(spool::appendDeferred);
+    if (block.getEndUs() - lastTemplateSaveUs > TEMPLATE_SAVE_INTERVAL_US && snapshotTemplates()) {
+      lastTemplateSaveUs = block.getEndUs();
+    }
+    publishedDatagramCount = datagramCount;
+    clockErrorUs = clock.getErrorUs();
+    clockOffsetUs = clock.getOffsetUs();
+  }
+
+  /** Spools the data that still waits for its templates. */
+  void finish() {
+    admission.finish();
+    spoolMessages(spool::append);
+    snapshotTemplates();
+  }
+
+  /**
+   * Returns a recent encoding of the templates, or null if none changed. Any thread may call it.
+   */
+  byte @Nullable [] getTemplates() {
+    return templateSnapshot.get();
+  }
+
+  /** Lets an unconfirmed clock close the window of a message from the spool, as after a restart. */
+  void recordSpooledExportTime(long exportTimeMs) {
+    if (exportTimeMs >= knownWindowEndMs && exportTimeMs != Frame.NO_TIME) {
+      knownWindowEndMs = Windows.getEndMs(exportTimeMs);
+    }
+  }
+
+  /** Records the end of the last published window. Any thread may call it. */
+  void recordCommit(long timeMs) {
+    committedMs = timeMs;
+  }
+
+  /** Returns whether a clock that was ahead stamped {@code chunk}. Any thread may call it. */
+  boolean isFromFuture(SpoolChunk chunk, long monotonicUs) {
+    long nowMs = (monotonicUs + clockOffsetUs) / 1000;
+    return !CaptureClock.isBehindCluster(nowMs, committedMs) && isAheadOf(chunk, nowMs);
+  }
+
+  /**
+   * Returns a time before which no message is admitted from {@code monotonicUs} on. Any thread may
+   * call it.
+   */
+  long getEarliestExportTimeMs(long monotonicUs) {
+    return (monotonicUs + clockOffsetUs) / 1000 - settings.allowedLatenessMs() - Windows.LENGTH_MS;
+  }
+
+  boolean isAheadOf(SpoolChunk chunk, long nowMs) {
+    return Math.max(chunk.getLastExportTimeMs(), chunk.getWatermarkMs())
+        > nowMs + settings.allowedClockOffsetMs() + Windows.LENGTH_MS;
+  }
+
+  /**
+   * Returns whether the clock is credible enough to discard {@code chunk}. Any thread may call it.
+   */
+  boolean canOverrule(SpoolChunk chunk) {
+    return !chunk.hasMessage(message -> !clock.canOverrule(message));
+  }
+
+  /**
+   * Returns whether no exporter vouches for some times in {@code chunk}. Any thread may call it.
+   */
+  boolean hasUnverifiedTimes(SpoolChunk chunk) {
+    return !clock.isConfirmedByExportTime()
+        && chunk.hasMessage(message -> message.getProtocol() == ExportProtocol.SFLOW5);
+  }
+
+  /**
+   * Returns whether the watermark stays at {@code watermarkMs} until a message is admitted. Any
+   * thread may call it.
+   */
+  boolean isIdleAt(long watermarkMs) {
+    return !clock.isConfirmed() && watermarkMs >= knownWindowEndMs;
+  }
+
+  /** Any thread may call it. */
+  long getSpooledWatermarkMs() {
+    return spooledWatermarkMs;
+  }
+
+  long getDatagramCount() {
+    return publishedDatagramCount;
+  }
+
+  List<String> getProblems() {
+    return problems.getLines();
+  }
+
+  long getClockErrorMs() {
+    return clockErrorUs / 1000;
+  }
+
+  @Override
+  public void onMessage(FlowMessage message) {
+    if (latestInventory != null
+        && !latestInventory.isListedAt(
+            message.getExporterHigh(), message.getExporterLow(), message.getExportTimeMs())) {
+      counts.add(UNKNOWN_EXPORTER, 1, message.getRecordCount());
+      return;
+    }
+    message.writeTo(messages);
+    lastExportTimeMs = Math.max(lastExportTimeMs, message.getExportTimeMs());
+    clock.recordAdmission(message);
+    if (message.getUndecodedBytes() > 0) {
+      problems.reportProblem(message.getExporter(), "no_template", "its data has no template yet");
+    }
+  }
+
+  @Override
+  public void onRefusal(Refusal refusal) {
+    if (refusal.reason() != Refusal.Reason.MALFORMED
+        && refusal.exportTimeMs() >= pauseStartMs - PAUSE_MARGIN_MS
+        && refusal.exportTimeMs() < pauseEndMs) {
+      // The delay is this relay's, not the exporter's.
+      counts.add(Refusal.Reason.LATE.getLabel(), 1, refusal.recordCount());
+      return;
+    }
+    clock.recordRefusal(refusal);
+    counts.add(refusal.reason().getLabel(), 1, refusal.recordCount());
+    problems.reportProblem(refusal.exporter(), refusal.reason().getLabel(), refusal.detail());
+  }
+
+  @Override
+  public void onWarning(IpAddress exporter, String warning) {
+    problems.reportProblem(exporter, "template", warning);
+  }
+
+  private void admitDatagram(Datagram datagram, Inventory inventory) {
+    datagramCount++;
+    SflowAgents.resolveExporter(datagram, inventory::isKnown);
+    if (inventory.isKnown(datagram.sourceHigh, datagram.sourceLow)) {
+      admission.accept(datagram);
+    } else {
+      counts.add(UNKNOWN_EXPORTER, 1, 0);
+      problems.reportProblem(
+          datagram.getSourceAddress(), UNKNOWN_EXPORTER, "it is no switch in devices.csv");
+    }
+  }
+
+  private void spoolMessages(Consumer<SpoolChunk> appender) {
+    long watermarkMs =
+        Math.min(
+            admission.getWatermarkMs(), clock.isConfirmed() ? Long.MAX_VALUE : knownWindowEndMs);
+    if (messages.size() > 0 || watermarkMs != spooledWatermarkMs) {
+      appender.accept(SpoolChunk.encode(watermarkMs, lastExportTimeMs, messages));
+      messages.clear();
+      spooledWatermarkMs = watermarkMs;
+      lastExportTimeMs = Frame.NO_TIME;
+    }
+  }
+
+  private boolean snapshotTemplates() {
+    boolean hasChanged = admission.getTemplateRevision() != savedTemplateRevision;
+    if (hasChanged) {
+      savedTemplateRevision = admission.getTemplateRevision();
+      templateSnapshot.set(admission.saveTemplates());
+    }
+    return hasChanged;
+  }
+
+  /** An admission's watermark never goes back, so a clock step needs a new one. */
+  private void restartAdmission() {
+    byte[] templates = admission.saveTemplates();
+    admission = new Admission(settings, this);
+    admission.restoreTemplates(templates);
+  }
+}

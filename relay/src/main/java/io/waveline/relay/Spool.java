@@ -1,0 +1,543 @@
+package io.waveline.relay;
+
+import io.waveline.common.InvalidInputException;
+import io.waveline.common.Windows;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.SkippedSpan;
+import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.runtime.Disk;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A bounded queue of chunks in append-only files, for one writer and one reader. A file is deleted
+ * when all its messages have an outcome, or, oldest first, to stay within the bound. After a
+ * restart the remaining files are read again. While the disk refuses writes or is stalled, chunks
+ * pass through memory, and are written as soon as it accepts them again.
+ */
+final class Spool {
+  static final String DIRECTORY = "spool";
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Spool.class);
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9]{18}");
+  private static final long MAX_FILE_BYTES = 64 << 20;
+  private static final long MAX_MEMORY_BYTES = 32 << 20;
+  private static final int MIN_FILE_COUNT = 16;
+  private static final long WRITE_TIMEOUT_MS = 2_000;
+  private static final long MAX_WRITE_BYTES = 4 << 20;
+  private static final long STALL_CHECK_INTERVAL_MS = 20;
+
+  /** A file that the reader has finished is sealed after this many chunks, so that it can go. */
+  private static final int CHUNKS_PER_FILE = 100;
+
+  private static final class SpoolFile {
+    final String path;
+    final SpoolFileSummary summary = new SpoolFileSummary();
+    long size;
+    long readPosition;
+    long lastExportTimeMs = Frame.NO_TIME;
+    long previousExportTimeMs = Frame.NO_TIME;
+    int chunkCount;
+    boolean precedesClockStep;
+
+    /** The chunk at {@link #readPosition}, if the reader had caught up when it was written. */
+    @Nullable SpoolChunk nextChunk;
+
+    SpoolFile(String path, long size) {
+      this.path = path;
+      this.size = size;
+    }
+  }
+
+  private record OpenFile(SpoolFile file, Disk.File handle) {}
+
+  private final Disk disk;
+  private final DiskWorker worker = new DiskWorker(WRITE_TIMEOUT_MS);
+  private final long maxBytes;
+  private final SkippedArchive archive;
+  private final Deque<SpoolFile> readFiles = new ArrayDeque<>();
+  private final Deque<SpoolFile> unreadFiles = new ArrayDeque<>();
+  private final Deque<SpoolChunk> memoryChunks = new ArrayDeque<>();
+
+  /** Precede {@link #memoryChunks}; retained until they are resolved or written. */
+  private final Deque<SpoolChunk> readMemoryChunks = new ArrayDeque<>();
+
+  /** By the window of their last message: read chunks that only the sender still has. */
+  private final NavigableMap<Long, Long> evictedBytesByWindow = new TreeMap<>();
+
+  private final List<Disk.File> sealedHandles = new ArrayList<>();
+  private @Nullable OpenFile output;
+  private long nextFileNumber;
+  private long diskBytes;
+  private long memoryBytes;
+  private long deferredBytes;
+  private long writeDurationMs;
+  private long droppedBytes;
+  private long firstUnsyncedFileNumber;
+  private boolean isWriteFailing;
+  private boolean isWriteTimedOut;
+  private boolean isReaderStopped;
+
+  Spool(Disk disk, long maxBytes) throws IOException {
+    this(disk, maxBytes, true);
+  }
+
+  /** Unless {@code mayBeNewer}, a file of an unknown version is skipped as damaged. */
+  Spool(Disk disk, long maxBytes, boolean mayBeNewer) throws IOException {
+    this.disk = disk;
+    this.maxBytes = maxBytes;
+    archive = new SkippedArchive(disk, worker);
+    for (String name : disk.list(DIRECTORY)) {
+      if (FILE_NAME.matcher(name).matches()) {
+        String path = DIRECTORY + "/" + name;
+        if (mayBeNewer) {
+          requireKnownVersion(path);
+        }
+        unreadFiles.add(new SpoolFile(path, disk.getSize(path)));
+        diskBytes += unreadFiles.getLast().size;
+        nextFileNumber = Long.parseLong(name) + 1;
+      }
+    }
+  }
+
+  /**
+   * Blocks if the disk is stalled and the memory is full of chunks that the reader has not had. The
+   * write may wait for {@link #writeDeferredChunks}, so that queued chunks share one.
+   */
+  synchronized void appendDeferred(SpoolChunk chunk) {
+    memoryChunks.add(chunk);
+    memoryBytes += chunk.data().length;
+    deferredBytes += chunk.data().length;
+    if (deferredBytes > MAX_MEMORY_BYTES / 2) {
+      writeDeferredChunks();
+    }
+    while (memoryBytes > MAX_MEMORY_BYTES) {
+      if (!readMemoryChunks.isEmpty()) {
+        SpoolChunk oldest = readMemoryChunks.removeFirst();
+        recordEviction(oldest.getLastExportTimeMs(), releaseChunk(oldest));
+      } else if (canAwaitDisk() && awaitReaderOrDisk()) {
+        writeMemoryChunks();
+      } else {
+        droppedBytes += releaseChunk(memoryChunks.removeFirst());
+      }
+    }
+    notifyAll();
+  }
+
+  synchronized void append(SpoolChunk chunk) {
+    appendDeferred(chunk);
+    writeDeferredChunks();
+  }
+
+  /** Writes the chunks that were appended since the last write. */
+  synchronized void writeDeferredChunks() {
+    if (deferredBytes == 0) {
+      return;
+    }
+    if (writeDurationMs > STALL_CHECK_INTERVAL_MS) {
+      // Consecutive slow writes would keep the lock from the reader.
+      var _ = awaitReaderOrDisk();
+    }
+    writeMemoryChunks();
+  }
+
+  /** Returns the next chunk, or null after {@link #stopReader}. */
+  synchronized @Nullable SpoolChunk awaitChunk() throws InterruptedException {
+    while (!isReaderStopped) {
+      SpoolChunk chunk = poll();
+      if (chunk != null) {
+        return chunk;
+      }
+      wait();
+    }
+    return null;
+  }
+
+  synchronized void stopReader() {
+    isReaderStopped = true;
+    notifyAll();
+  }
+
+  synchronized @Nullable SpoolChunk poll() {
+    while (!unreadFiles.isEmpty()) {
+      SpoolFile file = unreadFiles.getFirst();
+      if (file.readPosition < file.size) {
+        try {
+          return readChunk(file);
+        } catch (IOException failure) {
+          LOGGER.warn("skipping the rest of {}: {}", file.path, failure.getMessage());
+          droppedBytes += file.size - file.readPosition;
+          file.readPosition = file.size;
+        }
+      } else if (isOutput(file) && file.chunkCount < CHUNKS_PER_FILE) {
+        break;
+      } else {
+        sealIfOutput(file);
+        readFiles.add(unreadFiles.removeFirst());
+      }
+    }
+    SpoolChunk chunk = memoryChunks.pollFirst();
+    if (chunk != null) {
+      readMemoryChunks.add(chunk);
+    }
+    return chunk;
+  }
+
+  /**
+   * Passes over the next files if all their messages are skipped, and adds these to {@code counts}.
+   */
+  synchronized void skipFiles(OutcomeCounts counts) {
+    while (!unreadFiles.isEmpty()) {
+      SpoolFile file = unreadFiles.getFirst();
+      SpoolFileSummary summary = file.summary;
+      if (file.readPosition == file.size && !isOutput(file)) {
+        readFiles.add(unreadFiles.removeFirst());
+        continue;
+      }
+      if (file.readPosition > 0
+          || isOutput(file)
+          || summary.byteCount < file.size
+          || !archive.isSkipped(summary.firstExportTimeMs, summary.lastExportTimeMs)) {
+        return;
+      }
+      counts.add(
+          OutcomeCounts.getStatus(Frame.Outcome.SKIPPED),
+          summary.messageCount,
+          summary.recordCount);
+      file.readPosition = file.size;
+      file.nextChunk = null;
+      file.lastExportTimeMs = summary.lastExportTimeMs;
+      readFiles.add(unreadFiles.removeFirst());
+    }
+  }
+
+  /** Lets the file of the chunk that was read last be deleted without that chunk's outcome. */
+  synchronized void discardLastChunk() {
+    SpoolFile file = unreadFiles.peekFirst();
+    if (!readMemoryChunks.isEmpty()) {
+      releaseChunk(readMemoryChunks.removeLast());
+    } else if (file != null) {
+      file.lastExportTimeMs = file.previousExportTimeMs;
+    }
+  }
+
+  /** Separates the chunks so far from those that the stepped clock will date. */
+  synchronized void markClockStep() {
+    writeMemoryChunks();
+    sealOutput();
+    Stream.concat(readFiles.stream(), unreadFiles.stream())
+        .forEach(file -> file.precedesClockStep = true);
+  }
+
+  synchronized boolean isLastChunkBeforeClockStep() {
+    return !unreadFiles.isEmpty() && unreadFiles.getFirst().precedesClockStep;
+  }
+
+  /** Makes the reader start again at the oldest file, as after a restart. */
+  synchronized void rewindReader() {
+    while (!readMemoryChunks.isEmpty()) {
+      memoryChunks.addFirst(readMemoryChunks.removeLast());
+    }
+    while (!readFiles.isEmpty()) {
+      unreadFiles.addFirst(readFiles.removeLast());
+    }
+    for (SpoolFile file : unreadFiles) {
+      file.readPosition = 0;
+      file.nextChunk = null;
+      file.lastExportTimeMs = Frame.NO_TIME;
+    }
+  }
+
+  /**
+   * Deletes the files that were read and hold only messages from before {@code resolvedMs}. Those
+   * with skipped messages move to the archive.
+   */
+  synchronized void deleteResolvedFiles(long resolvedMs) throws IOException {
+    evictedBytesByWindow.headMap(resolvedMs).clear();
+    while (!readMemoryChunks.isEmpty()
+        && readMemoryChunks.getFirst().getLastExportTimeMs() < resolvedMs) {
+      releaseChunk(readMemoryChunks.removeFirst());
+    }
+    while (!readFiles.isEmpty() && readFiles.getFirst().lastExportTimeMs < resolvedMs) {
+      SpoolFile file = readFiles.getFirst();
+      SkippedSpan span =
+          file.summary.messageCount == 0
+              ? null
+              : archive.findOverlap(file.summary.firstExportTimeMs, file.summary.lastExportTimeMs);
+      if (span == null) {
+        deleteOldestFile(readFiles);
+      } else {
+        archive.moveFile(file.path, file.size, span);
+        diskBytes -= readFiles.removeFirst().size;
+      }
+    }
+  }
+
+  /** Makes appended chunks durable without blocking the writer. Calls must not overlap. */
+  void sync() throws IOException {
+    List<Disk.File> sealed;
+    OpenFile current;
+    long fileNumber;
+    synchronized (this) {
+      sealed = List.copyOf(sealedHandles);
+      current = output;
+      fileNumber = nextFileNumber;
+    }
+    for (Disk.File handle : sealed) {
+      // After a failure the remaining files wait for the next call. A failed sync is not repeated,
+      // because the kernel has discarded the file's dirty pages.
+      synchronized (this) {
+        sealedHandles.removeFirst();
+      }
+      try (handle) {
+        handle.sync();
+      }
+    }
+    if (current != null) {
+      current.handle().sync();
+    }
+    if (fileNumber > firstUnsyncedFileNumber) {
+      disk.syncDirectory(DIRECTORY);
+      firstUnsyncedFileNumber = fileNumber;
+    }
+  }
+
+  /** Syncs and closes the file that is being written. */
+  void close() throws IOException {
+    synchronized (this) {
+      if (memoryBytes > 0) {
+        worker.disableTimeout();
+      }
+      writeMemoryChunks();
+      while (canAwaitDisk() && memoryBytes > 0 && awaitReaderOrDisk()) {
+        writeMemoryChunks();
+      }
+      long evictedBytes = evictedBytesByWindow.values().stream().mapToLong(Long::longValue).sum();
+      evictedBytesByWindow.clear();
+      if (evictedBytes > 0) {
+        LOGGER.warn("dropping {} unacknowledged bytes that exceeded the spool", evictedBytes);
+        droppedBytes += evictedBytes;
+      }
+      if (memoryBytes > 0) {
+        LOGGER.warn("dropping {} bytes that the spool's disk does not accept", memoryBytes);
+        droppedBytes += memoryBytes;
+      }
+      sealOutput();
+    }
+    sync();
+  }
+
+  synchronized long getSizeBytes() {
+    return diskBytes + memoryBytes;
+  }
+
+  synchronized long getArchivedBytes() {
+    return archive.getSizeBytes();
+  }
+
+  SkippedArchive getArchive() {
+    return archive;
+  }
+
+  synchronized long getDroppedBytes() {
+    return droppedBytes;
+  }
+
+  /** Returns false if the thread is interrupted. */
+  @SuppressWarnings("WaitNotInLoop") // The callers loop.
+  private boolean awaitReaderOrDisk() {
+    notifyAll();
+    try {
+      wait(STALL_CHECK_INTERVAL_MS);
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private boolean canAwaitDisk() {
+    return !isWriteFailing || isWriteTimedOut;
+  }
+
+  /** Leaves the chunks in memory that a slow disk has not taken within the write timeout. */
+  private void writeMemoryChunks() {
+    long startNs = System.nanoTime();
+    deferredBytes = 0;
+    writeDurationMs = 0;
+    while (memoryBytes > 0 && writeDurationMs < WRITE_TIMEOUT_MS) {
+      List<SpoolChunk> chunks = selectNextWrite();
+      if (!tryWrite(chunks)) {
+        return;
+      }
+      for (SpoolChunk chunk : chunks) {
+        if (readMemoryChunks.isEmpty()) {
+          releaseChunk(memoryChunks.removeFirst());
+        } else {
+          releaseChunk(readMemoryChunks.removeFirst());
+          // The reader has had this chunk and all before it.
+          unreadFiles.getLast().nextChunk = chunk;
+          var _ = poll();
+        }
+      }
+      writeDurationMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+    }
+  }
+
+  private List<SpoolChunk> selectNextWrite() {
+    List<SpoolChunk> chunks = new ArrayList<>();
+    long remainingBytes = Math.min(MAX_WRITE_BYTES, maxBytes / MIN_FILE_COUNT);
+    for (Deque<SpoolChunk> queue : List.of(readMemoryChunks, memoryChunks)) {
+      for (SpoolChunk chunk : queue) {
+        remainingBytes -= chunk.data().length;
+        if (remainingBytes < 0 && !chunks.isEmpty()) {
+          return chunks;
+        }
+        chunks.add(chunk);
+      }
+    }
+    return chunks;
+  }
+
+  private static byte[] concatenateChunks(List<SpoolChunk> chunks) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(chunks.stream().mapToInt(chunk -> chunk.data().length).sum());
+    chunks.forEach(chunk -> buffer.put(chunk.data()));
+    return buffer.array();
+  }
+
+  private boolean tryWrite(List<SpoolChunk> chunks) {
+    byte[] data = chunks.size() == 1 ? chunks.getFirst().data() : concatenateChunks(chunks);
+    int length = data.length;
+    try {
+      if (output != null
+          && output.file().size >= Math.min(MAX_FILE_BYTES, maxBytes / MIN_FILE_COUNT)) {
+        sealOutput();
+      }
+      archive.shrinkTo(
+          // A full disk may be why the last write failed.
+          isWriteFailing
+                  && archive.getSizeBytes() > 0
+                  && worker.runWork(disk::getFreeBytes) < length
+              ? archive.getSizeBytes() - length
+              : maxBytes - diskBytes - length);
+      while (diskBytes + length > maxBytes && diskBytes > 0) {
+        Deque<SpoolFile> files = readFiles.isEmpty() ? unreadFiles : readFiles;
+        SpoolFile oldest = files.getFirst();
+        deleteOldestFile(files);
+        recordEviction(oldest.lastExportTimeMs, oldest.readPosition);
+      }
+      OpenFile target = output != null ? output : openOutput();
+      long position = target.file().size;
+      worker.runAction(() -> target.handle().write(position, data, 0, length));
+      if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
+        target.file().nextChunk = chunks.getFirst();
+      }
+      for (SpoolChunk chunk : chunks) {
+        target.file().summary.addChunk(target.file().size, chunk);
+        target.file().size += chunk.data().length;
+      }
+      target.file().chunkCount += chunks.size();
+      diskBytes += length;
+      isWriteFailing = false;
+    } catch (IOException failure) {
+      if (!isWriteFailing) {
+        LOGGER.warn("cannot write the spool; keeping messages in memory: {}", failure.getMessage());
+      }
+      isWriteFailing = true;
+      isWriteTimedOut = failure instanceof InterruptedIOException;
+      // An empty file is used again, or each failed write would leave one.
+      if (output != null && output.file().size > 0) {
+        sealOutput();
+      }
+    }
+    return !isWriteFailing;
+  }
+
+  private void recordEviction(long lastExportTimeMs, long byteCount) {
+    if (lastExportTimeMs != Frame.NO_TIME) {
+      evictedBytesByWindow.merge(Windows.getStartMs(lastExportTimeMs), byteCount, Long::sum);
+    }
+  }
+
+  private OpenFile openOutput() throws IOException {
+    SpoolFile file = new SpoolFile("%s/%018d".formatted(DIRECTORY, nextFileNumber++), 0);
+    OpenFile opened = new OpenFile(file, worker.runWork(() -> disk.open(file.path)));
+    unreadFiles.add(file);
+
+    output = opened;
+    return opened;
+  }
+
+  private boolean isOutput(SpoolFile file) {
+    return output != null && output.file().equals(file);
+  }
+
+  private void sealIfOutput(SpoolFile file) {
+    if (isOutput(file)) {
+      sealOutput();
+    }
+  }
+
+  private void sealOutput() {
+    if (output != null) {
+      sealedHandles.add(output.handle());
+      output = null;
+    }
+  }
+
+  private void deleteOldestFile(Deque<SpoolFile> files) throws IOException {
+    SpoolFile file = files.getFirst();
+    sealIfOutput(file);
+    worker.runAction(() -> disk.delete(file.path));
+    files.removeFirst();
+    diskBytes -= file.size;
+    droppedBytes += file.size - file.readPosition;
+  }
+
+  private SpoolChunk readChunk(SpoolFile file) throws IOException {
+    SpoolChunk chunk = file.nextChunk;
+    file.nextChunk = null;
+    if (chunk == null) {
+      try (Disk.File handle = disk.open(file.path)) {
+        chunk = SpoolChunk.read(handle, file.readPosition);
+      }
+    }
+    file.summary.addChunk(file.readPosition, chunk);
+    file.readPosition += chunk.data().length;
+    file.previousExportTimeMs = file.lastExportTimeMs;
+    file.lastExportTimeMs = Math.max(file.lastExportTimeMs, chunk.getLastExportTimeMs());
+    return chunk;
+  }
+
+  /** Returns the length of a chunk that has left the memory. */
+  private int releaseChunk(SpoolChunk chunk) {
+    memoryBytes -= chunk.data().length;
+    return chunk.data().length;
+  }
+
+  /** A power loss can leave a file empty or starting with zeros, which is damage and no version. */
+  private void requireKnownVersion(String path) throws IOException {
+    try (Disk.File handle = disk.open(path)) {
+      int version = handle.getSize() == 0 ? 0 : handle.read(0, 1)[0] & 0xff;
+      if (version != 0 && version != SpoolChunk.VERSION) {
+        throw new InvalidInputException(
+            "%s: unsupported spool format version %d; expected %d"
+                .formatted(path, version, SpoolChunk.VERSION));
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.waveline.relay;
+
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.LittleEndian;
+import io.waveline.flow.FlowMessage;
+import io.waveline.runtime.Disk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unit of the spool: messages, and the watermark that follows them.
+ *
+ * <pre>
+ * 0 version u8 | 1 total length u32 | 5 CRC-32C of the rest u32 | 9 watermark i64
+ * 17 last export time i64 | 25 messages
+ * </pre>
+ */
+record SpoolChunk(byte[] data) {
+  static final int VERSION = 2;
+
+  private static final int LENGTH_OFFSET = 1;
+  private static final int CHECKSUM_OFFSET = 5;
+  private static final int WATERMARK_OFFSET = 9;
+  private static final int LAST_EXPORT_TIME_OFFSET = 17;
+  private static final int MESSAGES_OFFSET = 25;
+
+  static SpoolChunk encode(long watermarkMs, long lastExportTimeMs, BinaryWriter messages) {
+    byte[] data = new byte[MESSAGES_OFFSET + messages.size()];
+    data[0] = VERSION;
+    LittleEndian.putInt(data, LENGTH_OFFSET, data.length);
+    LittleEndian.putLong(data, WATERMARK_OFFSET, watermarkMs);
+    LittleEndian.putLong(data, LAST_EXPORT_TIME_OFFSET, lastExportTimeMs);
+    System.arraycopy(messages.getBuffer(), 0, data, MESSAGES_OFFSET, messages.size());
+    LittleEndian.putInt(data, CHECKSUM_OFFSET, computeChecksum(data));
+    return new SpoolChunk(data);
+  }
+
+  /** Throws an {@link IOException} if the chunk at {@code position} is torn or corrupt. */
+  static SpoolChunk read(Disk.File file, long position) throws IOException {
+    int length = LittleEndian.getInt(file.read(position, CHECKSUM_OFFSET), LENGTH_OFFSET);
+    if (length < MESSAGES_OFFSET || length > file.getSize() - position) {
+      throw new IOException("invalid chunk length " + length + " at position " + position);
+    }
+    byte[] data = file.read(position, length);
+    if (!isIntact(data)) {
+      throw new IOException("checksum mismatch at position " + position);
+    }
+    return new SpoolChunk(data);
+  }
+
+  /**
+   * Like {@link #read}, for a file that must not be opened for writing. Returns null at its end.
+   */
+  static @Nullable SpoolChunk readNext(InputStream input) throws IOException {
+    input.mark(CHECKSUM_OFFSET);
+    byte[] header = input.readNBytes(CHECKSUM_OFFSET);
+    if (header.length == 0) {
+      return null;
+    }
+    input.reset();
+    int length = header.length < CHECKSUM_OFFSET ? 0 : LittleEndian.getInt(header, LENGTH_OFFSET);
+    byte[] data = input.readNBytes(Math.max(0, length));
+    if (data.length < MESSAGES_OFFSET || !isIntact(data)) {
+      throw new IOException("a chunk is torn or corrupt");
+    }
+    return new SpoolChunk(data);
+  }
+
+  private static boolean isIntact(byte[] data) {
+    return data[0] == VERSION
+        && LittleEndian.getInt(data, CHECKSUM_OFFSET) == computeChecksum(data);
+  }
+
+  long getWatermarkMs() {
+    return LittleEndian.getLong(data, WATERMARK_OFFSET);
+  }
+
+  long getLastExportTimeMs() {
+    return LittleEndian.getLong(data, LAST_EXPORT_TIME_OFFSET);
+  }
+
+  boolean hasMessage(Predicate<FlowMessage> condition) {
+    FlowMessage message = new FlowMessage();
+    for (int offset = MESSAGES_OFFSET; offset < data.length; offset += message.getLength()) {
+      if (condition.test(message.wrap(data, offset))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void forEachMessage(Consumer<FlowMessage> action) {
+    FlowMessage.forEach(data, MESSAGES_OFFSET, data.length - MESSAGES_OFFSET, action);
+  }
+
+  private static int computeChecksum(byte[] data) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(data, WATERMARK_OFFSET, data.length - WATERMARK_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

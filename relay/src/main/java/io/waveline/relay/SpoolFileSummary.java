@@ -1,0 +1,27 @@
+package io.waveline.relay;
+
+import io.waveline.protocol.Frame;
+
+/** Describes the first {@link #byteCount} bytes of a spool file. */
+final class SpoolFileSummary {
+  long byteCount;
+  long firstExportTimeMs = Long.MAX_VALUE;
+  long lastExportTimeMs = Frame.NO_TIME;
+  long messageCount;
+  long recordCount;
+
+  /** Adds the chunk at {@code position}, unless it was added before. */
+  void addChunk(long position, SpoolChunk chunk) {
+    if (position != byteCount) {
+      return;
+    }
+    byteCount += chunk.data().length;
+    lastExportTimeMs = Math.max(lastExportTimeMs, chunk.getLastExportTimeMs());
+    chunk.forEachMessage(
+        message -> {
+          firstExportTimeMs = Math.min(firstExportTimeMs, message.getExportTimeMs());
+          messageCount++;
+          recordCount += message.getRecordCount();
+        });
+  }
+}

@@ -1,0 +1,236 @@
+package io.waveline.storage.blob;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.ContentHash;
+import io.waveline.consensus.Lease;
+import io.waveline.consensus.Member;
+import io.waveline.consensus.Membership;
+import io.waveline.consensus.peer.Channel;
+import io.waveline.consensus.peer.PeerMessage;
+import io.waveline.consensus.peer.PeerMessenger;
+import io.waveline.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Reads a blob locally, or else asks one peer after another and stores what it gets. A majority has
+ * each committed blob, so a few peers usually suffice. A peer with only a fragment sends that, and
+ * then as many peers are asked at once as fragments are missing.
+ */
+final class BlobFetcher {
+  static final int FETCH = 2;
+
+  private static final int NEIGHBOR_COUNT = 3;
+  private static final int MAX_PEER_COUNT = 12;
+
+  /** Requests beyond the missing fragments, so that one silent peer delays nothing. */
+  private static final int SPARE_REQUEST_COUNT = 2;
+
+  private static final byte[] WHOLE_BLOB = {1};
+  private static final long NEXT_PEER_DELAY_MS = 1_000;
+  private static final long RESPONSE_TIMEOUT_MS = 20_000;
+
+  /**
+   * The outcome of a fetch.
+   *
+   * @param unansweredCount the number of peers that were asked and failed to answer
+   * @param isLost whether neither this node nor a majority, or as many peers as are asked, has the
+   *     blob
+   */
+  record Result(Optional<byte[]> content, int unansweredCount, boolean isLost) {}
+
+  private final EventLoop loop;
+  private final PeerMessenger messenger;
+  private final Membership membership;
+  private final LocalBlobs localBlobs;
+  private final LocalFragments localFragments;
+  private final Supplier<Lease> leaseSource;
+  private final Map<ContentHash, Fetch> fetches = new HashMap<>();
+
+  BlobFetcher(
+      EventLoop loop,
+      PeerMessenger messenger,
+      Membership membership,
+      LocalBlobs localBlobs,
+      LocalFragments localFragments,
+      Supplier<Lease> leaseSource) {
+    this.loop = loop;
+    this.messenger = messenger;
+    this.membership = membership;
+    this.localBlobs = localBlobs;
+    this.localFragments = localFragments;
+    this.leaseSource = leaseSource;
+  }
+
+  void fetch(ContentHash hash, Consumer<Result> onFinished) {
+    Fetch running = fetches.get(hash);
+    if (running != null) {
+      running.callbacks.add(onFinished);
+      return;
+    }
+    Fetch fetch = new Fetch(hash);
+    fetch.callbacks.add(onFinished);
+    fetches.put(hash, fetch);
+    localBlobs.read(
+        hash,
+        content -> {
+          if (content.isPresent()) {
+            fetch.finish(content);
+          } else {
+            fetch.remainingPeerIds = selectPeers().iterator();
+            localFragments.read(hash, fetch::addFragments);
+          }
+        });
+  }
+
+  void handleRequest(PeerMessage request, BinaryReader reader) {
+    ContentHash hash = ContentHash.readFrom(reader);
+    Consumer<List<byte[]>> sendFragments =
+        fragments ->
+            request.respond(
+                new BinaryWriter()
+                    .writeBoolean(false)
+                    .writeList(fragments, (fragment, writer) -> writer.writeBytes(fragment))
+                    .toByteArray());
+    localBlobs.read(
+        hash,
+        content ->
+            content.ifPresentOrElse(
+                whole -> request.respond(WHOLE_BLOB, whole),
+                () -> localFragments.read(hash, sendFragments)));
+  }
+
+  /** Returns fixed neighbors, which reuses connections, and then random members. */
+  private List<Integer> selectPeers() {
+    int localId = messenger.getLocalId();
+    List<Integer> peerIds = new ArrayList<>();
+    membership.getMembers().stream()
+        .map(Member::id)
+        .filter(id -> id != localId)
+        .forEach(peerIds::add);
+    Collections.rotate(peerIds, (int) peerIds.stream().filter(id -> id > localId).count());
+    peerIds.sort(
+        Comparator.comparing(id -> messenger.isSuspected(id) || !membership.isProbablyAlive(id)));
+    if (peerIds.size() > MAX_PEER_COUNT) {
+      Collections.shuffle(peerIds.subList(NEIGHBOR_COUNT, peerIds.size()), loop.getRandom());
+    }
+    return peerIds;
+  }
+
+  private final class Fetch {
+    private final ContentHash hash;
+    private final List<Consumer<Result>> callbacks = new ArrayList<>();
+    private final Map<ErasureCode, SortedMap<Integer, byte[]>> fragmentsByCode = new HashMap<>();
+    private Iterator<Integer> remainingPeerIds = Collections.emptyIterator();
+    private EventLoop.Timer nextPeerTimer = () -> {};
+    private int openRequestCount;
+    private int requestCount;
+    private int unansweredCount;
+    private int answeredCount;
+    private boolean decoding;
+    private boolean finished;
+
+    Fetch(ContentHash hash) {
+      this.hash = hash;
+    }
+
+    void askNextPeer() {
+      nextPeerTimer.cancel();
+      if (decoding) {
+        return;
+      }
+      if (remainingPeerIds.hasNext()
+          && (requestCount++ < MAX_PEER_COUNT || !fragmentsByCode.isEmpty())) {
+        BinaryWriter request = new BinaryWriter().writeByte(FETCH);
+        hash.writeTo(request);
+        openRequestCount++;
+        nextPeerTimer =
+            loop.schedule(
+                (fragmentsByCode.isEmpty() ? openRequestCount : 1) * NEXT_PEER_DELAY_MS,
+                this::askNextPeer);
+        messenger.sendRequest(
+            remainingPeerIds.next(),
+            Channel.BLOB,
+            RESPONSE_TIMEOUT_MS,
+            this::handleResponse,
+            this::handleMiss,
+            request.toByteArray());
+      } else if (openRequestCount == 0) {
+        finish(Optional.empty());
+      }
+    }
+
+    private void handleResponse(PeerMessage response) {
+      answeredCount++;
+      openRequestCount--;
+      BinaryReader reader = response.createReader();
+      if (reader.readBoolean()) {
+        acceptContent(
+            Arrays.copyOfRange(response.frame(), reader.getPosition(), response.frame().length));
+      } else {
+        addFragments(reader.readList(BinaryReader::readBytes));
+      }
+    }
+
+    private void handleMiss() {
+      unansweredCount++;
+      openRequestCount--;
+      addFragments(List.of());
+    }
+
+    private void addFragments(List<byte[]> encodedFragments) {
+      if (finished || decoding) {
+        return;
+      }
+      int targetRequestCount = 0;
+      for (byte[] encoded : encodedFragments) {
+        Fragment fragment = Fragment.decode(encoded);
+        SortedMap<Integer, byte[]> contents =
+            fragmentsByCode.computeIfAbsent(fragment.code(), _ -> new TreeMap<>());
+        contents.put(fragment.index(), fragment.content());
+        if (contents.size() == fragment.code().dataCount()) {
+          decoding = true;
+          fragmentsByCode.remove(fragment.code());
+          loop.offload(() -> fragment.code().decodeFragments(contents), this::acceptContent);
+          return;
+        }
+        targetRequestCount = fragment.code().dataCount() - contents.size() + SPARE_REQUEST_COUNT;
+      }
+      do {
+        askNextPeer();
+      } while (openRequestCount < targetRequestCount && remainingPeerIds.hasNext());
+    }
+
+    private void acceptContent(byte[] content) {
+      decoding = false;
+      if (!finished && ContentHash.of(content).equals(hash)) {
+        localBlobs.write(Map.of(hash, content), leaseSource.get(), _ -> {});
+        finish(Optional.of(content));
+      } else {
+        addFragments(List.of());
+      }
+    }
+
+    private void finish(Optional<byte[]> content) {
+      finished = true;
+      nextPeerTimer.cancel();
+      fetches.remove(hash);
+      boolean isLost =
+          content.isEmpty()
+              && answeredCount >= Math.min(MAX_PEER_COUNT, membership.getMembers().size() / 2);
+      callbacks.forEach(callback -> callback.accept(new Result(content, unansweredCount, isLost)));
+    }
+  }
+}

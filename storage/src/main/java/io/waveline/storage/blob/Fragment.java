@@ -1,0 +1,53 @@
+package io.waveline.storage.blob;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.common.ContentHash;
+import io.waveline.consensus.Member;
+import io.waveline.consensus.Membership;
+import java.util.List;
+
+/**
+ * One fragment of a dispersed blob.
+ *
+ * @param votersHash identifies the voters over which the blob was dispersed
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Fragment(
+    ContentHash blobHash, long votersHash, ErasureCode code, int index, byte[] content) {
+  private static final int VERSION = 1;
+
+  static List<Integer> listVoterIds(Membership membership) {
+    return membership.getMembers().stream().map(Member::id).filter(membership::isVoter).toList();
+  }
+
+  static long hashVoters(List<Integer> voterIds) {
+    return ContentHash.of(
+            new BinaryWriter()
+                .writeList(voterIds, (id, writer) -> writer.writeInt(id))
+                .toByteArray())
+        .low();
+  }
+
+  byte[] encode() {
+    BinaryWriter writer = new BinaryWriter().writeByte(VERSION);
+    blobHash.writeTo(writer);
+    return writer
+        .writeLong(votersHash)
+        .writeVarLong(code.dataCount())
+        .writeVarLong(code.contentLength())
+        .writeVarLong(index)
+        .writeBytes(content)
+        .toByteArray();
+  }
+
+  static Fragment decode(byte[] encoded) {
+    BinaryReader reader = new BinaryReader(encoded).requireVersion("blob fragment", VERSION);
+    return new Fragment(
+        ContentHash.readFrom(reader),
+        reader.readLong(),
+        new ErasureCode(reader.readVarInt(), reader.readVarInt()),
+        reader.readVarInt(),
+        reader.readBytes());
+  }
+}

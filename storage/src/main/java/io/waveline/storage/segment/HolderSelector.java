@@ -1,0 +1,174 @@
+package io.waveline.storage.segment;
+
+import io.waveline.consensus.Member;
+import io.waveline.consensus.Membership;
+import io.waveline.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+
+/** Combines the {@link HolderRing} with what this node knows of its members' health. */
+final class HolderSelector {
+  /** A member that failed a write is a last resort for this long. */
+  private static final long BACKOFF_MS = 30_000;
+
+  private final EventLoop loop;
+  private final Membership membership;
+  private final Map<Integer, Long> failureTimesMs = new HashMap<>();
+  private final HolderDelays delays = new HolderDelays();
+  private List<String> unreachableZones = List.of();
+  private int sparedId = -1;
+  private List<Member> members = List.of();
+  private HolderRing ring = new HolderRing(members);
+  private Map<Integer, Long> liveIncarnations = Map.of();
+
+  HolderSelector(EventLoop loop, Membership membership) {
+    this.loop = loop;
+    this.membership = membership;
+  }
+
+  /**
+   * Sets the live members and their incarnations. A new process starts without a backoff. Returns
+   * whether they changed.
+   */
+  boolean setLiveMembers(Map<Integer, Long> incarnations, int newSparedId) {
+    sparedId = incarnations.size() > 2 * SegmentFragment.HOLDER_COUNT ? newSparedId : -1;
+    boolean changed = !incarnations.equals(liveIncarnations);
+    failureTimesMs
+        .keySet()
+        .removeIf(
+            id ->
+                !incarnations.containsKey(id)
+                    || !incarnations.get(id).equals(liveIncarnations.get(id)));
+    liveIncarnations = incarnations;
+    return changed;
+  }
+
+  void setUnreachableZones(List<String> zones) {
+    unreachableZones = zones;
+  }
+
+  boolean isLive(int memberId) {
+    return liveIncarnations.containsKey(memberId);
+  }
+
+  long countHealthyMembers() {
+    return liveIncarnations.keySet().stream().filter(this::isHealthy).count();
+  }
+
+  boolean takesCopiesOf(int originId, int memberId) {
+    return isLive(memberId) && (memberId != sparedId || memberId == originId);
+  }
+
+  /**
+   * With fewer members than fragments, further removals would leave too few, so repair makes
+   * copies.
+   */
+  SegmentId selectRepairedId(SegmentId id) {
+    return id.kind() == SegmentKind.CODED_DATA
+            && membership.getMembers().size() < SegmentFragment.HOLDER_COUNT
+        ? id.withKind(SegmentKind.DATA)
+        : id;
+  }
+
+  boolean isMember(int memberId) {
+    return membership.findMember(memberId).isPresent();
+  }
+
+  /** Returns the other members that do not answer the leader. */
+  List<Integer> listAbsentIds() {
+    return membership.getMembers().stream()
+        .map(Member::id)
+        .filter(id -> id != membership.getLocalMember().id() && !membership.isProbablyAlive(id))
+        .toList();
+  }
+
+  boolean isHealthy(int memberId) {
+    Long failureMs = failureTimesMs.get(memberId);
+    return takesCopiesOf(membership.getLocalMember().id(), memberId)
+        && membership
+            .findMember(memberId)
+            .filter(member -> unreachableZones.contains(member.zone()))
+            .isEmpty()
+        && (failureMs == null || loop.getMonotonicMs() - failureMs >= BACKOFF_MS);
+  }
+
+  void recordWorkBacklog(int memberId, long backlogMs) {
+    delays.recordWorkBacklog(memberId, backlogMs);
+  }
+
+  void recordFailure(int memberId) {
+    failureTimesMs.put(memberId, loop.getMonotonicMs());
+  }
+
+  /** Any majority can provide this many copies, so it is all that a commit can insist on. */
+  int getMinCopyCount() {
+    return Math.min(SegmentStore.COPY_COUNT, membership.getMajoritySize());
+  }
+
+  List<Integer> selectHolders(int originId, IntPredicate isEligible, int limit) {
+    return getRing().selectHolders(originId, isEligible, limit);
+  }
+
+  /** Returns the members, live or not, that may hold a fragment from {@code originId}. */
+  List<Integer> listFragmentCandidates(int originId) {
+    return selectHolders(originId, _ -> true, 4 * SegmentFragment.HOLDER_COUNT);
+  }
+
+  List<Integer> listAliveNeighbours() {
+    return getRing().listNeighbours(membership.getLocalMember().id(), membership::isProbablyAlive);
+  }
+
+  /** Selects among the members that answer the leader, which the attempt may not include yet. */
+  List<Integer> selectAliveHolders(int originId) {
+    int localId = membership.getLocalMember().id();
+    return selectHolders(
+        originId,
+        id ->
+            (id == localId || membership.isProbablyAlive(id)) && (id != sparedId || id == originId),
+        SegmentFragment.HOLDER_COUNT);
+  }
+
+  /**
+   * Returns the live members that an origin's writes or a repair may have chosen. The attempt may
+   * not list them yet.
+   */
+  List<Integer> listPossibleHolders(SegmentId id) {
+    return Stream.<IntPredicate>of(this::isLive, membership::isProbablyAlive)
+        .flatMap(
+            isEligible ->
+                selectHolders(id.originId(), isEligible, 2 * id.kind().getHolderCount()).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Selects holders for a new segment: the origin and the chosen ones first, then the fastest. */
+  List<Integer> selectFastestHolders(
+      int originId, IntPredicate isEligible, IntPredicate isChosen, int limit) {
+    long nowMs = loop.getMonotonicMs();
+    return getRing()
+        .selectCheapestHolders(
+            originId,
+            isEligible,
+            id ->
+                id == originId || isChosen.test(id) ? -1 : delays.estimateExcessDelayMs(id, nowMs),
+            limit);
+  }
+
+  /** Records the start of a write, and returns the action to run at its end. */
+  Runnable recordWrite(int memberId) {
+    long startMs = loop.getMonotonicMs();
+    delays.recordStart(memberId, startMs);
+    return () -> delays.recordEnd(memberId, startMs, loop.getMonotonicMs());
+  }
+
+  private HolderRing getRing() {
+    if (!members.equals(membership.getMembers())) {
+      members = List.copyOf(membership.getMembers());
+      ring = new HolderRing(members);
+    }
+    return ring;
+  }
+}

@@ -1,0 +1,75 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.waveline</groupId>
+    <artifactId>waveline-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>waveline-tools</artifactId>
+  <description>The commands demo, simulate, evaluate and bench, in waveline-tools.jar.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.waveline</groupId>
+      <artifactId>waveline-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
+      <artifactId>waveline-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
+      <artifactId>waveline-evaluation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
+      <artifactId>waveline-benchmarks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${maven.multiModuleProjectDirectory}/cli/target/waveline-tools.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <!-- Everything else is in waveline.jar, which precedes this jar on the class path. -->
+              <artifactSet>
+                <includes>
+                  <include>io.waveline:waveline-simulator</include>
+                  <include>io.waveline:waveline-evaluation</include>
+                  <include>io.waveline:waveline-benchmarks</include>
+                  <include>org.apache.commons:*</include>
+                  <include>org.hdrhistogram:*</include>
+                </includes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>**/module-info.class</exclude>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>

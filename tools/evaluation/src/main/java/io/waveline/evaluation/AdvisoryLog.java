@@ -1,0 +1,114 @@
+package io.waveline.evaluation;
+
+import io.waveline.simulator.PlacedEvent;
+import io.waveline.simulator.Simulation;
+import io.waveline.simulator.scenario.Effect;
+import io.waveline.simulator.scenario.Event;
+import io.waveline.window.verdict.AdvisoryCause;
+import io.waveline.window.verdict.AdvisoryEvent;
+import io.waveline.window.verdict.AlarmEvent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The detector's advisories in one run, judged against the truth. */
+final class AdvisoryLog {
+  private final Simulation simulation;
+  private final GroundTruth truth;
+  private final EventAttribution attribution;
+  private final List<AdvisoryEvent> raised = new ArrayList<>();
+
+  AdvisoryLog(Simulation simulation, GroundTruth truth, EventAttribution attribution) {
+    this.simulation = simulation;
+    this.truth = truth;
+    this.attribution = attribution;
+  }
+
+  void addEvents(List<AdvisoryEvent> events) {
+    events.stream().filter(event -> event.type() == AlarmEvent.Type.RAISED).forEach(raised::add);
+  }
+
+  /** Returns the delay of the first {@code suspected_fault} of exactly the fault's link. */
+  @Nullable Double getSuspectedFaultSeconds(PlacedEvent fault) {
+    return findEvents(fault)
+        .filter(
+            event -> event.cause() == AdvisoryCause.SUSPECTED_FAULT && event.links().size() == 1)
+        .findFirst()
+        .map(event -> getDelaySeconds(event, fault))
+        .orElse(null);
+  }
+
+  /** Returns the fault's first advisory of any other cause, an acceptable one if there is any. */
+  RunResult.@Nullable FaultAdvisory findAdvisory(PlacedEvent fault) {
+    return findEvents(fault)
+        .filter(event -> event.cause() != AdvisoryCause.SUSPECTED_FAULT)
+        .map(
+            event ->
+                new RunResult.FaultAdvisory(
+                    getDelaySeconds(event, fault),
+                    event.cause(),
+                    event.links().size(),
+                    isAcceptable(event, fault)))
+        .min(Comparator.comparing(advisory -> !advisory.isAcceptable()))
+        .orElse(null);
+  }
+
+  List<AdvisoryCause> listCauses(PlacedEvent fault) {
+    return findEvents(fault).map(AdvisoryEvent::cause).distinct().toList();
+  }
+
+  /** Returns the advisories none of whose links had a fault. */
+  List<RunResult.EventAdvisory> findEventAdvisories() {
+    List<RunResult.EventAdvisory> advisories = new ArrayList<>();
+    for (AdvisoryEvent event : raised) {
+      long timeMs = event.window().endMs();
+      List<Integer> links = event.links().stream().map(simulation.getNetwork()::findLink).toList();
+      if (links.stream().allMatch(link -> truth.isFalseAlarm(link, timeMs))) {
+        advisories.add(
+            new RunResult.EventAdvisory(
+                event.links(),
+                event.cause(),
+                truth.getRunSeconds(timeMs),
+                attribution.findCauses(links, timeMs).stream()
+                    .map(attribution::describeEvent)
+                    .toList()));
+      }
+    }
+    return advisories;
+  }
+
+  /**
+   * Returns the advisories with the fault's link that were raised from its onset to the deadline.
+   */
+  private Stream<AdvisoryEvent> findEvents(PlacedEvent fault) {
+    return raised.stream()
+        .filter(
+            event ->
+                event.links().contains(fault.getLinkId())
+                    && truth.isInTime(fault, event.window().endMs()));
+  }
+
+  private double getDelaySeconds(AdvisoryEvent event, PlacedEvent fault) {
+    return (event.window().endMs() - truth.getOnsetMs(fault)) / 1000.0;
+  }
+
+  /** Returns whether this is one of the four cases in which the inputs cannot justify an alarm. */
+  private boolean isAcceptable(AdvisoryEvent event, PlacedEvent fault) {
+    Effect.Fault effect = (Effect.Fault) fault.event().effect();
+    boolean isSilentHost =
+        effect.lossRate() == 1
+            && effect.flowFraction() == 1
+            && effect.affectedFlows() == 0
+            && effect.dutyCycle() == 1;
+    boolean isUnreportedCeiling =
+        effect.rateFactor() < 1 && !simulation.getScenario().export().portCounters();
+    return switch (event.cause()) {
+      case HOST_OR_LINK -> fault.tier() == Event.Tier.HOST && (isSilentHost || isUnreportedCeiling);
+      case LINK_SET -> event.links().size() > 1;
+      case INCOMPLETE_WINDOW -> event.coverage() < GroundTruth.COMPLETE_COVERAGE;
+      case SWITCH, SUSPECTED_FAULT -> false;
+    };
+  }
+}

@@ -1,0 +1,109 @@
+package io.waveline.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** Rules that the dependencies between Maven modules do not express. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.waveline");
+
+  @Test
+  void productDoesNotDependOnATool() {
+    String[] toolPackages = {
+      "io.waveline.simulator..",
+      "io.waveline.evaluation..",
+      "io.waveline.benchmarks..",
+      "io.waveline.checker..",
+      "io.waveline.tools.."
+    };
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toolPackages)
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(toolPackages)
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatorDoesNotDependOnTheAnalysis() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.waveline.simulator..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "io.waveline.window..", "io.waveline.coverage..", "io.waveline.detector..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void stepAndClusterUseOnlyInjectedClockDiskAndNetwork() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.waveline.window..",
+            "io.waveline.coverage..",
+            "io.waveline.detector..",
+            "io.waveline.consensus..",
+            "io.waveline.storage..",
+            "io.waveline.cluster..")
+        .and()
+        .resideOutsideOfPackage("io.waveline.detector.offline")
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            "java\\.nio\\.file\\.Files|java\\.net\\..*Socket|java\\.util\\.concurrent\\.ThreadLocalRandom")
+        .check(CLASSES);
+  }
+
+  @Test
+  void analysisAvoidsFunctionsWhoseResultsVaryBetweenProcessors() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.waveline.window..",
+            "io.waveline.coverage..",
+            "io.waveline.detector..",
+            "io.waveline.fabric..")
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "is a transcendental function of Math",
+                call ->
+                    call.getTargetOwner().isEquivalentTo(Math.class)
+                        && call.getName().matches("log.*|exp.*|pow|cbrt|hypot|a?(sin|cos|tan).*")))
+        .check(CLASSES);
+  }
+
+  @Test
+  void productionClassesAreNotNamedLikeTests() {
+    noClasses().should().haveNameMatching(".*Tests?").check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices()
+        .matching("io.waveline.(**)")
+        .that(
+            DescribedPredicate.describe(
+                "are not detector.inference or detector.volume",
+                slice -> !slice.getNamePart(1).matches("detector.(inference|volume)")))
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES);
+  }
+}

@@ -1,0 +1,142 @@
+package io.waveline.window.checkpoint;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** A checkpoint: the end of its window, and named sections with versions of their own. */
+public final class Checkpoint {
+  private static final int FORMAT_VERSION = 3;
+
+  private static final Set<String> FEED_SECTION_NAMES =
+      Set.of(OpenAlarms.SECTION.name(), "advisories");
+
+  /** Without these, silent exporters are forgotten and copies of earlier datagrams count again. */
+  private static final Set<String> EXPORTER_SECTION_NAMES =
+      Set.of("streams", "exporter_activity", "rack_traffic", "sflow_history");
+
+  private final long endMs;
+
+  /** Sorted, so that threads may write sections in any order. */
+  private final Map<Section, ByteBuffer> contents =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparing(Section::name).thenComparingInt(Section::version));
+
+  /** Creates a checkpoint without sections, from which every component starts anew. */
+  public Checkpoint(long endMs) {
+    this.endMs = endMs;
+  }
+
+  public static Checkpoint decode(byte[] encoded) {
+    BinaryReader reader = new BinaryReader(encoded);
+    if (encoded[0] == UnsectionedCheckpoint.FORMAT_VERSION) {
+      return UnsectionedCheckpoint.splitSections(reader);
+    }
+    Checkpoint checkpoint =
+        new Checkpoint(reader.requireVersion("checkpoint", FORMAT_VERSION).readLong());
+    List<Map.Entry<Section, Integer>> lengths =
+        reader.readList(
+            _ ->
+                Map.entry(
+                    new Section(reader.readString(), reader.readVarInt()), reader.readVarInt()));
+    lengths.forEach(
+        entry ->
+            checkpoint.putSlice(
+                entry.getKey(), encoded, reader.skipBytes(entry.getValue()), entry.getValue()));
+    return checkpoint;
+  }
+
+  public byte[] encode() {
+    byte[] header =
+        new BinaryWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeLong(endMs)
+            .writeList(
+                contents.entrySet(),
+                (entry, writer) ->
+                    writer
+                        .writeString(entry.getKey().name())
+                        .writeVarLong(entry.getKey().version())
+                        .writeVarLong(entry.getValue().remaining()))
+            .toByteArray();
+    ByteBuffer whole =
+        ByteBuffer.allocate(
+                header.length + contents.values().stream().mapToInt(ByteBuffer::remaining).sum())
+            .put(header);
+    contents.values().forEach(content -> whole.put(content.duplicate()));
+    return whole.array();
+  }
+
+  /**
+   * Returns a checkpoint from which everything but the open alarms and advisories is learned anew.
+   */
+  public Checkpoint copyOpenAlarms(long newEndMs) {
+    return copySections(newEndMs, FEED_SECTION_NAMES::contains);
+  }
+
+  /** Like {@link #copyOpenAlarms}, but also keeps the state of the exporters. */
+  public Checkpoint copyWithoutDetector(long newEndMs) {
+    return copySections(
+        newEndMs,
+        name -> FEED_SECTION_NAMES.contains(name) || EXPORTER_SECTION_NAMES.contains(name));
+  }
+
+  private Checkpoint copySections(long newEndMs, Predicate<String> isNameCopied) {
+    Checkpoint copy = new Checkpoint(newEndMs);
+    copy.contents.putAll(contents);
+    copy.contents.keySet().removeIf(section -> !isNameCopied.test(section.name()));
+    return copy;
+  }
+
+  public long getEndMs() {
+    return endMs;
+  }
+
+  /** Decodes {@code section}. The result is empty if it is absent or has another version. */
+  @SuppressWarnings("ByteBufferBackingArray") // Every content wraps an array.
+  public <T> Optional<T> readSection(Section section, Function<BinaryReader, T> decoder) {
+    return Optional.ofNullable(contents.get(section))
+        .map(
+            content ->
+                decoder.apply(
+                    new BinaryReader(content.array(), content.position(), content.remaining())));
+  }
+
+  /**
+   * Decodes {@code section} or an earlier version of it. {@code decoder} gets the stored version.
+   */
+  public <T> Optional<T> readAnyVersion(
+      Section section, BiFunction<BinaryReader, Integer, T> decoder) {
+    return contents.keySet().stream()
+        .filter(
+            stored -> stored.name().equals(section.name()) && stored.version() <= section.version())
+        .findFirst()
+        .flatMap(stored -> readSection(stored, reader -> decoder.apply(reader, stored.version())));
+  }
+
+  public void writeSection(Section section, Consumer<BinaryWriter> encoder) {
+    writeSection(section, new BinaryWriter(), encoder);
+  }
+
+  /**
+   * Encodes a large section into the empty {@code writer}, whose capacity spares it from growing.
+   */
+  public void writeSection(Section section, BinaryWriter writer, Consumer<BinaryWriter> encoder) {
+    encoder.accept(writer);
+    putSlice(section, writer.getBuffer(), 0, writer.size());
+  }
+
+  void putSlice(Section section, byte[] bytes, int offset, int length) {
+    contents.put(section, ByteBuffer.wrap(bytes, offset, length));
+  }
+}

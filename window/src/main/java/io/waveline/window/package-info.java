@@ -1,0 +1,2 @@
+/** The deterministic analysis step of one window. */
+package io.waveline.window;

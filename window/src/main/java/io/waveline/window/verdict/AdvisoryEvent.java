@@ -1,0 +1,48 @@
+package io.waveline.window.verdict;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of {@code advisories.jsonl}: a numbered {@link AdvisoryChange}. Only a cluster sets
+ * {@code offset} and {@code publishedMs}.
+ */
+public record AdvisoryEvent(
+    String id,
+    long sequence,
+    AlarmEvent.Type type,
+    @Nullable Long supersedes,
+    @Nullable AdvisoryReason reason,
+    List<String> links,
+    AdvisoryCause cause,
+    AlarmEvent.Window window,
+    double coverage,
+    Evidence evidence,
+    @Nullable Symptom symptom,
+    @Nullable Long onsetMs,
+    @Nullable String device,
+    @Nullable String summary,
+    @Nullable Long offset,
+    @Nullable Long publishedMs)
+    implements FeedEvent {
+
+  public AdvisoryEvent withPublication(@Nullable Long newOffset, @Nullable Long newPublishedMs) {
+    return new AdvisoryEvent(
+        id,
+        sequence,
+        type,
+        supersedes,
+        reason,
+        links,
+        cause,
+        window,
+        coverage,
+        evidence,
+        symptom,
+        onsetMs,
+        device,
+        summary,
+        newOffset,
+        newPublishedMs);
+  }
+}

@@ -1,0 +1,4 @@
+package io.waveline.window.verdict;
+
+/** The counts behind an alarm event. They may reach back before the event's window. */
+public record Evidence(long flows, long outlierFlows, double expectedOutlierFlows) {}
