@@ -10,7 +10,7 @@ is_cache_current() {
   [[ -f $cache && ! $cache -nt $1 && ! $cache -ot $1 ]]
 }
 
-# Records loaded and linked classes in a training run; see journal/node-start.md. The cache gets the
+# Records loaded and linked classes in a training run; see journal/decisions/node-start.md. The cache gets the
 # jar's modification time. A failure leaves it empty, so that it is not retried on every start.
 # usage: create_cache JAVA JAR
 create_cache() {
@@ -48,19 +48,19 @@ launch_waveline() {
   read -r -a user_options <<<"${WAVELINE_JAVA_OPTIONS:-}"
   options=("@$options_file" "-Djava.library.path=${jar%/*}/native")
   if [[ -s $cache ]] && is_cache_current "$jar"; then
-    # Replaying its method profiles would compile more and start later; see journal/node-start.md.
+    # Replaying its method profiles would compile more and start later; see journal/decisions/node-start.md.
     options+=("-XX:AOTCache=$cache" -XX:+UnlockDiagnosticVMOptions -XX:-AOTReplayTraining)
   fi
   # The JVM refuses two collectors, so a user's choice replaces this tuning.
   if [[ ! ${WAVELINE_JAVA_OPTIONS:-} =~ -XX:\+Use[A-Za-z0-9]+GC ]]; then
     case ${1:-} in
-      # Short pauses, and a heap that grows reluctantly: see journal/jvm-options.md.
+      # Short pauses, and a heap that grows reluctantly: see journal/decisions/jvm-options.md.
       node | cluster | demo | bench | relay | replay)
         options+=(-XX:+UseG1GC -XX:MaxHeapFreeRatio=100 -XX:GCTimeRatio=4 -XX:MetaspaceSize=128m)
         options+=(-XX:InitialRAMPercentage=0.2 -XX:+UnlockExperimentalVMOptions -XX:G1ExpandByPercentOfAvailable=1)
         if [[ $1 == node && ${WAVELINE_JAVA_OPTIONS:-} != *-Xm* ]]; then options+=(-XX:InitialHeapSize=512m); fi
         ;;
-      # More collector threads would mostly spin, and what survives once lives for a window: see journal/efficiency.md.
+      # More collector threads would mostly spin, and what survives once lives for a window: see journal/decisions/efficiency.md.
       analyze | doctor | decode)
         options+=(-XX:+UseSerialGC -XX:MaxTenuringThreshold=1 -XX:MaxHeapFreeRatio=100)
         options+=(-XX:InitialRAMPercentage=5 -XX:MetaspaceSize=128m)

@@ -3,7 +3,7 @@
 | Bug | Cause | Fix |
 | --- | --- | --- |
 | unshared-traffic-change | A silent rack's forecast fell with its peers | A floor at its volume outside surges. The floor is not learned, so it neither decays nor is multiplied when the peers recover |
-| short-exporter-history | Unobserved seconds of the cycle counted as idle | `ShortHistory` counts them for a source that has never paused. The [earlier attempt](../idle-after-one-window.md) hid faults because nothing ended that silence. Now a source's only stream proves it idle, and a rack without flows in the other racks' sample is exempt |
+| short-exporter-history | Unobserved seconds of the cycle counted as idle | `ShortHistory` counts them for a source that has never paused. The [earlier attempt](idle-after-one-window.md) hid faults because nothing ended that silence. Now a source's only stream proves it idle, and a rack without flows in the other racks' sample is exempt |
 | detector C3 | A silent rack's surge needed flow sampling, TCP flags and a proof that both ends export | The rise is assumed unless earlier surges into delivering racks refute it (`SurgeResponse`). Assuming it always raised the windows beyond 2 points in six runs of `events-with-partial-data` from 18 to 49 of 576; now they are 25 |
 | detector C4, many-template-counters | Counters were guessed from the numbers | Messages state their template, and `SeparateCounters` keys positions by it |
 | N12 | Sources with a long gap were left out of the test of the last second, and the next window was charged with the whole gap | Any shortfall of such a source counts, and the next window gets at most what fits its own volume |

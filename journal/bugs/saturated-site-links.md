@@ -1,6 +1,6 @@
 # A backlog on lossy links between sites keeps publication behind
 
-Found by the black-box checker ([random faults on one machine](../three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Partly fixed; see the last two sections.**
+Found by the black-box checker ([random faults on one machine](../decisions/three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Partly fixed; see the last two sections.**
 
 **Reproduction.** The simulated network can limit the rate from each site to each other one. Connections share it equally. While it is saturated, a packet of 16 KiB is dropped
 with a given probability, and its connection pauses for a retransmission timeout that doubles. There is no congestion window or fast retransmit, so the percentages are only indicative.

@@ -2,7 +2,7 @@
 
 **Symptom.** `roles-for-any-version` failed 0 of 64 seeds, and `stale-attempt-commits` 0 of 290. Both were caught at `2a886dba`.
 
-Both depended on a coincidence. The first had failed [3 of 300 seeds](../analysis-versions.md), and the second was documented with
+Both depended on a coincidence. The first had failed [3 of 300 seeds](../decisions/analysis-versions.md), and the second was documented with
 seed 404. A new fault kind changes what a seed draws, so the documented seeds no longer applied. The rates at `2a886dba` were not
 measured again, so a further decline since then is not excluded.
 

@@ -6,7 +6,7 @@ on a healthy link. `TiedClocksTest.watermarkIsReducedAlthoughTheExportersAreAhea
 
 | Option | Clock ahead | Clock behind by E |
 | --- | --- | --- |
-| Export times break the tie ([tied-clocks](../tied-clocks.md)), also from heartbeats ([after an outage](../tied-clocks-after-an-outage.md)) | A wrong answer if one exporter was ahead too in the last 10 minutes | No delay, except for sFlow, `replay` and other senders after a long outage |
+| Export times break the tie ([tied-clocks](../bugs/tied-clocks.md)), also from heartbeats ([after an outage](../bugs/tied-clocks-after-an-outage.md)) | A wrong answer if one exporter was ahead too in the last 10 minutes | No delay, except for sFlow, `replay` and other senders after a long outage |
 | The earlier clock | The watermark is reduced to the present | Windows lag by E to 2E |
 
 **Choice.** The earlier clock. The vote had been repaired twice, and each repair left a further known issue. A delay is visible and ends

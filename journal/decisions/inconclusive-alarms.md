@@ -1,7 +1,7 @@
 # Alarms without present evidence
 
 **Problem.** A repaired link kept its alarm for as long as congestion or a pausing host slowed its flows, and the end of a mute raised it again from old evidence
-([before](../w63-alarm-review.md)). Congestion of ten minutes ended a slow host's advisory as `relocalized`, which claimed a cause that nobody had seen.
+([before](../bugs/w63-alarm-review.md)). Congestion of ten minutes ended a slow host's advisory as `relocalized`, which claimed a cause that nobody had seen.
 
 **Raising again.** Each window lists the alarms whose fault it shows, and a mute ends only in such a window.
 

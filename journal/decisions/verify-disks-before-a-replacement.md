@@ -2,7 +2,7 @@
 
 **Problem.** Corrupt content behind intact headers is found only when it is read: in the background after a start, and later one file every 30 s.
 With 700 GB of segments that takes days. An operator who replaced a disk meanwhile could take away the last good copy
-(`unread-corruption`, [found here](../corrupt-segments-and-ready.md)).
+(`unread-corruption`, [found here](../bugs/corrupt-segments-and-ready.md)).
 
 | Option | Result |
 | --- | --- |

@@ -17,8 +17,8 @@ import picocli.CommandLine.ExitCode;
 
 /**
  * Exercises the commands and three nodes in one process, so that the JVM can record the classes of
- * the ahead-of-time cache (journal/node-start.md). The cache holds no analysis state. The only
- * argument is the directory of a dataset.
+ * the ahead-of-time cache (journal/decisions/node-start.md). The cache holds no analysis state. The
+ * only argument is the directory of a dataset.
  */
 final class TrainingRun {
   private static final int NODE_COUNT = 3;

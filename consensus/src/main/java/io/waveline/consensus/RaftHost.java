@@ -35,7 +35,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Runs MicroRaft on the event loop, and corrects it where it must differ: it campaigns only when
  * told to, counts the leader's own log only when synced, commits only with a majority, and rewinds
- * followers that lost entries. journal/microraft.md gives the reasons.
+ * followers that lost entries. journal/decisions/microraft.md gives the reasons.
  */
 final class RaftHost {
   /** Before {@link PeerMessenger#scaleTimeout}. */

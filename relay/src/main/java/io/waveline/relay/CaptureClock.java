@@ -10,7 +10,7 @@ import java.util.Set;
 /**
  * Converts monotonic arrival times to capture times. When the system clock steps, either it or this
  * clock is wrong, and the exporters that state a time of day vote on which. Otherwise this clock
- * only slews. See journal/relay.md.
+ * only slews. See journal/decisions/relay.md.
  */
 final class CaptureClock {
   /** 500 parts per million, the fastest slew of NTP. */

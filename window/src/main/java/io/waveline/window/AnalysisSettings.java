@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentExporterTimeoutMs how long a silent exporter in the inventory lowers coverage
  * @param modelLagWindows 1 scores a window with what was learned up to the window before. 2 lets
  *     workers count a window while the one before is concluded, but reacts a window later. 0
- *     selects 2 for large windows only (journal/lagged-model.md).
+ *     selects 2 for large windows only (journal/decisions/lagged-model.md).
  */
 public record AnalysisSettings(
     long convergenceBoundMs,
@@ -30,7 +30,7 @@ public record AnalysisSettings(
   /**
    * The version of the analysis rules, which changes whenever verdicts do. Every digest covers it.
    */
-  public static final int ANALYSIS_VERSION = 8;
+  public static final int ANALYSIS_VERSION = 9;
 
   /** The version of the settings' encoding, which is part of the control log. */
   private static final int FORMAT_VERSION = 3;

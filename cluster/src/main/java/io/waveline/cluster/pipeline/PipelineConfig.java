@@ -12,7 +12,7 @@ import io.waveline.storage.segment.Retention;
  * @param erasureCoding stores messages as six fragments instead of three copies, which halves the
  *     bytes on disk and saves over a third of those between peers. It is off by default because
  *     records then survive the loss of at most one zone; turn it on where the network or the disks
- *     are the limit (journal/erasure-codes.md)
+ *     are the limit (journal/decisions/erasure-codes.md)
  */
 public record PipelineConfig(
     Endpoint ingestListenAddress,

@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * Bounds the work of attribution in a window, which grows with the flows that are fitted. A suspect
  * that could get an alarm keeps its whole sample. The others share a budget, since their fit only
- * selects the cause to report (journal/attribution-budget.md).
+ * selects the cause to report (journal/decisions/attribution-budget.md).
  */
 final class FitBudget {
   /** A thousand flows take about 50 ms. */

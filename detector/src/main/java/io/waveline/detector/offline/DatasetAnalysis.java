@@ -90,7 +90,7 @@ public final class DatasetAnalysis implements Closeable {
   /**
    * Little is live between windows, so a full collection is short. Left alone, the parallel
    * collector grows the heap to its limit first, and touching new pages costs far more
-   * (journal/analyze-speed.md).
+   * (journal/decisions/analyze-speed.md).
    */
   private void collectGarbage(long recordCount) {
     uncollectedRecordCount += recordCount;

@@ -34,7 +34,8 @@ final class WindowReader implements Closeable {
 
   /**
    * Doubles with each window. Code that is not optimized yet updates profiling counters, and
-   * workers that share those spend several times as long in it (journal/analyze-speed.md).
+   * workers that share those spend several times as long in it
+   * (journal/decisions/analyze-speed.md).
    */
   private int maxWorkerCount = 1;
 

@@ -32,7 +32,7 @@ import java.util.BitSet;
 /**
  * Scores every record of a worker and counts it on its host links, counts the traced ones on their
  * core links, and keeps the outliers. Each stage is a short loop over a chunk, and what only some
- * records need runs over a list of them (journal/record-loop.md).
+ * records need runs over a list of them (journal/decisions/record-loop.md).
  */
 public final class CountScan {
   final SampleFilter sampleFilter;

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Traces one direction of a batch, one hop of all flows at a time. Each table is read in a short
  * loop of independent iterations, so the processor overlaps many cache misses; fusing the loops is
- * much slower (journal/tracing-speed.md). A flow leaves them only where the {@link FlatTables}
- * cannot answer: around a route change, at a new frontier, off a pinned link or without a route.
+ * much slower (journal/decisions/tracing-speed.md). A flow leaves them only where the {@link
+ * FlatTables} cannot answer: around a route change, at a new frontier, off a pinned link or without
+ * a route.
  */
 final class PathWalker {
   /** In place of a pinned switch. Not negative, so that differences from it are not either. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The loop over the flow records of a set. {@link #specialize} loads another copy of this class in
  * which the layout is a constant, so that the JIT compiler turns offsets and masks into immediates
- * and removes the code for absent fields (journal/decode-speed.md).
+ * and removes the code for absent fields (journal/decisions/decode-speed.md).
  */
 final class FlowSetReader implements BiConsumer<DataSet, FlowMessageWriter> {
   private static final int MAX_SPECIALIZED_LAYOUTS = 256;

@@ -45,7 +45,10 @@ public final class FileDisk implements Disk {
     return new OpenFile(path, FileChannel.open(prepareTarget(path), CREATE, READ, WRITE));
   }
 
-  /** Bypasses the page cache where the file system allows it; see journal/segment-copies.md. */
+  /**
+   * Bypasses the page cache where the file system allows it; see
+   * journal/decisions/segment-copies.md.
+   */
   @Override
   public Output openOutput(String path, long position) throws IOException {
     if (MAX_BLOCK_BYTES % blockBytes != 0) {

@@ -28,7 +28,8 @@ final class NettyNetwork implements Network {
   private static final long TLS_HANDSHAKE_TIMEOUT_MS = 60_000;
 
   static {
-    // With the pooled allocator this saves a third of a transfer's CPU time: journal/transport.md.
+    // With the pooled allocator this saves a third of a transfer's CPU time:
+    // journal/decisions/transport.md.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
   }
 

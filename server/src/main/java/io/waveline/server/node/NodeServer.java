@@ -115,7 +115,7 @@ public final class NodeServer implements Closeable {
     Path dataDirectory = settings.resolvePath(settings.config().dataDirectory());
     NodeMetrics metrics = new NodeMetrics(node, dataDirectory);
 
-    // The three slowest steps are independent; see journal/node-start.md.
+    // The three slowest steps are independent; see journal/decisions/node-start.md.
     Future<Optional<InitialTopology.Parsed>> topology =
         startTask(() -> InitialTopology.load(settings, dataDirectory));
     Future<HttpServer> http =

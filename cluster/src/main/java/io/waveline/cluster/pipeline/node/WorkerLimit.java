@@ -2,7 +2,8 @@ package io.waveline.cluster.pipeline.node;
 
 /**
  * Limits the parallel workers of a new process. Code that is not yet optimized updates shared
- * profiling counters, and many threads in it run slower than a few (journal/jvm-options.md).
+ * profiling counters, and many threads in it run slower than a few
+ * (journal/decisions/jvm-options.md).
  */
 public final class WorkerLimit {
   private static final int INITIAL_WORKER_COUNT = 2;

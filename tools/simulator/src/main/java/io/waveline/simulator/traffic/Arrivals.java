@@ -3,7 +3,7 @@ package io.waveline.simulator.traffic;
 /**
  * Flows whose time and host slots are drawn but which are not yet built. A remote host is a cache
  * miss in its pool and another in the host profiles; taking each for a whole batch in one loop lets
- * the processor overlap them (journal/simulator-speed.md).
+ * the processor overlap them (journal/decisions/simulator-speed.md).
  */
 final class Arrivals {
   private static final int CAPACITY = 256;

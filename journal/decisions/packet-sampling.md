@@ -1,6 +1,6 @@
 # Faults under packet sampling
 
-2027-01-08. The design is in [packet-sampling.md](../docs/internals/packet-sampling.md).
+2027-01-08. The design is in [packet-sampling.md](../../docs/internals/packet-sampling.md).
 
 ## The problem
 
@@ -44,7 +44,7 @@ link, on a detector that others were changing too.
 - Two were bulk transfers on core links: a fit of blocking ruled out unexported load. Between sampled packets, blocking looks like a queue's timeouts, so
   `UnexportedLoad` should take no evidence from such a fit. With that on b9e25a8 neither recurred. It came too late to be checked for recall, and is not in.
 - The third, and one more at b9e25a8, was a starved host taken for loss by distance in both directions. Requiring one direction would probably remove them.
-- With timestamps in seconds, mild loss shows only in flows between regions. `second-timestamps:2390` therefore [blamed a healthy border link](two-faults-below-a-border-link.md).
+- With timestamps in seconds, mild loss shows only in flows between regions. `second-timestamps:2390` therefore [blamed a healthy border link](../bugs/two-faults-below-a-border-link.md).
 - Heavy loss in both directions leaves a load of many times the ceiling, which an aggregate shaper gives only if it is set near the demand. By the
   estimated counts that would still be over ten false alarms a week, so it is an advisory.
 - The gaps between single samples would show flapping far better than spans do. They are not in a link's sample.

@@ -23,6 +23,6 @@ A host that pauses every 60 s keeps it open too, since each pause restarts the w
 A mute that ends in either state raises the alarm again. Extending it would withhold the alarm of a link that is still faulty for as long as the congestion lasts.
 The expected failures are `OpenMemoryBugsTest.endsTheAlarmOfARepairedLink*` and `ClusterStateTest.raisesNoAlarmAtTheEndOfAMuteWhileCongestionHidesTheRepair`.
 
-**Cost.** Samples for up to 128 alarms, when suspects do not need them ([time](cost-of-fixes.md)).
+**Cost.** Samples for up to 128 alarms, when suspects do not need them ([time](../decisions/cost-of-fixes.md)).
 
 **Test.** `BaselineMemoryTest.aSlowServiceEndsAnAlarmOnlyIfTheLinkIsRepaired` and `SlowHostTest`; `AlarmReviewTest` for congestion.

@@ -41,7 +41,7 @@ would rest on 5 records, or raise one for the copy too. This holds for the simul
 
 ## What is left to try
 
-- The queue of a few real TCP flows rises and falls, and a fault's delay does not. The simulator's queue is constant, so this needs the [lab](../docs/internals/lab.md).
+- The queue of a few real TCP flows rises and falls, and a fault's delay does not. The simulator's queue is constant, so this needs the [lab](../../docs/internals/lab.md).
 - A learned size is often one grid step too large (6.35 ms for 5.1). One fault of 10 ms was within the factor 1.65 for that reason. A median of a link's fits would be more exact than the latest.
 
 The expected failure is `evaluation/scenarios/regressions/known-queue-delay.yaml`.

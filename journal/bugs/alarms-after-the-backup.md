@@ -1,6 +1,6 @@
 # Cluster 11: alarms raised after a backup are not superseded
 
-Known from the design of [backups](backup-and-mutes.md). Open, because the restored cluster lacks the information. After one backup:
+Known from the design of [backups](../decisions/backup-and-mutes.md). Open, because the restored cluster lacks the information. After one backup:
 
 1. Link A gets an alarm, and all disks are lost. The restored feed would have to supersede that alarm, with its link and sequence number.
 2. No link gets an alarm, and all disks are lost. The restored feed must not mention one.

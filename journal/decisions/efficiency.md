@@ -4,7 +4,7 @@
 
 The target was twice the records per CPU-second of 236a423. A larger detector had instead put 3a4a5fa 15% below it.
 **The target is missed.** At cdfeb79, `analyze` is 8% above the release, and the cluster equals it
-([figures](../docs/performance.md#on-one-machine)).
+([figures](../../docs/performance.md#on-one-machine)).
 
 ## Roofline
 

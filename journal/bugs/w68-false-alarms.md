@@ -14,7 +14,7 @@ was throwaway code. A link's index in the topology is not the number in its id.
 | `opaque-every-hop:7100018651` | Elephants behind an opaque hash counted evenly on all their possible links, so the full link showed 23% load. They were too slow to count as bulk transfers, whose worst case is assumed | A large record's load goes to the link that later switches report, as its slowness already did | `regressions/reported-load.yaml` |
 | `slow-services:296578` | A service was slow in one pod, and one link between regions stood out by chance: 3% of its flows, on one port. `WideService` was considered only if parallel links were slow too | It is considered on any core link on which most flows stay fast | `CoreLinkCausesTest.attributesOnePortOnOneOrSeveralParallelLinksToItsService` |
 | `wrong-routes:294138` | No wrong route: an incast had 44 times the link's usual flows, and lost packets in its queue elsewhere. `SurgeFlows` allowed only a delay or a ceiling | It allows loss too, if parallel links are slow | `CoreLinkCausesTest.findsLossDuringASurgeOnParallelLinksOnlyIfOtherPortsHaveIt` |
-| [Packet sampling](packet-sampling.md) | The timeouts at the start of a bulk transfer fitted blocking, which ruled out unexported load | Under packet sampling, blocking on a core link waits for one active timeout, which delays such blackholes by as much | `PacketSamplingTest.waitsForLongFlowsOnACoreLinkAlthoughItsFlowsSeemBlocked` |
+| [Packet sampling](../decisions/packet-sampling.md) | The timeouts at the start of a bulk transfer fitted blocking, which ruled out unexported load | Under packet sampling, blocking on a core link waits for one active timeout, which delays such blackholes by as much | `PacketSamplingTest.waitsForLongFlowsOnACoreLinkAlthoughItsFlowsSeemBlocked` |
 | A changed idle timeout | The grid of waits has steps of 1.6, and that of timeouts 1.41. A constant wait between two steps fitted loss better, by an amount that grew with the sample | `ConnectionOverhead` fits its wait in steps of 1.17 | `BlockingCausesTest.attributesAnyIdleTimeoutInAnOverlayToTheHost` |
 | The same, without TCP flags | The share of new connections was taken from the outliers. Once peer groups had learned the wait, it was too low | The share is estimated again from the flows that support the fit | `BlockingCausesTest.attributesAnIdleTimeoutToTheHostAlthoughFewOfItsFlowsAreOutliers` |
 | One bulk flow in a deep buffer | It leaves the other flows a window of over 1 MB, which counted as latency although only one direction had that ceiling | Latency does not win if one direction's ceiling fits better than a common one | `HostLinkDelayTest.raisesNoAlarmForOneBulkFlowThatLeavesALargeWindowInItsDirection` |

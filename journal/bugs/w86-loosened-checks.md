@@ -18,4 +18,4 @@ every later fault. The factor now applies to a flow's healthy duration.
 
 ## Test
 
-`EvaluateCommandTest`. The later changes of tests have [a review of their own](changed-checks.md).
+`EvaluateCommandTest`. The later changes of tests have [a review of their own](../decisions/changed-checks.md).

@@ -1,6 +1,6 @@
 # Attribution by mechanism
 
-2027-01-08, issue 10. The design is in [attribution.md](../docs/internals/attribution.md). This entry replaces the rules of
+2027-01-08, issue 10. The design is in [attribution.md](../../docs/internals/attribution.md). This entry replaces the rules of
 [congestion-or-fault.md](congestion-or-fault.md) and [slow-service-or-fault.md](slow-service-or-fault.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # A queue or a fault on a host link
 
-2027-01-08. This continues [attribution.md](attribution.md). The design is in [attribution.md](../docs/internals/attribution.md).
+2027-01-08. This continues [attribution.md](attribution.md). The design is in [attribution.md](../../docs/internals/attribution.md).
 
 ## The problem
 
@@ -63,7 +63,7 @@ The constants of `SharedBottleneck` were chosen again with the CI scenario `unif
 
 ## Left open
 
-[accuracy.md](../docs/accuracy.md) has the figures of b9e25a8. A third of a week was simulated instead of three.
+[accuracy.md](../../docs/accuracy.md) has the figures of b9e25a8. A third of a week was simulated instead of three.
 
 - False alarms fell from 722 to 227 a week, although the mix gained the twelve kinds of [unseen-kinds.md](unseen-kinds.md).
 - The price is recall: marginal faults fell from 93.3% to 89.2%, and all inside the promise from 93.6% to 91.9%, on different seeds. 25 of the 36

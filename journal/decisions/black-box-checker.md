@@ -4,7 +4,7 @@
 
 The cluster's own tests use its own sender, encoder and idea of the protocol, so a mistake shared by both
 ends would pass them. The checker was written from the documents alone, without reading the cluster, client,
-server, flow or analysis code. [docs/internals/checker.md](../docs/internals/checker.md) lists its rules.
+server, flow or analysis code. [docs/internals/checker.md](../../docs/internals/checker.md) lists its rules.
 
 ## Decisions
 

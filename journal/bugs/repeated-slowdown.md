@@ -1,6 +1,6 @@
 # A repaired link's advisory stayed open, and the next fault got no event
 
-**Found** by the [checker's random-fault run](three-site-check.md#random-faults-on-one-machine), which failed `P4`. In `analyze` of its 1,800 s of traffic,
+**Found** by the [checker's random-fault run](../decisions/three-site-check.md#random-faults-on-one-machine), which failed `P4`. In `analyze` of its 1,800 s of traffic,
 repaired links stayed open for up to 253 s, and 12 alarms and advisories ended as `relocalized`. The missed event itself did not repeat there: its start time differs from the run's.
 
 | Cause | Fix | Test |

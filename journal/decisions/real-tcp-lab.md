@@ -1,6 +1,6 @@
 # A lab of real TCP
 
-The detector and the simulator share their idea of what a fault looks like. The [lab](../docs/internals/lab.md) checks it against
+The detector and the simulator share their idea of what a fault looks like. The [lab](../../docs/internals/lab.md) checks it against
 Linux TCP and real exporters.
 
 ## Signatures
@@ -56,12 +56,12 @@ link. The detector changed after that was seen, so the first two runs are no lon
 | 1% loss on a host link | A few timeouts a minute | Mostly missed without port counters |
 | Only persistent connections | Every record lasts the active timeout | Without port counters, 5 of 20 faults were named at 436cde3. Not addressed |
 
-Three new runs at b9e25a8 had no false alarm; see [accuracy.md](../docs/accuracy.md). They were recorded while the machine was overloaded, and their
+Three new runs at b9e25a8 had no false alarm; see [accuracy.md](../../docs/accuracy.md). They were recorded while the machine was overloaded, and their
 results were first read at that commit. The three earlier runs now have none either, without port counters.
 
 On a dataset from another lab, a reduced rate behind 16 opaque links adds only about 4% of mildly slow flows. A second burst of them restarted the wait for unexported load, which then ended in a
 pause. Judging the link in that pause named both such faults when it was tried, and changed nothing in 30 paired runs with 1,971 events. At b9e25a8 one of
-them, `a11-s3`, was missed again, for [another reason](opaque-healthy-rates.md).
+them, `a11-s3`, was missed again, for [another reason](../bugs/opaque-healthy-rates.md).
 
 ## Design
 

@@ -129,13 +129,13 @@ The same workload, with a namespace for each machine. Kills replaced power loss,
 | --- | --- | --- | --- |
 | 41da501f | 4 | 60 to 80 ms | The cores were saturated after the first fault, and 17 windows were published in 645 s. Stopped |
 | After faf58d4a | 10 | 60 to 80 ms | No violation for 760 s. Three full restarts left a backlog of 100 s, which saturated the delay emulator at 23 to 39 MB/s a site; it then dropped up to a third of the packets. Members kept being excluded, one window was published in three minutes, and a fault missed `P4`. Stopped |
-| 53418018 | 10 | none | [One violation](../docs/internals/checker.md#random-faults) |
+| 53418018 | 10 | none | [One violation](../../docs/internals/checker.md#random-faults) |
 
 The second run is a lead: every new attempt makes the senders repeat their backlog, which may keep a narrow link saturated. It was not compared with d35e9d7.
-The simulation [reproduces it](bugs/saturated-site-links.md).
+The simulation [reproduces it](../bugs/saturated-site-links.md).
 
 In the third, one host link slowed for 70 s in every 330 s. Its first two advisories ended as `relocalized`, 91 and 86 s after the repair. The third stayed open through the
-fourth fault. A single such link in `TestFabric`, busy or not, recovers each time, so the workload's overlapping faults are probably needed. It was [fixed later](repeated-slowdown.md).
+fourth fault. A single such link in `TestFabric`, busy or not, recovers each time, so the workload's overlapping faults are probably needed. It was [fixed later](../bugs/repeated-slowdown.md).
 
 ## Simulation, at b9e25a8
 

@@ -1,6 +1,6 @@
 # Cluster 6 and 7: a rollback without a witness goes unnoticed
 
-Known from the design of [disk fencing](disk-fencing.md). Open, because the nodes cannot detect it. Take copies of a majority's data directories at time T, and start
+Known from the design of [disk fencing](../decisions/disk-fencing.md). Open, because the nodes cannot detect it. Take copies of a majority's data directories at time T, and start
 those nodes on them an hour later, while no other member is reachable:
 
 1. Power failed at T. The nodes must resume, since any majority must publish.

@@ -1,6 +1,6 @@
 # persistent-connections: long-lived connections hide faults
 
-**Found** by a model running the [real-TCP lab](real-tcp-lab.md).
+**Found** by a model running the [real-TCP lab](../decisions/real-tcp-lab.md).
 
 **Cause.** Every record lasts the active timeout, so its throughput is the application's demand unless the fault limits it further.
 

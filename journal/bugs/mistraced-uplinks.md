@@ -20,7 +20,7 @@ have widened is now published although it contains an alarmed link, so that a se
 
 **Open.** A wrong CRC seed or order of next hops permutes the uplinks. An upward fault then gives exactly the records of the same fault on a sibling with correct inputs, so only the alarm's caveat can say so. These are the expected failures `permuted-uplinks` and `cluster 36`.
 `WrongInputsTest.receivesTheSameMessagesFromAFaultAndFromItsSiblingBehindReversedNextHops` shows it: two fabrics with one inventory and one route feed have their fault on different uplinks, and export the same bytes.
-The only verdict that is right for both is a set, for every such fault of an unreported link, which [wrong-inputs.md](wrong-inputs.md#options) rejects.
+The only verdict that is right for both is a set, for every such fault of an unreported link, which [wrong-inputs.md](../decisions/wrong-inputs.md#options) rejects.
 Weak copies of a remote blackhole still raise some alarms, since one window in which the rule fails is enough.
 
 **Test.** `WrongInputsTest.raisesNoAlarmForTheUplinksOverWhichAWrongSeedSpreadsAFault`.

@@ -44,11 +44,11 @@ benchmarks/scripts/compare-udp medium 160 45
 The seed was not used for tuning; `compare-udp` always uses seed 1. The captures were on tmpfs, and the nodes and nfcapd wrote
 to disk. `bench` does not count its generator threads. The two commits ran alternately. Up to five runs shared an otherwise idle
 32-core machine, pinned to disjoint cores: 12 for a cluster with its sender, 5 for `analyze`, and 3 for `analyze` of `medium`.
-[Benchmark commands](../docs/internals/bench.md#efficiency) describes the scripts.
+[Benchmark commands](../../docs/internals/bench.md#efficiency) describes the scripts.
 
 ## On separate machines
 
-[`waveline bench`](../docs/internals/bench.md) with TLS, fsync and three copies; one run each, of commit ad4eb15 unless another is named.
+[`waveline bench`](../../docs/internals/bench.md) with TLS, fsync and three copies; one run each, of commit ad4eb15 unless another is named.
 The machines' speeds differ by up to a factor of two. Their network is tunnelled: when 16 machines send at once, each
 receives 66 to 253 MB/s, at a cost of about 1.7 cores that the figures below leave out. The watermark passes a window
 3.1 s after its end.
@@ -123,7 +123,7 @@ Seconds on four cores unless a row says otherwise: the median and range of three
 | `cluster start` of three nodes | 8.8 (6.7 to 9.6) | 3.0 (2.8 to 4.3) | the same |
 | `cluster start` of one node on one core | 12.2 (10.5 to 12.6) | 4.0 (3.8 to 4.2) | the same |
 | Commit of all routing tables | 1.2 (0.7 to 1.2) | 0.07 (0.06 to 0.09) | `POST /api/v1/routes` to a new single node; 138,000 routes at full size |
-| Commit of 25,000 route updates | 0.11 (0.09 to 0.11) | 0.20 (0.20 to 0.22) | The next request. [Compiling them](../docs/internals/bench.md#topology-and-tracing) is not included |
+| Commit of 25,000 route updates | 0.11 (0.09 to 0.11) | 0.20 (0.20 to 0.22) | The next request. [Compiling them](../../docs/internals/bench.md#topology-and-tracing) is not included |
 | The same on one core | 0.18 (0.16 to 0.22) | 0.49 (0.38 to 0.49) | the same |
 | `simulate` | 10.0 (9.4 to 10.4) | 2.6 (1.9 to 2.6) | 39M and 2.5M records, to tmpfs |
 | `simulate` on 32 cores | 9.1 (8.9 to 9.5) | | 237M records, to tmpfs |

@@ -9,7 +9,7 @@
 
 ## With many faults
 
-The reviews of open alarms ([W63](w63-alarm-review.md)) were the whole increase: 1,056 of 2,482 stack samples, where d35e9d7 had 1,384 in all. Each ran a whole attribution.
+The reviews of open alarms ([W63](../bugs/w63-alarm-review.md)) were the whole increase: 1,056 of 2,482 stack samples, where d35e9d7 had 1,384 in all. Each ran a whole attribution.
 A review now begins with the likelihood of the alarm's own harm, and attributes only if some port's absence would refute it. No alarm is reviewed in its first minute.
 
 The second dataset then took 9.7 s (9.2 to 10.1), against 9.4 s (8.9 to 9.6) for d35e9d7, with 9% more CPU time. Neither `small` nor a cluster's throughput has been measured again.

@@ -1,7 +1,7 @@
 # Review of the checks that changed since d35e9d7
 
 An independent model read every removed or changed line of the tests, the checker, the scenarios and the guarantees at 245aea60, against that release.
-For tests that were added later, it compared each commit's removed numbers and assertions. [W86](w86-loosened-checks.md) covers the earlier history.
+For tests that were added later, it compared each commit's removed numbers and assertions. [W86](../bugs/w86-loosened-checks.md) covers the earlier history.
 A second one read the changed lines again at 68c3b503, and each commit since 40139492 by itself.
 
 ## Restored inputs
@@ -25,12 +25,12 @@ A second one read the changed lines again at 68c3b503, and each commit since 401
 | One factor or wait on a host link gets an advisory instead of nothing | The tests still forbid an alarm, and now require the advisory. The changelog has it |
 | The checker accepts an advisory for a factor on a host link | That fault is an addition. Loss, and a factor on an uplink, need an alarm |
 | `anAlarmAtStartUpLeavesTheDiagnosticsOfItsWindow` compares the uncovered links with the window before, instead of requiring none | Two are uncovered before the alarm too. It now allows no rise at all, and fails if the baselines are cleared before the diagnostics |
-| The two tests of alarms for rare outages are gone | They were removed with [their rule](rare-flaps.md), whose bug has an expected failure |
-| `joinsOnlySflowRecordsInAWindowOfSeveralExporters` runs without the racks' flow records | With them [the samples are ignored](sflow-beside-flow-records.md), which another test pins. On the release's input all seven still count in `record_count` |
+| The two tests of alarms for rare outages are gone | They were removed with [their rule](../bugs/rare-flaps.md), whose bug has an expected failure |
+| `joinsOnlySflowRecordsInAWindowOfSeveralExporters` runs without the racks' flow records | With them [the samples are ignored](../bugs/sflow-beside-flow-records.md), which another test pins. On the release's input all seven still count in `record_count` |
 | One slow port on a core link without healthy parallel links is a slow service | `findsLatencyOnOnePortOfOneLink` has the former flows, beside healthy links, and requires a fault |
-| `FabricHealthTest` has no case of a window that is 61 s old | [The rule moved](w73-stale-windows.md), and applies after 30 s. Its tests cover both parts |
-| `ConsoleTest` expects `suspect` instead of `unknown` after a mute | [The link has not recovered](w72-muted-link-state.md) |
-| Two tests of `RouteRequestsTest` became expected failures | [Their fix was reverted](reduced-last-watermark.md). Inputs and assertions are unchanged |
+| `FabricHealthTest` has no case of a window that is 61 s old | [The rule moved](../bugs/w73-stale-windows.md), and applies after 30 s. Its tests cover both parts |
+| `ConsoleTest` expects `suspect` instead of `unknown` after a mute | [The link has not recovered](../bugs/w72-muted-link-state.md) |
+| Two tests of `RouteRequestsTest` became expected failures | [Their fix was reverted](../bugs/reduced-last-watermark.md). Inputs and assertions are unchanged |
 | The golden digest of analysis version 7 changed twice | That version is unreleased. The inputs and the released digests are unchanged |
 
 The other changes follow a changed signature, move code, or add cases or assertions.
@@ -44,5 +44,5 @@ The other changes follow a changed signature, move code, or add cases or asserti
 | No late route is ignored | One that is older than a forgotten withdrawal is | Bounded memory; now in the changelog. Open as `ambiguous-route-repeat` |
 | Repeated routes change nothing | Not with equal times and watermarks | Open as `ambiguous-route-repeat` |
 | A window is skipped after four failed attempts | A plain kill counts only from a node's 32nd | Four kills no longer discard records. The delay is `unexplained-step-kills` |
-| Coverage is an estimate, with one named miss | The guarantees link to six situations that deliver the same messages | The named miss is [fixed](w45-loss-at-window-end.md). Coverage that is too high stays open as `detector C3` and `detector C4` |
-| Two analyzers survive one lost disk | During a change of the members, recovery can need the third node | Nothing is lost, and the release [could deadlock after any change](w27-two-members-lost-disk.md). The guarantees now say so |
+| Coverage is an estimate, with one named miss | The guarantees link to six situations that deliver the same messages | The named miss is [fixed](../bugs/w45-loss-at-window-end.md). Coverage that is too high stays open as `detector C3` and `detector C4` |
+| Two analyzers survive one lost disk | During a change of the members, recovery can need the third node | Nothing is lost, and the release [could deadlock after any change](../bugs/w27-two-members-lost-disk.md). The guarantees now say so |

@@ -1,6 +1,6 @@
 # Stalled flows: a blocked link, or the host
 
-2027-01-08. The design is in [attribution.md](../docs/internals/attribution.md).
+2027-01-08. The design is in [attribution.md](../../docs/internals/attribution.md).
 
 ## The problem
 

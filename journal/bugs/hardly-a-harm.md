@@ -1,6 +1,6 @@
 # Detector B7: any fit ruled out the unknown cause on a core link
 
-**Found** in a calibration run, as two false alarms on uplinks whose best fit was [hardly a harm](stalled-flows.md).
+**Found** in a calibration run, as two false alarms on uplinks whose best fit was [hardly a harm](../decisions/stalled-flows.md).
 
 **Cause.** The unknown cause left its scope as soon as a harm had a log posterior above zero.
 
