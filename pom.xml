@@ -15,6 +15,7 @@
     <module>flow</module>
     <module>protocol</module>
     <module>relay</module>
+    <module>connectors</module>
     <module>window</module>
     <module>coverage</module>
     <module>detector</module>

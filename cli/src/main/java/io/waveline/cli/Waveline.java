@@ -34,6 +34,7 @@ public final class Waveline {
           ClusterCommand.class,
           ReplayCommand.class,
           RelayCommand.class,
+          ConnectCommand.class,
           ExportSkippedCommand.class,
           StatusCommand.class,
           FeedCommand.Alarms.class,

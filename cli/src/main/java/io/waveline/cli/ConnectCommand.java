@@ -1,0 +1,9 @@
+package io.waveline.cli;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "connect",
+    description = "Feeds a cluster from the systems that already describe your network.",
+    subcommands = {})
+final class ConnectCommand {}
