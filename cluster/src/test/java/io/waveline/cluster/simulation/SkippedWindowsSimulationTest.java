@@ -47,6 +47,16 @@ class SkippedWindowsSimulationTest {
     assertThat(result.skippedWindowCount()).isPositive();
   }
 
+  @Test
+  void skipsNothingWhileMostProcessorsAreThrottledUnderALightLoad() {
+    Result result =
+        ClusterRun.runSeed(
+            52, new Options(3, List.of(FaultKind.SLOW_CPU), false, 0, LoadProfile.LIGHT), _ -> {});
+
+    assertThat(result.faultCounts()).containsKey(FaultKind.SLOW_CPU);
+    assertThat(result.skippedWindowCount()).isZero();
+  }
+
   private static Result runProfile(LoadProfile load, List<FaultKind> faultKinds) {
     Result result = ClusterRun.runSeed(1, new Options(3, faultKinds, false, 0, load), _ -> {});
     assertThat(result.comparedWindowCount()).isEqualTo(result.windowCount());

@@ -56,6 +56,10 @@ final class BacklogSkipper {
         services.membership().isReady() && !senders.hasSilentSender() && countBacklogWindows() > 0;
   }
 
+  void recordThrottling() {
+    policy.recordThrottling();
+  }
+
   void recordCommit(long windowStartMs) {
     measureServiceTime();
     CommittedWindow window = state.getRecentWindow(windowStartMs);
@@ -95,6 +99,7 @@ final class BacklogSkipper {
         decision.getReason().getLabel(),
         decision.serviceTimeMs());
     isProposing = true;
+    policy.setLoggedServiceTimeMs(decision.serviceTimeMs());
     proposeSkip(new Command.SkipWindows(attempt, decision));
   }
 

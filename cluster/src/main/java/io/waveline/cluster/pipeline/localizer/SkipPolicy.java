@@ -13,6 +13,12 @@ public final class SkipPolicy {
   /** The part of the 120 s for naming a fault that the backlog and the fault's windows may take. */
   private static final long DEADLINE_MS = 80_000;
 
+  /**
+   * Throttling is a failure of machines and not load, so it does not predict the time of later
+   * windows. It causes a skip only once the next window would be published this late.
+   */
+  private static final long THROTTLED_DEADLINE_MS = 120_000;
+
   /** The windows from the onset of a clear fault to its naming. */
   private static final int EVIDENCE_WINDOW_COUNT = 4;
 
@@ -48,6 +54,9 @@ public final class SkipPolicy {
   private long lastAttempt;
   private long loggedServiceTimeMs;
 
+  /** The samples that have ended since a participant was last throttled. */
+  private long sampleCountSinceThrottling = Integer.MAX_VALUE;
+
   /** Records {@code elapsedMs} in which the next window waited only for the cluster's work. */
   void addServiceTime(long elapsedMs) {
     pendingSampleMs += elapsedMs;
@@ -65,6 +74,11 @@ public final class SkipPolicy {
     discardServiceTime();
   }
 
+  /** Records that the localizer or an owner is throttled during the pending sample. */
+  void recordThrottling() {
+    sampleCountSinceThrottling = 0;
+  }
+
   void discardServiceTime() {
     pendingSampleMs = 0;
   }
@@ -72,6 +86,7 @@ public final class SkipPolicy {
   /** Records the commit of a window with records. */
   void recordCommit() {
     samplesMs.add(pendingSampleMs);
+    sampleCountSinceThrottling++;
     measuredMs += pendingSampleMs;
     backlogAgeMs += pendingSampleMs;
     pendingSampleMs = 0;
@@ -97,7 +112,12 @@ public final class SkipPolicy {
   /** Returns how many of the oldest of {@code backlogWindowCount} waiting windows to skip. */
   long countWindowsToSkip(long backlogWindowCount) {
     long serviceTimeMs = estimateServiceTimeMs();
+    boolean awaitsEndOfThrottling =
+        sampleCountSinceThrottling <= samplesMs.size()
+            && loggedServiceTimeMs == 0
+            && backlogWindowCount * Windows.LENGTH_MS + serviceTimeMs <= THROTTLED_DEADLINE_MS;
     return backlogWindowCount < MIN_BACKLOG_WINDOW_COUNT
+            || awaitsEndOfThrottling
             || (backlogWindowCount + EVIDENCE_WINDOW_COUNT) * serviceTimeMs
                 <= (backlogAgeMs < WARM_UP_MS ? 2 : 1) * DEADLINE_MS
         ? 0

@@ -58,6 +58,27 @@ class SkipPolicyTest {
     assertThat(policy.countWindowsToSkip(16)).isEqualTo(11);
   }
 
+  @Test
+  void skipsForThrottlingOnlyOnceTheDeadlineIsMissedAndThenAsForOverload() {
+    policy.recordThrottling();
+    commitWindows(14_000, 14_000, 14_000, 14_000);
+    assertThat(policy.countWindowsToSkip(21)).isZero();
+    assertThat(policy.countWindowsToSkip(22)).isEqualTo(21);
+
+    policy.setLoggedServiceTimeMs(14_000);
+    assertThat(policy.countWindowsToSkip(7)).isEqualTo(6);
+  }
+
+  @Test
+  void ignoresThrottlingThatPrecedesAllSamples() {
+    policy.recordThrottling();
+    commitWindows(3_000);
+    policy.clearSamples();
+    commitWindows(14_000, 14_000, 14_000, 14_000);
+
+    assertThat(policy.countWindowsToSkip(7)).isEqualTo(6);
+  }
+
   private void commitWindows(long... serviceTimesMs) {
     for (long serviceTimeMs : serviceTimesMs) {
       policy.addServiceTime(serviceTimeMs);

@@ -1,0 +1,18 @@
+# Throttled processors were taken for overload
+
+Seeds 309 and 352 of the cluster simulation skipped windows under a light load. More than half of the analyzers were throttled, so the leader could not
+exclude them, and a window took 9 and 14 s. `SkipPolicy` extrapolated that time and skipped when the oldest window had waited only 30 and 35 s.
+The throttling ended 17 and 14 s later, after which the whole backlog would have taken about a second.
+
+| Option | Result |
+| --- | --- |
+| Skip at the last moment that still meets the deadline | Not built. By the traces it postpones the skip of seed 309 by two windows, and that of 352 not at all: its service times equal those of three times the capacity |
+| Discard the samples of throttled time | Not built. A cluster that stays throttled would never skip, and its delay would have no bound |
+| **Do not predict from throttled time** | The answer to each probe now says whether a participant's `ComputeMonitor` reports throttling. While a retained sample has such time, a skip needs the next window to be over 120 s late |
+
+After its first skip a backlog follows the ordinary rule. The limit is on the backlog's age and not on a timer, so a new localizer does not restart it.
+
+**Cost.** If most machines stay throttled, the first skip comes later: by calculation after about 165 s instead of 55 s, at 14 s a window. A fault that
+starts in the second half of that time can be named late.
+
+**Test.** Seed 52 with `--nodes 3 --faults SLOW_CPU` failed in the same way before the change, and is in `SkippedWindowsSimulationTest`.
