@@ -425,7 +425,7 @@ public final class Detector {
     BitSet frozenLinks = learned.frozenLinks();
     observation.listUnobservedLinks().forEach(frozenLinks::set);
 
-    for (int link = context.topology().getHostCount();
+    for (int link = context.topology().getHostLinkCount();
         link < context.topology().getLinkCount();
         link++) {
       LinkCounts counts = observation.counts();

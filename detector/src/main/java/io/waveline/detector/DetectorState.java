@@ -72,7 +72,7 @@ record DetectorState(
     HostOffsets hosts =
         checkpoint
             .readSection(HOSTS, HostOffsets::readFrom)
-            .orElseGet(() -> new HostOffsets(previous.getHostCount()));
+            .orElseGet(() -> new HostOffsets(previous.getHostLinkCount()));
     DetectorState state =
         new DetectorState(
             checkpoint.readSection(TRAFFIC, RecentTraffic::readFrom).orElseGet(RecentTraffic::new),

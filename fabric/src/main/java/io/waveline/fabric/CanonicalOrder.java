@@ -71,17 +71,37 @@ final class CanonicalOrder {
         link.speedGbps(),
         isSwapped ? link.bInterface() : link.aInterface(),
         isSwapped ? link.aInterface() : link.bInterface(),
-        link.isSpeedVerified());
+        link.isSpeedVerified(),
+        isSwapped ? link.bBundle() : link.aBundle(),
+        isSwapped ? link.aBundle() : link.bBundle());
   }
 
   private int[] sortLinks(Link[] orientedLinks, int[] ends) {
-    long[] keys = new long[orientedLinks.length];
-    for (int link = 0; link < keys.length; link++) {
+    // A host's ifindexes need not be distinct, so its links are ordered by their other ends.
+    long[] switchPorts = new long[orientedLinks.length];
+    long[] firstPorts = new long[devices.length];
+    Arrays.fill(firstPorts, Long.MAX_VALUE);
+    for (int link = 0; link < switchPorts.length; link++) {
       int a = ends[2 * link];
-      long position = tiers[a] == 0 ? a : (long) devices.length + a;
-      keys[link] = position << 32 | Integer.toUnsignedLong(orientedLinks[link].aIfindex());
+      switchPorts[link] =
+          tiers[a] == 0
+              ? Bundles.packInterface(ends[2 * link + 1], orientedLinks[link].bIfindex())
+              : Bundles.packInterface(a, orientedLinks[link].aIfindex());
+      firstPorts[a] = Math.min(firstPorts[a], switchPorts[link]);
     }
-    return sortIndexes(keys.length, (first, second) -> Long.compare(keys[first], keys[second]));
+    // First links of hosts, further links of hosts, and links between switches.
+    int[] positions = new int[orientedLinks.length];
+    for (int link = 0; link < positions.length; link++) {
+      int a = ends[2 * link];
+      int section = tiers[a] != 0 ? 2 : switchPorts[link] == firstPorts[a] ? 0 : 1;
+      positions[link] = section * devices.length + a;
+    }
+    return sortIndexes(
+        positions.length,
+        (first, second) ->
+            positions[first] != positions[second]
+                ? Integer.compare(positions[first], positions[second])
+                : Long.compare(switchPorts[first], switchPorts[second]));
   }
 
   private static int[] computeTiers(List<Device> devices, int[] ends) {
@@ -111,13 +131,13 @@ final class CanonicalOrder {
   private static int[] sortDevices(List<Device> devices, int[] ends, int[] tiers) {
     // A host's own address, and the lowest address attached to a switch.
     @Nullable IpAddress[] hostAddresses = new IpAddress[devices.size()];
-    int[] attachedSwitches = new int[devices.size()];
+
     for (int end = 0; end < ends.length; end++) {
       if (tiers[ends[end]] == 0) {
         IpAddress address = Objects.requireNonNull(devices.get(ends[end]).address());
         IpAddress lowest = hostAddresses[ends[end ^ 1]];
         hostAddresses[ends[end]] = address;
-        attachedSwitches[ends[end]] = ends[end ^ 1];
+
         if (lowest == null || Prefix.compareAddresses(address, lowest) < 0) {
           hostAddresses[ends[end ^ 1]] = address;
         }
@@ -132,7 +152,9 @@ final class CanonicalOrder {
               }
               IpAddress firstAddress = hostAddresses[first];
               IpAddress secondAddress = hostAddresses[second];
-              return firstAddress != null && secondAddress != null
+              return firstAddress != null
+                      && secondAddress != null
+                      && !firstAddress.equals(secondAddress)
                   ? Prefix.compareAddresses(firstAddress, secondAddress)
                   : devices.get(first).name().compareTo(devices.get(second).name());
             });
@@ -150,9 +172,13 @@ final class CanonicalOrder {
     for (int index = 0; index < switches.length; index++) {
       switchIndexes[switches[index]] = index;
     }
+    int[] firstSwitches = new int[devices.size()];
+    Arrays.fill(firstSwitches, Integer.MAX_VALUE);
+    for (int end = 0; end < ends.length; end++) {
+      firstSwitches[ends[end]] = Math.min(firstSwitches[ends[end]], switchIndexes[ends[end ^ 1]]);
+    }
     int[] hosts = Arrays.copyOf(tieOrder, devices.size() - switches.length);
-    IntArrays.stableSort(
-        hosts, IntComparator.comparingInt(host -> switchIndexes[attachedSwitches[host]]));
+    IntArrays.stableSort(hosts, IntComparator.comparingInt(host -> firstSwitches[host]));
     return IntStream.concat(Arrays.stream(switches), Arrays.stream(hosts)).toArray();
   }
 

@@ -139,7 +139,7 @@ final class CsvTable {
   }
 
   long getInteger(String columnName, long min, long max) {
-    String text = getText(columnName);
+    String text = getOptionalText(columnName);
     try {
       boolean hasFraction = text.indexOf('.') >= 0 || text.indexOf(',') >= 0;
       long value =

@@ -1,17 +1,20 @@
 package io.waveline.fabric;
 
 import io.waveline.common.IpAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One row of devices.csv.
  *
- * @param address null for a switch that does not export
+ * @param address null for a switch that does not export. Of a host with several, the lowest single
+ *     address, or else the start of its lowest prefix.
  * @param ecmpSeed unsigned; 0 for hosts and opaque switches
  * @param samplingInterval 0 when the inventory does not state it
  * @param isEcmpVerified whether the operator has verified the hash and the order of next hops
  * @param isSamplingVerified whether the operator has verified the sampling interval. A {@code
  *     samplingInterval} above 0 then overrides that of records and options.
+ * @param prefixes all addresses and prefixes of a host, sorted; empty for a switch
  */
 public record Device(
     String name,
@@ -23,11 +26,37 @@ public record Device(
     SamplingMode samplingMode,
     int samplingInterval,
     boolean isEcmpVerified,
-    boolean isSamplingVerified) {
+    boolean isSamplingVerified,
+    List<Prefix> prefixes) {
   public static final String HOST_ROLE = "host";
 
   public Device {
     ecmpSeed = ecmpHash == EcmpHash.OPAQUE ? 0 : ecmpSeed;
+  }
+
+  public Device(
+      String name,
+      String role,
+      String region,
+      @Nullable IpAddress address,
+      EcmpHash ecmpHash,
+      int ecmpSeed,
+      SamplingMode samplingMode,
+      int samplingInterval,
+      boolean isEcmpVerified,
+      boolean isSamplingVerified) {
+    this(
+        name,
+        role,
+        region,
+        address,
+        ecmpHash,
+        ecmpSeed,
+        samplingMode,
+        samplingInterval,
+        isEcmpVerified,
+        isSamplingVerified,
+        address != null && role.equals(HOST_ROLE) ? List.of(Prefix.ofAddress(address)) : List.of());
   }
 
   public Device(
@@ -54,6 +83,30 @@ public record Device(
 
   public static Device ofHost(String name, String region, IpAddress address) {
     return new Device(name, HOST_ROLE, region, address, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0);
+  }
+
+  /** Returns a host with one or more {@code prefixes}, in any order. */
+  public static Device ofHost(String name, String region, List<Prefix> prefixes) {
+    List<Prefix> sorted =
+        prefixes.size() == 1
+            ? List.copyOf(prefixes)
+            : prefixes.stream().distinct().sorted().toList();
+    Prefix primary = sorted.getFirst();
+    for (Prefix prefix : sorted.reversed()) {
+      primary = prefix.isSingleAddress() ? prefix : primary;
+    }
+    return new Device(
+        name,
+        HOST_ROLE,
+        region,
+        primary.address(),
+        EcmpHash.OPAQUE,
+        0,
+        SamplingMode.NONE,
+        0,
+        false,
+        false,
+        sorted);
   }
 
   public boolean isHost() {

@@ -15,6 +15,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -35,6 +37,10 @@ final class InventoryCsv {
   private static final List<String> LINK_COLUMNS =
       List.of("id", "a_device", "a_ifindex", "b_device", "b_ifindex", "speed_gbps");
   private static final List<String> INTERFACE_COLUMNS = List.of("a_interface", "b_interface");
+  private static final List<String> BUNDLE_COLUMNS = List.of("a_bundle", "b_bundle");
+
+  /** Spreadsheets also put line breaks and no-break spaces into a cell. */
+  private static final Pattern ADDRESS_SEPARATOR = Pattern.compile("[\\s\\h]+");
 
   private static final String ECMP_VERIFIED = "ecmp_verified";
   private static final String SAMPLING_VERIFIED = "sampling_verified";
@@ -81,11 +87,17 @@ final class InventoryCsv {
       throws IOException {
     List<String> header = new ArrayList<>(LINK_COLUMNS);
     boolean hasVerifiedSpeeds = links.stream().anyMatch(Link::isSpeedVerified);
-    if (hasInterfaceNames || hasVerifiedSpeeds) {
+    boolean hasBundles =
+        links.stream()
+            .anyMatch(link -> link.aBundle() != Link.NO_BUNDLE || link.bBundle() != Link.NO_BUNDLE);
+    if (hasInterfaceNames || hasVerifiedSpeeds || hasBundles) {
       header.addAll(INTERFACE_COLUMNS);
     }
-    if (hasVerifiedSpeeds) {
+    if (hasVerifiedSpeeds || hasBundles) {
       header.add(SPEED_VERIFIED);
+    }
+    if (hasBundles) {
+      header.addAll(BUNDLE_COLUMNS);
     }
     writeRows(file, header, links, InventoryCsv::formatLink);
   }
@@ -94,18 +106,16 @@ final class InventoryCsv {
     String name = row.getText("name");
     String role = row.getText("role");
     String region = sharedWords.computeIfAbsent(row.getText("region"), Function.identity());
-    IpAddress address = parseAddress(row);
+
     if (role.equalsIgnoreCase(Device.HOST_ROLE)) {
-      if (address == null) {
-        throw row.createFieldError("address", "the IPv4 or IPv6 address of host '" + name + "'");
-      }
-      return Device.ofHost(name, region, address);
+      return Device.ofHost(name, region, parsePrefixes(row, name));
     }
+    IpAddress address = parseAddress(row);
     EcmpHash hash =
         switch (row.getText("ecmp_hash").toLowerCase(Locale.ROOT)) {
           case "murmur3" -> EcmpHash.MURMUR3;
           case "crc32" -> EcmpHash.CRC32;
-          case "opaque" -> EcmpHash.OPAQUE;
+          case "opaque", "" -> EcmpHash.OPAQUE;
           default ->
               throw row.createFieldError(
                   "ecmp_hash", "murmur3, crc32 or opaque, since role '" + role + "' is a switch");
@@ -141,6 +151,36 @@ final class InventoryCsv {
     }
   }
 
+  private static List<Prefix> parsePrefixes(CsvTable row, String hostName) {
+    List<Prefix> prefixes = new ArrayList<>(1);
+    for (String text : ADDRESS_SEPARATOR.split(row.getText("address"), -1)) {
+      boolean isPrefix = text.contains("/");
+      try {
+        prefixes.add(isPrefix ? Prefix.parse(text) : Prefix.ofAddress(IpAddress.parse(text)));
+      } catch (IllegalArgumentException failure) {
+        throw row.createFieldError(
+            "address",
+            "the IPv4 or IPv6 addresses and prefixes of host '%s', separated by spaces%s"
+                .formatted(hostName, isPrefix ? " (" + failure.getMessage() + ")" : ""));
+      }
+    }
+    return prefixes;
+  }
+
+  static String formatPrefix(Prefix prefix) {
+    return prefix.isSingleAddress() ? prefix.address().toString() : prefix.toString();
+  }
+
+  private static int parseBundle(CsvTable row, String column) {
+    return row.getOptionalText(column).isEmpty()
+        ? Link.NO_BUNDLE
+        : (int) row.getInteger(column, 0, MAX_UNSIGNED_INT);
+  }
+
+  private static String formatBundle(int ifindex) {
+    return ifindex == Link.NO_BUNDLE ? "" : Integer.toUnsignedString(ifindex);
+  }
+
   private static Link parseLink(CsvTable row) {
     return new Link(
         row.getText("id"),
@@ -151,7 +191,9 @@ final class InventoryCsv {
         row.getNumber("speed_gbps", "a number without a unit, such as 100 or 2.5"),
         row.getOptionalText("a_interface"),
         row.getOptionalText("b_interface"),
-        row.getOptionalBoolean(SPEED_VERIFIED));
+        row.getOptionalBoolean(SPEED_VERIFIED),
+        parseBundle(row, "a_bundle"),
+        parseBundle(row, "b_bundle"));
   }
 
   private static List<String> formatDevice(Device device) {
@@ -160,7 +202,11 @@ final class InventoryCsv {
         device.name(),
         device.role(),
         device.region(),
-        Objects.toString(device.address(), ""),
+        device.isHost()
+            ? device.prefixes().stream()
+                .map(InventoryCsv::formatPrefix)
+                .collect(Collectors.joining(" "))
+            : Objects.toString(device.address(), ""),
         device.isHost() ? "" : device.ecmpHash().name().toLowerCase(Locale.ROOT),
         device.ecmpHash() == EcmpHash.OPAQUE ? "" : Integer.toUnsignedString(device.ecmpSeed()),
         exports ? device.samplingMode().name().toLowerCase(Locale.ROOT) : "",
@@ -179,7 +225,9 @@ final class InventoryCsv {
         BigDecimal.valueOf(link.speedGbps()).stripTrailingZeros().toPlainString(),
         link.aInterface(),
         link.bInterface(),
-        formatBoolean(link.isSpeedVerified()));
+        formatBoolean(link.isSpeedVerified()),
+        formatBundle(link.aBundle()),
+        formatBundle(link.bBundle()));
   }
 
   private static String formatBoolean(boolean value) {

@@ -29,6 +29,11 @@ public record Prefix(IpAddress address, int length) implements Comparable<Prefix
     return new Prefix(clearHostBits(address, length), length);
   }
 
+  /** Returns the prefix that contains only {@code address}. */
+  public static Prefix ofAddress(IpAddress address) {
+    return new Prefix(address, address.isIpv4() ? 32 : 128);
+  }
+
   /** Parses CIDR notation; throws {@link IllegalArgumentException} for anything else. */
   public static Prefix parse(String text) {
     int slash = text.indexOf('/');
@@ -37,6 +42,20 @@ public record Prefix(IpAddress address, int length) implements Comparable<Prefix
       throw new IllegalArgumentException("prefix '" + text + "' is not in ADDRESS/LENGTH notation");
     }
     return new Prefix(IpAddress.parse(text.substring(0, slash)), Integer.parseInt(lengthText));
+  }
+
+  public boolean isSingleAddress() {
+    return getHostBitCount() == 0;
+  }
+
+  public IpAddress getLastAddress() {
+    return new IpAddress(
+        address.high() | createLowBitMask(getHostBitCount() - 64),
+        address.low() | createLowBitMask(getHostBitCount()));
+  }
+
+  private int getHostBitCount() {
+    return (address.isIpv4() ? 32 : 128) - length;
   }
 
   public boolean contains(IpAddress other) {

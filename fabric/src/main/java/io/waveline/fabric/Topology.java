@@ -4,6 +4,7 @@ import io.waveline.common.ContentHash;
 import io.waveline.common.IpAddress;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,7 +17,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * The immutable inventory and cabling. Indexes do not depend on row order.
  *
  * <p>Switches are devices 0 to switchCount - 1, in locality order. Hosts follow, grouped by switch.
- * Link h is the cable of device switchCount + h. A directed link is 2 * link + direction; direction
- * 0 leads from the link's a end, which is the host or the lower tier. Lookups that find nothing
+ * Link h is the first cable of device switchCount + h. The further cables of multihomed hosts
+ * follow, and then the links between switches. A directed link is 2 * link + direction; direction 0
+ * leads from the link's a end, which is the host or the lower tier. Lookups that find nothing
  * return {@link #NONE}.
  */
 public final class Topology {
@@ -38,7 +39,7 @@ public final class Topology {
   // marking.
   private final Device[] switches;
   private final PackedStrings hostNames;
-  private final long[] hostAddressHalves;
+  private final HostPrefixes hostPrefixes;
   private final PackedStrings linkIds;
   private final @Nullable PackedStrings sourceInterfaces;
   private final String[] regions;
@@ -51,6 +52,15 @@ public final class Topology {
   private final BitSet verifiedSpeeds = new BitSet();
   private final int[] sourceDevices;
   private final int[] sourceIfindexes;
+
+  /** Empty if no link is in a LAG. */
+  private final int[] sourceBundleIfindexes;
+
+  private final int hostLinkCount;
+  private final Bundles bundles;
+
+  /** By host; empty if every host has one link. */
+  private final int[] attachmentGroups;
 
   /** The directed links that leave each device, in ascending order of ifindex. */
   private final IndexGroups ports;
@@ -71,12 +81,8 @@ public final class Topology {
     switchCount = (int) Arrays.stream(tiers).filter(tier -> tier != 0).count();
     switches = Arrays.copyOf(devices, switchCount);
     hostNames = new PackedStrings(getHostCount(), host -> devices[switches.length + host].name());
-    hostAddressHalves = new long[2 * getHostCount()];
-    for (int host = 0; host < getHostCount(); host++) {
-      IpAddress address = Objects.requireNonNull(devices[switchCount + host].address());
-      hostAddressHalves[2 * host] = address.high();
-      hostAddressHalves[2 * host + 1] = address.low();
-    }
+    hostPrefixes = new HostPrefixes(Arrays.asList(devices).subList(switchCount, devices.length));
+    hostLinkCount = (int) Arrays.stream(sourceDevices).filter(this::isHost).count();
     linkIds = new PackedStrings(links.length, link -> links[link].id());
     sourceInterfaces =
         Arrays.stream(links)
@@ -94,23 +100,35 @@ public final class Topology {
             .toArray();
     speedsGbps = Arrays.stream(links).mapToDouble(Link::speedGbps).toArray();
     int[] ifindexes = new int[sourceDevices.length];
+    int[] bundleIfindexes = new int[sourceDevices.length];
     for (int link = 0; link < links.length; link++) {
       ifindexes[2 * link] = links[link].aIfindex();
       ifindexes[2 * link + 1] = links[link].bIfindex();
+      bundleIfindexes[2 * link] = links[link].aBundle();
+      bundleIfindexes[2 * link + 1] = links[link].bBundle();
       verifiedSpeeds.set(link, links[link].isSpeedVerified());
     }
     sourceIfindexes = ifindexes;
+    sourceBundleIfindexes =
+        Arrays.stream(bundleIfindexes).allMatch(ifindex -> ifindex == Link.NO_BUNDLE)
+            ? IntArrays.EMPTY_ARRAY
+            : bundleIfindexes;
     ports = new IndexGroups(devices.length, sourceDevices);
     IntComparator byIfindex = (a, b) -> Integer.compareUnsigned(ifindexes[a], ifindexes[b]);
-    for (int device = 0; device < switchCount; device++) {
+    for (int device = 0; device < devices.length; device++) {
       IntArrays.quickSort(
           ports.indexes, ports.offsets[device], ports.offsets[device + 1], byIfindex);
     }
     // Flipping the sign bit makes the signed order of the binary search the unsigned order.
     portIfindexes =
         Arrays.stream(ports.indexes).map(link -> ifindexes[link] ^ Integer.MIN_VALUE).toArray();
-    hostIndex = new AddressIndex(devices, switchCount, devices.length, this::getAttachedSwitch);
-    switchIndex = new AddressIndex(devices, 0, switchCount, _ -> 0);
+    bundles = new Bundles(this);
+    attachmentGroups = hasMultihomedHosts() ? computeAttachmentGroups() : IntArrays.EMPTY_ARRAY;
+    hostIndex =
+        hasHostPrefixes()
+            ? new RangeAddressIndex(HostRange.listRanges(this))
+            : new BlockAddressIndex(devices, switchCount, devices.length, this::getAttachmentGroup);
+    switchIndex = new BlockAddressIndex(devices, 0, switchCount, _ -> 0);
     switchByName = indexByName(0, switchCount, this::getDeviceName);
   }
 
@@ -196,11 +214,19 @@ public final class Topology {
     if (!isHost(device)) {
       return switches[device];
     }
-    int offset = 2 * (device - switchCount);
+
     return Device.ofHost(
-        getDeviceName(device),
-        regions[regionIndexes[device]],
-        new IpAddress(hostAddressHalves[offset], hostAddressHalves[offset + 1]));
+        getDeviceName(device), regions[regionIndexes[device]], listPrefixes(device));
+  }
+
+  /** Returns the addresses and prefixes of device {@code host}, sorted. */
+  public List<Prefix> listPrefixes(int host) {
+    return hostPrefixes.listPrefixes(host - switchCount);
+  }
+
+  /** Returns whether a host has several addresses or a prefix. */
+  public boolean hasHostPrefixes() {
+    return !hostPrefixes.hasOneAddressPerHost();
   }
 
   public Link getLink(int link) {
@@ -213,7 +239,9 @@ public final class Topology {
         speedsGbps[link],
         getSourceInterface(2 * link),
         getSourceInterface(2 * link + 1),
-        isSpeedVerified(link));
+        isSpeedVerified(link),
+        getSourceBundleIfindex(2 * link),
+        getSourceBundleIfindex(2 * link + 1));
   }
 
   public String getDeviceName(int device) {
@@ -249,7 +277,35 @@ public final class Topology {
   }
 
   public boolean isHostLink(int link) {
-    return link < getHostCount();
+    return link < hostLinkCount;
+  }
+
+  /** Returns the number of links with a host, which is the index of the first other link. */
+  public int getHostLinkCount() {
+    return hostLinkCount;
+  }
+
+  /** Returns whether a host has several links, to one switch or to several. */
+  public boolean hasMultihomedHosts() {
+    return hostLinkCount > getHostCount();
+  }
+
+  /** Returns whether {@code link} is one of several links of a host. */
+  public boolean isMultihomedLink(int link) {
+    return hasMultihomedHosts() && isHostLink(link) && getPortCount(getSourceDevice(2 * link)) > 1;
+  }
+
+  public Bundles getBundles() {
+    return bundles;
+  }
+
+  boolean hasBundleIfindexes() {
+    return sourceBundleIfindexes.length > 0;
+  }
+
+  /** Returns the ifindex of the LAG that the link leaves by, or {@link Link#NO_BUNDLE}. */
+  public int getSourceBundleIfindex(int directedLink) {
+    return hasBundleIfindexes() ? sourceBundleIfindexes[directedLink] : Link.NO_BUNDLE;
   }
 
   /**
@@ -280,14 +336,53 @@ public final class Topology {
 
   /** Returns the links with an end at {@code device}. */
   public IntStream listLinks(int device) {
-    return IntStream.range(0, getPortCount(device)).map(port -> getEgressLink(device, port) >> 1);
+    return listEgressLinks(device).map(directedLink -> directedLink >> 1);
   }
 
+  /** Returns the directed links that leave {@code device}, in ascending order of ifindex. */
+  public IntStream listEgressLinks(int device) {
+    return Arrays.stream(ports.indexes, ports.offsets[device], ports.offsets[device + 1]);
+  }
+
+  /** Returns the distinct switches that {@code host} has a link to, in ascending order. */
+  public int[] listAttachedSwitches(int host) {
+    return getPortCount(host) == 1
+        ? new int[] {getAttachedSwitch(host)}
+        : listEgressLinks(host).map(this::getTargetDevice).sorted().distinct().toArray();
+  }
+
+  /**
+   * Returns a number that is equal for the hosts with the same attached switches: the switch itself
+   * if there is one, and otherwise a number from the switch count on.
+   */
+  public int getAttachmentGroup(int host) {
+    return attachmentGroups.length == 0
+        ? getAttachedSwitch(host)
+        : attachmentGroups[host - switchCount];
+  }
+
+  /** Returns the lowest directed link from {@code host} to switch {@code device}. */
+  public int findUplink(int host, int device) {
+    for (int port = ports.offsets[host]; port < ports.offsets[host + 1]; port++) {
+      if (getTargetDevice(ports.indexes[port]) == device) {
+        return bundles.getLeader(ports.indexes[port]);
+      }
+    }
+    return NONE;
+  }
+
+  /** Returns whether {@code host} has a link to switch {@code device}. */
+  public boolean isAttached(int host, int device) {
+    return getAttachedSwitch(host) == device
+        || (hasMultihomedHosts() && findUplink(host, device) != NONE);
+  }
+
+  /** Returns the lowest switch that {@code host} has a link to, which stands for its rack. */
   public int getAttachedSwitch(int host) {
     return getTargetDevice(getUplink(host));
   }
 
-  /** Returns the directed link from {@code host} to its switch; xor 1 gives the downlink. */
+  /** Returns the first directed link from {@code host} to a switch; xor 1 gives the downlink. */
   public int getUplink(int host) {
     return 2 * (host - switchCount);
   }
@@ -388,6 +483,20 @@ public final class Topology {
 
   public AddressIndex getHostIndex() {
     return hostIndex;
+  }
+
+  private int[] computeAttachmentGroups() {
+    Map<IntList, Integer> groupBySwitches = new HashMap<>();
+    int[] groups = new int[getHostCount()];
+    for (int host = 0; host < groups.length; host++) {
+      int[] attached = listAttachedSwitches(switchCount + host);
+      groups[host] =
+          attached.length == 1
+              ? attached[0]
+              : groupBySwitches.computeIfAbsent(
+                  IntList.of(attached), _ -> switchCount + groupBySwitches.size());
+    }
+    return groups;
   }
 
   private static Map<String, Integer> indexByName(int start, int end, IntFunction<String> getName) {

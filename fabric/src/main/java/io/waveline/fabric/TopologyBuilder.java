@@ -28,14 +28,19 @@ public final class TopologyBuilder {
 
   // HashMap stores each key's hash, which saves a cache miss for every collision and resize.
   private final Map<String, Integer> deviceByName = new HashMap<>();
-  private final Map<IpAddress, Device> hostByAddress = new HashMap<>();
-  private final Map<IpAddress, Device> switchByAddress = new HashMap<>();
+  private final Map<Prefix, Device> hostByAddress = new HashMap<>();
+  private final Map<Prefix, Device> switchByAddress = new HashMap<>();
   private final Set<String> linkIds = new HashSet<>();
   private final Long2IntOpenHashMap linkByPort = new Long2IntOpenHashMap();
+
+  /** The first end, as an index of {@link #linkEnds}, of each LAG of a switch. */
+  private final Long2IntOpenHashMap endByBundle = new Long2IntOpenHashMap();
+
   private final BitSet uncabledHosts = new BitSet();
 
   public TopologyBuilder() {
     linkByPort.defaultReturnValue(Topology.NONE);
+    endByBundle.defaultReturnValue(Topology.NONE);
   }
 
   public TopologyBuilder addDevice(Device device) {
@@ -51,12 +56,8 @@ public final class TopologyBuilder {
       require(
           device.samplingMode() == SamplingMode.NONE, "exporting switch '%s' has no address", name);
     } else {
-      Device owner = (device.isHost() ? hostByAddress : switchByAddress).put(address, device);
-      if (owner != null) {
-        throw new IllegalArgumentException(
-            "duplicate address %s: '%s' and '%s' both have it"
-                .formatted(address, owner.name(), name));
-      }
+      (device.isHost() ? device.prefixes() : List.of(Prefix.ofAddress(address)))
+          .forEach(prefix -> addPrefix(device, prefix));
     }
     uncabledHosts.set(devices.size(), device.isHost());
     devices.add(device);
@@ -79,6 +80,8 @@ public final class TopologyBuilder {
     Device bDevice = addEnd(link.bDevice(), link.bIfindex());
     require(!aDevice.isHost() || !bDevice.isHost(), "link '%s' connects two hosts", link.id());
     links.add(link);
+    addBundleEnd(linkEnds.size() - 2, link.aBundle());
+    addBundleEnd(linkEnds.size() - 1, link.bBundle());
     return this;
   }
 
@@ -86,7 +89,7 @@ public final class TopologyBuilder {
     int uncabledHost = findUncabledHost();
     if (uncabledHost >= 0) {
       throw new IllegalArgumentException(
-          "host '" + devices.get(uncabledHost).name() + "' has no link; a host has exactly one");
+          "host '" + devices.get(uncabledHost).name() + "' has no link; a host has at least one");
     }
     require(!devices.isEmpty(), "the inventory has %s devices", 0);
     return new Topology(new CanonicalOrder(devices, links, linkEnds.toIntArray()));
@@ -97,19 +100,62 @@ public final class TopologyBuilder {
     return uncabledHosts.nextSetBit(0);
   }
 
+  private void addPrefix(Device device, Prefix prefix) {
+    Device owner = (device.isHost() ? hostByAddress : switchByAddress).put(prefix, device);
+    if (owner != null) {
+      throw new IllegalArgumentException(
+          "duplicate address %s: '%s' and '%s' both have it"
+              .formatted(InventoryCsv.formatPrefix(prefix), owner.name(), device.name()));
+    }
+  }
+
+  private void addBundleEnd(int end, int bundleIfindex) {
+    Device device = devices.get(linkEnds.getInt(end));
+    if (bundleIfindex == Link.NO_BUNDLE || device.isHost()) {
+      return;
+    }
+    long bundle = Bundles.packInterface(linkEnds.getInt(end), bundleIfindex);
+    if (linkByPort.containsKey(bundle)) {
+      throw new IllegalArgumentException(
+          "bundle %s of '%s' is the ifindex of link '%s'; a LAG has an ifindex of its own"
+              .formatted(
+                  Integer.toUnsignedString(bundleIfindex),
+                  device.name(),
+                  links.get(linkByPort.get(bundle)).id()));
+    }
+    endByBundle.putIfAbsent(bundle, end);
+    Device neighbor = devices.get(linkEnds.getInt(end ^ 1));
+    Device firstNeighbor = devices.get(linkEnds.getInt(endByBundle.get(bundle) ^ 1));
+    if ((neighbor.isHost() || firstNeighbor.isHost())
+        && !neighbor.name().equals(firstNeighbor.name())) {
+      throw new IllegalArgumentException(
+          "bundle %s of '%s' leads to both '%s' and '%s'; a LAG to a host has no other neighbor"
+              .formatted(
+                  Integer.toUnsignedString(bundleIfindex),
+                  device.name(),
+                  firstNeighbor.name(),
+                  neighbor.name()));
+    }
+  }
+
   private Device addEnd(String deviceName, int ifindex) {
     int index = deviceByName.getOrDefault(deviceName, Topology.NONE);
     require(index >= 0, "unknown device '%s'", deviceName);
     Device device = devices.get(index);
     if (device.isHost()) {
-      require(
-          uncabledHosts.get(index),
-          "host '%s' has a second link; a host has exactly one",
-          deviceName);
+
       uncabledHosts.clear(index);
     } else {
-      int other =
-          linkByPort.put((long) index << 32 | Integer.toUnsignedLong(ifindex), links.size());
+      long port = Bundles.packInterface(index, ifindex);
+      if (endByBundle.containsKey(port)) {
+        throw new IllegalArgumentException(
+            "ifindex %s of '%s' is the bundle of link '%s'; a cable needs its physical port's ifindex"
+                .formatted(
+                    Integer.toUnsignedString(ifindex),
+                    deviceName,
+                    links.get(endByBundle.get(port) >> 1).id()));
+      }
+      int other = linkByPort.put(port, links.size());
       if (other >= 0) {
         throw new IllegalArgumentException(
             "ifindex %s of '%s' is already used by link '%s'"

@@ -16,6 +16,7 @@ final class TopologyCodec {
   private static final int FIRST_VERSION = 1;
   private static final int INTERFACES_VERSION = 2;
   private static final int VERIFIED_VERSION = 3;
+  private static final int BUNDLES_VERSION = 4;
 
   private static final List<EcmpHash> HASH_CODES =
       List.of(EcmpHash.MURMUR3, EcmpHash.CRC32, EcmpHash.OPAQUE);
@@ -26,9 +27,11 @@ final class TopologyCodec {
 
   static byte[] encodeTopology(Topology topology) {
     int version =
-        topology.hasVerifiedValues()
-            ? VERIFIED_VERSION
-            : topology.hasInterfaceNames() ? INTERFACES_VERSION : FIRST_VERSION;
+        topology.hasBundleIfindexes() || topology.hasMultihomedHosts() || topology.hasHostPrefixes()
+            ? BUNDLES_VERSION
+            : topology.hasVerifiedValues()
+                ? VERIFIED_VERSION
+                : topology.hasInterfaceNames() ? INTERFACES_VERSION : FIRST_VERSION;
     BinaryWriter writer = new BinaryWriter().writeByte(version);
     writer.writeVarLong(topology.getDeviceCount());
     for (int index = 0; index < topology.getDeviceCount(); index++) {
@@ -44,6 +47,13 @@ final class TopologyCodec {
       writer.writeVarLong(device.samplingInterval());
       if (version >= VERIFIED_VERSION) {
         writer.writeBoolean(device.isEcmpVerified()).writeBoolean(device.isSamplingVerified());
+      }
+      if (version >= BUNDLES_VERSION) {
+        writer.writeVarLong(device.prefixes().size());
+        for (Prefix prefix : device.prefixes()) {
+          writer.writeVarLong(prefix.address().high()).writeVarLong(prefix.address().low());
+          writer.writeVarLong(prefix.length());
+        }
       }
     }
     writer.writeVarLong(topology.getLinkCount());
@@ -61,6 +71,10 @@ final class TopologyCodec {
       if (version >= VERIFIED_VERSION) {
         writer.writeBoolean(topology.isSpeedVerified(link));
       }
+      if (version >= BUNDLES_VERSION) {
+        writer.writeSignedVarLong(topology.getSourceBundleIfindex(2 * link));
+        writer.writeSignedVarLong(topology.getSourceBundleIfindex(2 * link + 1));
+      }
     }
     return writer.toByteArray();
   }
@@ -69,7 +83,7 @@ final class TopologyCodec {
    * Does not repeat the builder's checks and sorts: only {@link #encodeTopology} writes this form.
    */
   static Topology decodeTopology(byte[] encoded) {
-    int version = Math.clamp(new BinaryReader(encoded).readByte(), FIRST_VERSION, VERIFIED_VERSION);
+    int version = Math.clamp(new BinaryReader(encoded).readByte(), FIRST_VERSION, BUNDLES_VERSION);
     BinaryReader reader = new BinaryReader(encoded).requireVersion("topology", version);
     Map<String, String> sharedWords = new HashMap<>();
     try {
@@ -103,21 +117,32 @@ final class TopologyCodec {
         reader.readDouble(),
         hasInterfaces ? reader.readString() : "",
         hasInterfaces ? reader.readString() : "",
-        version >= VERIFIED_VERSION && reader.readBoolean());
+        version >= VERIFIED_VERSION && reader.readBoolean(),
+        version >= BUNDLES_VERSION ? (int) reader.readSignedVarLong() : Link.NO_BUNDLE,
+        version >= BUNDLES_VERSION ? (int) reader.readSignedVarLong() : Link.NO_BUNDLE);
   }
 
   private static Device readDevice(
       BinaryReader reader, Map<String, String> sharedWords, int version) {
-    return new Device(
-        reader.readString(),
-        sharedWords.computeIfAbsent(reader.readString(), Function.identity()),
-        sharedWords.computeIfAbsent(reader.readString(), Function.identity()),
-        reader.readBoolean() ? new IpAddress(reader.readVarLong(), reader.readVarLong()) : null,
-        HASH_CODES.get(reader.readByte()),
-        (int) reader.readSignedVarLong(),
-        SAMPLING_CODES.get(reader.readByte()),
-        reader.readVarInt(),
-        version >= VERIFIED_VERSION && reader.readBoolean(),
-        version >= VERIFIED_VERSION && reader.readBoolean());
+    Device device =
+        new Device(
+            reader.readString(),
+            sharedWords.computeIfAbsent(reader.readString(), Function.identity()),
+            sharedWords.computeIfAbsent(reader.readString(), Function.identity()),
+            reader.readBoolean() ? new IpAddress(reader.readVarLong(), reader.readVarLong()) : null,
+            HASH_CODES.get(reader.readByte()),
+            (int) reader.readSignedVarLong(),
+            SAMPLING_CODES.get(reader.readByte()),
+            reader.readVarInt(),
+            version >= VERIFIED_VERSION && reader.readBoolean(),
+            version >= VERIFIED_VERSION && reader.readBoolean());
+    List<Prefix> prefixes =
+        version >= BUNDLES_VERSION ? reader.readList(_ -> readPrefix(reader)) : List.of();
+    return prefixes.isEmpty() ? device : Device.ofHost(device.name(), device.region(), prefixes);
+  }
+
+  private static Prefix readPrefix(BinaryReader reader) {
+    return new Prefix(
+        new IpAddress(reader.readVarLong(), reader.readVarLong()), reader.readVarInt());
   }
 }

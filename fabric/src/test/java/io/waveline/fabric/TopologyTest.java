@@ -149,7 +149,7 @@ final class TopologyTest {
           L2,h2,1,t1,2,2.5 | `` | devices.csv:5: host 'h2' has no link
           L2,h2 | L1,h2 | links.csv:3: duplicate link id 'L1'
           L2,h2 | L2,h3 | links.csv:3: unknown device 'h3'
-          L2,h2 | L2,h1 | links.csv:3: host 'h1' has a second link
+          L2,h2 | L2,h1 | devices.csv:5: host 'h2' has no link
           L1,t1 | L1,h2 | links.csv:2: link 'L1' connects two hosts
           L2,h2 | L2,t1 | links.csv:3: both ends are on 't1'
           t1,2,2.5 | t1,1,2.5 | links.csv:3: ifindex 1 of 't1' is already used by link 'L1'
@@ -225,7 +225,7 @@ final class TopologyTest {
         }
       }
       AddressIndex index =
-          new AddressIndex(devices.toArray(Device[]::new), 0, devices.size(), _ -> 0);
+          new BlockAddressIndex(devices.toArray(Device[]::new), 0, devices.size(), _ -> 0);
       assertThat(index.findDevice(5, 0)).isEqualTo(Topology.NONE);
       for (IpAddress address : expected.keySet()) {
         for (long step : new long[] {0, -1, 1, 1L << random.nextInt(64)}) {

@@ -83,7 +83,7 @@ public final class NullModel {
   public NullModel(Topology topology, FabricRates pooled, LinkBaselines baselines) {
     this.topology = topology;
     this.pooled = pooled;
-    hostCount = topology.getHostCount();
+    hostCount = topology.getHostLinkCount();
     this.baselines = baselines;
     excessRates = new float[topology.getDirectedLinkCount() * BAND_COUNT];
     for (int band = 0; band < BAND_COUNT; band++) {
@@ -258,7 +258,7 @@ public final class NullModel {
         links.set(directedLink >> 1);
       }
     }
-    return links.cardinality() <= MAX_SLOW_HOST_SHARE * topology.getHostCount()
+    return links.cardinality() <= MAX_SLOW_HOST_SHARE * topology.getHostLinkCount()
         ? links
         : new BitSet();
   }
@@ -331,8 +331,9 @@ public final class NullModel {
       pooled.coreHeterogeneity.learnWindow(
           counts, mildRates, ignoredLinks, hostCount, topology.getLinkCount());
     }
-    learnDispersion(counts, ignoredLinks, 0, topology.getHostCount(), true);
-    learnDispersion(counts, ignoredLinks, topology.getHostCount(), topology.getLinkCount(), false);
+    learnDispersion(counts, ignoredLinks, 0, topology.getHostLinkCount(), true);
+    learnDispersion(
+        counts, ignoredLinks, topology.getHostLinkCount(), topology.getLinkCount(), false);
   }
 
   private void learnDispersion(

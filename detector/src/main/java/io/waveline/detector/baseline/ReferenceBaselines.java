@@ -166,7 +166,7 @@ public final class ReferenceBaselines {
   /** Returns the references for the new topology, whose host offsets are {@code hosts}. */
   public ReferenceBaselines changeTopology(Topology previous, Topology current, HostOffsets hosts) {
     ReferenceBaselines moved = create(hosts);
-    for (int link = 0; link < previous.getHostCount(); link++) {
+    for (int link = 0; link < previous.getHostLinkCount(); link++) {
       int target = RemovedBaselines.findSuccessor(previous, link, current);
       if (target != Topology.NONE && current.isHostLink(target >> 1)) {
         moved.offsets.copyLink(offsets, link, target >> 1);

@@ -55,7 +55,7 @@ public final class RemovedBaselines {
   public Tables changeTopology(Tables tables, Topology previous, Topology current, long timeMs) {
     Tables moved =
         new Tables(
-            new LinkBaselines(current.getLinkCount()), new HostOffsets(current.getHostCount()));
+            new LinkBaselines(current.getLinkCount()), new HostOffsets(current.getHostLinkCount()));
     BitSet keptLinks = new BitSet();
     List<Integer> removedLinks = new ArrayList<>();
     for (int link = 0; link < previous.getLinkCount(); link++) {

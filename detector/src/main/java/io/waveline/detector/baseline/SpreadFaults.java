@@ -23,13 +23,13 @@ final class SpreadFaults {
   static double estimateOtherRate(Topology topology, LinkCounts counts, int band) {
     double totalCount = 0;
     double totalExposure = 0;
-    for (int link = 0; link < topology.getHostCount(); link++) {
+    for (int link = 0; link < topology.getHostLinkCount(); link++) {
       totalCount += counts.getOutlierCount(link, 0, band);
       totalExposure += counts.getExposure(link, 0, band);
     }
     double otherRate = 1;
     double maxEvidence = MIN_EVIDENCE;
-    for (int link = topology.getHostCount(); link < topology.getLinkCount(); link++) {
+    for (int link = topology.getHostLinkCount(); link < topology.getLinkCount(); link++) {
       double count = 0;
       double exposure = 0;
       for (int direction = 0; direction < 2; direction++) {

@@ -60,7 +60,7 @@ public final class HostAudits {
   /** Starts the most urgent audits with the window that begins at {@code startMs}. */
   public void startAudits(
       Topology topology, long startMs, LearnedWindow window, ReferenceBaselines references) {
-    nextLevels = Arrays.copyOf(nextLevels, topology.getHostCount());
+    nextLevels = Arrays.copyOf(nextLevels, topology.getHostLinkCount());
     if (window.model().isTrafficShifted()) {
       return;
     }
@@ -94,7 +94,7 @@ public final class HostAudits {
   }
 
   void changeTopology(TopologyChange change) {
-    byte[] moved = new byte[change.current().getHostCount()];
+    byte[] moved = new byte[change.current().getHostLinkCount()];
     for (int link = 0; link < nextLevels.length; link++) {
       int target = nextLevels[link] == 0 ? Topology.NONE : change.mapLink(link);
       if (target != Topology.NONE && target < moved.length) {

@@ -62,7 +62,7 @@ final class NearbyQueues {
       }
     }
     // Links that an incast fills together share its slow flows, so none of them need be a cause.
-    for (int link = 2 * topology.getHostCount();
+    for (int link = 2 * topology.getHostLinkCount();
         !candidates.isEmpty() && link < topology.getDirectedLinkCount();
         link++) {
       if (Incasts.isFilledBySurge(link, observation)) {

@@ -137,8 +137,8 @@ final class Siblings {
   private double estimateFabricRate(int band) {
     double outlierCount = 0;
     double exposure = 1;
-    int step = 1 + topology.getHostCount() / MAX_SAMPLED_HOST_COUNT;
-    for (int link = 0; link < topology.getHostCount(); link += step) {
+    int step = 1 + topology.getHostLinkCount() / MAX_SAMPLED_HOST_COUNT;
+    for (int link = 0; link < topology.getHostLinkCount(); link += step) {
       outlierCount += observation.counts().getOutlierCount(link, 0, band);
       exposure += observation.counts().getExposure(link, 0, band);
     }

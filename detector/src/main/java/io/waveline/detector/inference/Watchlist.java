@@ -189,7 +189,7 @@ public final class Watchlist {
    * fetched in every window. The screen selects again those that are slower than their baseline.
    */
   private void dismissWeakerHosts(Topology topology) {
-    candidates.headMap(topology.getHostCount()).values().stream()
+    candidates.headMap(topology.getHostLinkCount()).values().stream()
         .filter(candidate -> candidate.alarm == null)
         .map(candidate -> Map.entry(candidate.link, candidate.getScore()))
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
@@ -202,7 +202,7 @@ public final class Watchlist {
   public BitSet findSampledHostLinks(Topology topology) {
     BitSet links = new BitSet();
     candidates
-        .headMap(topology.getHostCount())
+        .headMap(topology.getHostLinkCount())
         .forEach((link, candidate) -> links.set(link, candidate.sample != null));
     return links;
   }

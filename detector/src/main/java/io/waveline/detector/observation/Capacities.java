@@ -74,8 +74,8 @@ public final class Capacities {
             contradictedSpeedsGbps.put((int) link, (double) speedGbps);
           }
         });
-    hostMean = computeMean(0, 2 * topology.getHostCount());
-    coreMean = computeMean(2 * topology.getHostCount(), topology.getDirectedLinkCount());
+    hostMean = computeMean(0, 2 * topology.getHostLinkCount());
+    coreMean = computeMean(2 * topology.getHostLinkCount(), topology.getDirectedLinkCount());
   }
 
   /** Returns the bytes that fill one direction of {@code link} for a window. */
@@ -130,7 +130,7 @@ public final class Capacities {
       }
     }
     double utilization = Math.max(hostMean, coreMean);
-    if (topology.getHostCount() >= MIN_LOADED_HOST_COUNT
+    if (topology.getHostLinkCount() >= MIN_LOADED_HOST_COUNT
         && utilization > 0
         && utilization < MIN_FABRIC_UTILIZATION) {
       problems.addSubject(Kind.IDLE_FABRIC, "all links", utilization);

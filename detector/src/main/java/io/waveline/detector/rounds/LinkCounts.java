@@ -59,11 +59,11 @@ public final class LinkCounts {
     }
     int offset = LinkRows.UNTRACED_AMBIGUOUS * rowCount;
     untracedAmbiguousCounts =
-        Arrays.copyOfRange(table, offset, offset + 2 * topology.getHostCount());
+        Arrays.copyOfRange(table, offset, offset + 2 * topology.getHostLinkCount());
     Arrays.fill(table, offset, offset + untracedAmbiguousCounts.length, 0);
     if (traceStride > 1) {
-      addUntracedRecords(2 * topology.getHostCount(), LinkRows.SCORED, 0);
-      addUntracedRecords(2 * topology.getHostCount(), LinkRows.ACK_SCORED, rowCount);
+      addUntracedRecords(2 * topology.getHostLinkCount(), LinkRows.SCORED, 0);
+      addUntracedRecords(2 * topology.getHostLinkCount(), LinkRows.ACK_SCORED, rowCount);
     }
   }
 

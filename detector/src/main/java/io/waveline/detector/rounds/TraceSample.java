@@ -31,7 +31,7 @@ public record TraceSample(int stride, float thresholdBytes) {
   private static final double THRESHOLD_FACTOR = 4;
 
   public static TraceSample select(Topology topology, long recordCount, double meanLoadBytes) {
-    long coreLinkCount = (long) topology.getLinkCount() - topology.getHostCount();
+    long coreLinkCount = (long) topology.getLinkCount() - topology.getHostLinkCount();
     int stride =
         Math.clamp(
             recordCount / Math.max(MIN_RECORD_COUNT, MIN_RECORDS_PER_CORE_LINK * coreLinkCount),

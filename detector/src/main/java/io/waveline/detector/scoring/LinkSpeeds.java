@@ -40,7 +40,7 @@ public final class LinkSpeeds {
     if (statedSpeed < UNIT_RATIO) {
       return false;
     }
-    int hostCount = topology.getHostCount();
+    int hostCount = topology.getHostLinkCount();
     return topology.isHostLink(link)
         || (hostCount > 0 && hasOtherUnit(topology, 0) && hasOtherUnit(topology, hostCount - 1))
         || ETHERNET_SPEEDS_GBPS.contains(statedSpeed / UNIT_RATIO);

@@ -32,7 +32,7 @@ final class AttachmentScan {
    * @param reportedLink the directed link of the record's interface toward that end, if it is known
    */
   void addRemoteEnd(int exporter, int hostLink, int reportedLink) {
-    if (reportedLink < 2 * topology.getHostCount() && isLeaf(exporter)) {
+    if (reportedLink < 2 * topology.getHostLinkCount() && isLeaf(exporter)) {
       counts.add(Statistic.UNLISTED_HOST_SWITCH.getKey(hostLink), 1);
     }
   }

@@ -53,7 +53,7 @@ final class HopCounters {
   HopCounters(Topology topology, byte[] hostOffsets, BitSet hostsNearMasks, CounterPool pool) {
     this.pool = pool;
     directedLinkCount = topology.getDirectedLinkCount();
-    firstCoreLink = 2 * topology.getHostCount();
+    firstCoreLink = 2 * topology.getHostLinkCount();
     // A record with an unknown host adds zero to hop 0, which must therefore exist.
     words = pool.borrowWords((directedLinkCount + 1) * WORD_COUNT);
     writeHostProfiles(FabricLayout.of(topology), hostOffsets, hostsNearMasks);

@@ -24,7 +24,7 @@ final class HopEncoder {
     this.counters = counters;
     this.tracer = tracer;
     directedLinkCount = topology.getDirectedLinkCount();
-    firstCoreLink = 2 * topology.getHostCount();
+    firstCoreLink = 2 * topology.getHostLinkCount();
   }
 
   /** Moves the counts into a summary, so that a later one has only what was added since. */

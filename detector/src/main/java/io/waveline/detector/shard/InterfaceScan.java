@@ -101,7 +101,7 @@ final class InterfaceScan {
       reportHop(row, egressLink);
     }
     int ingressLink = findIngressLink(row);
-    if (isOpaque && ingressLink >= 2 * topology.getHostCount()) {
+    if (isOpaque && ingressLink >= 2 * topology.getHostLinkCount()) {
       reportHop(row, ingressLink);
     }
   }
@@ -151,7 +151,7 @@ final class InterfaceScan {
   }
 
   private void countRecord(int flow, int directedLink) {
-    if (directedLink >= 2 * topology.getHostCount()) {
+    if (directedLink >= 2 * topology.getHostLinkCount()) {
       reports.addRecords(
           topology,
           ReportKeys.encodeHop(

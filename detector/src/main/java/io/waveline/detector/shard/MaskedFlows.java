@@ -31,7 +31,7 @@ final class MaskedFlows {
     this.traits = traits;
     this.scorer = scorer;
     this.traced = traced;
-    hasMaskedCoreLink = maskedLinks.length() > topology.getHostCount();
+    hasMaskedCoreLink = maskedLinks.length() > topology.getHostLinkCount();
   }
 
   /**
@@ -39,8 +39,8 @@ final class MaskedFlows {
    * slow flows were masked but whose other flows on the same paths were not would learn to be fast.
    */
   static BitSet findNearbyHostLinks(Topology topology, BitSet maskedLinks) {
-    BitSet links = maskedLinks.get(0, topology.getHostCount());
-    for (int link = maskedLinks.nextSetBit(topology.getHostCount());
+    BitSet links = maskedLinks.get(0, topology.getHostLinkCount());
+    for (int link = maskedLinks.nextSetBit(topology.getHostLinkCount());
         link >= 0;
         link = maskedLinks.nextSetBit(link + 1)) {
       for (int direction = 0; direction < 2; direction++) {

@@ -230,7 +230,7 @@ final class TracedRecords {
   }
 
   private void pinEgressLinks(int flowCount) {
-    int firstCoreLink = 2 * topology.getHostCount();
+    int firstCoreLink = 2 * topology.getHostLinkCount();
     for (int flow = 0; flow < flowCount; flow++) {
       int exporter = exporters[rows[flow]];
       int ifindex = columns.egressIfindex[rows[flow]];

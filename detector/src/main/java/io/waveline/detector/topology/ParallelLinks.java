@@ -35,7 +35,7 @@ public final class ParallelLinks {
 
   private ParallelLinks(Topology topology) {
     int[] firstRacks = findFirstRacks(topology);
-    firstCoreLink = 2 * topology.getHostCount();
+    firstCoreLink = 2 * topology.getHostLinkCount();
     switchGroups =
         IntStream.range(0, firstRacks.length)
             .mapToLong(

@@ -100,7 +100,7 @@ public record TopologyChange(Topology previous, Topology current) {
                 device ->
                     mapDevice(device) != Topology.NONE
                         && !previous.getDevice(device).equals(current.getDevice(mapDevice(device))))
-        || IntStream.range(previous.getHostCount(), previous.getLinkCount())
+        || IntStream.range(previous.getHostLinkCount(), previous.getLinkCount())
             .anyMatch(
                 link ->
                     mapLink(link) == Topology.NONE

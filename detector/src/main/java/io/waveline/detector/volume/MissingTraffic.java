@@ -115,7 +115,7 @@ public final class MissingTraffic {
 
   /** Measures the routes from before each onset while the routing view still has them. */
   private void measureRoutes(Observation observation) {
-    collapses.tailMap(2 * observation.getTopology().getHostCount()).entrySet().stream()
+    collapses.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
         .filter(entry -> entry.getValue().isUnmeasured())
         .limit(MAX_RECHECKED_LINK_COUNT)
         .forEach(

@@ -126,7 +126,7 @@ final class PathWalker {
     for (int flow = 0; flow < batch.size(); flow++) {
       int link = batch.pinnedLinks[flow];
       pinnedSwitches[flow] =
-          link < 2 * topology.getHostCount() ? NO_SWITCH : topology.getSourceDevice(link);
+          link < 2 * topology.getHostLinkCount() ? NO_SWITCH : topology.getSourceDevice(link);
     }
   }
 
