@@ -93,7 +93,7 @@ public final class FlowMessage {
   private void validateLayout(int availableBytes, int index) {
     if (data[offset] < OLDEST_VERSION || data[offset] > VERSION) {
       throw createError(
-          index, "unsupported format version %d; expected 2 to 5", data[offset] & 0xff);
+          index, "unsupported format version %d; expected 2 to 6", data[offset] & 0xff);
     }
     if (availableBytes < MIN_LENGTH || getLength() > availableBytes) {
       throw createError(index, "truncated after %d bytes", availableBytes);
@@ -101,7 +101,7 @@ public final class FlowMessage {
     if (!ExportProtocol.isValidCode(data[offset + PROTOCOL_OFFSET])) {
       throw createError(index, "unknown protocol code %d", data[offset + PROTOCOL_OFFSET] & 0xff);
     }
-    if ((getFlags() & HAS_REVERSE_ROWS) != 0 && data[offset] < VERSION) {
+    if ((getFlags() & HAS_REVERSE_ROWS) != 0 && data[offset] < MessageLayout.EXTENDED_VERSION) {
       throw createError(index, "unknown flags 0x%x", getFlags());
     }
     if (getHeaderEnd() > offset + getLength() || getRowCount() > 2 * getRecordCount()) {
@@ -109,6 +109,9 @@ public final class FlowMessage {
     }
     if (hasCounters() && getHeaderEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
       throw createError(index, "length %d leaves no room for the counter section", getLength());
+    }
+    if (hasDropSection() && getCountersEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
+      throw createError(index, "length %d leaves no room for the drop section", getLength());
     }
     int widthsOffset = getRecordSectionOffset();
     if (getRecordCount() == 0
@@ -411,7 +414,11 @@ public final class FlowMessage {
 
   /** Returns the sFlow counter samples, which are not flow records. */
   public List<InterfaceCounters> getCounters() {
-    return hasCounters() ? CounterSection.readEntries(data, getHeaderEnd()) : List.of();
+    return hasCounters() ? CounterSection.COUNTERS.readEntries(data, getHeaderEnd()) : List.of();
+  }
+
+  public List<DropNotification> getDropNotifications() {
+    return hasDropSection() ? CounterSection.DROPS.readEntries(data, getCountersEnd()) : List.of();
   }
 
   /** Appends this message to a batch. */
@@ -477,9 +484,20 @@ public final class FlowMessage {
     return data[offset + FLAGS_OFFSET] & 0xff;
   }
 
+  private boolean hasDropSection() {
+    return hasCounters() && data[offset] > MessageLayout.EXTENDED_VERSION;
+  }
+
   private int getRecordSectionOffset() {
+    int end = getCountersEnd();
+    return hasDropSection() ? end + CounterSection.DROPS.readLength(data, end) : end;
+  }
+
+  private int getCountersEnd() {
     int headerEnd = getHeaderEnd();
-    return hasCounters() ? headerEnd + CounterSection.readLength(data, headerEnd) : headerEnd;
+    return hasCounters()
+        ? headerEnd + CounterSection.COUNTERS.readLength(data, headerEnd)
+        : headerEnd;
   }
 
   private int getUptimeOffset() {
@@ -488,7 +506,7 @@ public final class FlowMessage {
 
   private boolean hasLeaseToken() {
     return (getFlags() & MessageLayout.HAS_LEASE_TOKEN) != 0
-        && data[offset] >= VERSION
+        && data[offset] >= MessageLayout.EXTENDED_VERSION
         && getProtocol() == ExportProtocol.SFLOW5;
   }
 

@@ -17,6 +17,7 @@ public final class FlowMessageWriter {
   private final CRC32C crc = new CRC32C();
   private final RowWriter rows = new RowWriter();
   private final List<InterfaceCounters> counters = new ArrayList<>();
+  private final List<DropNotification> drops = new ArrayList<>();
   private byte[] buffer = new byte[2048];
 
   private ExportProtocol protocol = ExportProtocol.IPFIX;
@@ -54,6 +55,7 @@ public final class FlowMessageWriter {
     this.exportTimeMs = exportTimeMs & MessageLayout.EXPORT_TIME_MASK;
     rows.start(this.exportTimeMs);
     counters.clear();
+    drops.clear();
     version4Flags = 0;
     leaseToken = LeaseToken.NONE;
     return this;
@@ -71,6 +73,12 @@ public final class FlowMessageWriter {
   /** Adds a counter sample. A message holds at most 65535. */
   public FlowMessageWriter addCounters(InterfaceCounters sample) {
     counters.add(sample);
+    return this;
+  }
+
+  /** Adds a drop notification. A message holds at most 65535. */
+  public FlowMessageWriter addDropNotification(DropNotification notification) {
+    drops.add(notification);
     return this;
   }
 
@@ -142,7 +150,10 @@ public final class FlowMessageWriter {
       throw new IllegalStateException("record count " + recordCount + " exceeds 65535");
     }
     int capacity =
-        MAX_HEADER_LENGTH + CounterSection.getLength(counters.size()) + rows.getMaxLength();
+        MAX_HEADER_LENGTH
+            + CounterSection.COUNTERS.getLength(counters.size())
+            + CounterSection.DROPS.getLength(drops.size())
+            + rows.getMaxLength();
     if (capacity > buffer.length) {
       buffer = new byte[2 * capacity];
     }
@@ -163,9 +174,12 @@ public final class FlowMessageWriter {
       LittleEndian.putShort(buffer, length, rows.getReverseRowCount());
       length += Short.BYTES;
     }
-    if (!counters.isEmpty()) {
+    if (!counters.isEmpty() || !drops.isEmpty()) {
       flags |= MessageLayout.HAS_COUNTERS;
-      length = CounterSection.writeEntries(counters, buffer, length);
+      length = CounterSection.COUNTERS.writeEntries(counters, buffer, length);
+      if (selectVersion() > MessageLayout.EXTENDED_VERSION) {
+        length = CounterSection.DROPS.writeEntries(drops, buffer, length);
+      }
     }
     if (recordCount > 0) {
       flags |=
@@ -183,15 +197,20 @@ public final class FlowMessageWriter {
     return message.wrap(buffer, 0);
   }
 
+  private int selectVersion() {
+    if (rows.hasSampleDetails() || !drops.isEmpty()) {
+      return MessageLayout.VERSION;
+    }
+    if ((getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0
+        || leaseToken != LeaseToken.NONE) {
+      return MessageLayout.EXTENDED_VERSION;
+    }
+    return version4Flags != 0 ? MessageLayout.SENDER_STATE_VERSION : MessageLayout.DEFAULT_VERSION;
+  }
+
   private void writeHeader(int length, int flags, long payloadHash) {
     byte[] buffer = this.buffer;
-    int version =
-        (getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0 || leaseToken != LeaseToken.NONE
-            ? MessageLayout.VERSION
-            : version4Flags != 0
-                ? MessageLayout.SENDER_STATE_VERSION
-                : MessageLayout.DEFAULT_VERSION;
-    LittleEndian.putInt(buffer, 0, length << 8 | version);
+    LittleEndian.putInt(buffer, 0, length << 8 | selectVersion());
     buffer[MessageLayout.PROTOCOL_OFFSET] = (byte) protocol.getCode();
     buffer[MessageLayout.FLAGS_OFFSET] = (byte) (flags | version4Flags);
     LittleEndian.putShort(buffer, MessageLayout.SOURCE_PORT_OFFSET, sourcePort);

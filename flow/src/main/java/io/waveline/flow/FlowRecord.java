@@ -58,6 +58,9 @@ public final class FlowRecord {
   public int tcpFlags;
   public int tcpSequence;
 
+  /** The {@link SampleDetails} of a sampled packet header. */
+  public int sampleDetails;
+
   /** As exported, not scaled by the sampling interval. The frame length for sFlow. */
   public long octets;
 

@@ -62,6 +62,8 @@ public final class InformationElement {
   public static final int SAMPLING_SIZE = 309;
   public static final int SAMPLING_POPULATION = 310;
   public static final int SAMPLING_PROBABILITY = 311;
+  public static final int IP_HEADER_PACKET_SECTION = 313;
+  public static final int DATA_LINK_FRAME_SECTION = 315;
   public static final int HASH_OUTPUT_RANGE_MIN = 329;
   public static final int HASH_OUTPUT_RANGE_MAX = 330;
   public static final int HASH_SELECTED_RANGE_MIN = 331;
@@ -70,6 +72,7 @@ public final class InformationElement {
   public static final int FLOW_SELECTOR_ALGORITHM = 390;
   public static final int SAMPLING_FLOW_INTERVAL = 396;
   public static final int FLOW_SAMPLING_TIME_INTERVAL = 398;
+  public static final int SECTION_EXPORTED_OCTETS = 410;
   public static final int LAYER2_FRAME_DELTA_COUNT = 430;
 
   /** Seconds from the NTP epoch, which elements 154 to 157 use, to the Unix epoch. */

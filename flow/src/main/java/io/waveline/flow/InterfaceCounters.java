@@ -10,7 +10,7 @@ import io.waveline.common.BinaryWriter;
  * @param ifindex unsigned
  * @param sequence counts the samples of this interface, and restarts when its counters are reset
  * @param speedBps bits per second; 0 if unknown
- * @param status a combination of {@link #ADMIN_UP} and {@link #OPERATIONAL_UP}
+ * @param status a combination of the status constants of this class
  * @param inputPackets unicast packets, like {@code outputPackets}
  * @param inputErrors frames that arrived damaged
  * @param outputDiscards packets without an error that were not sent, usually for lack of buffer
@@ -35,6 +35,12 @@ public record InterfaceCounters(
   public static final int ADMIN_UP = 1;
   public static final int OPERATIONAL_UP = 2;
   public static final int UP = ADMIN_UP | OPERATIONAL_UP;
+
+  /** The port runs LACP, and does not distribute the traffic of its bundle. */
+  public static final int INACTIVE_MEMBER = 4;
+
+  /** A lane of the optical module receives less power than the module's own lower limit. */
+  public static final int LOW_RECEIVE_POWER = 8;
 
   public void encode(BinaryWriter writer) {
     writer.writeInt(ifindex).writeInt(sequence).writeLong(speedBps).writeByte(status);

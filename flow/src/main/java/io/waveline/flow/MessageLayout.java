@@ -16,12 +16,18 @@ import io.waveline.common.LittleEndian;
  *    if flagged: sFlow lease token u64
  *    if flagged: reverse row count u16
  *    if flagged: counter sample count u16 | counter samples
+ *    with that flag, from version 6: drop notification count u16 | drop notifications
  *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
  * </pre>
  */
 final class MessageLayout {
+  /**
+   * Adds drop notifications, and {@link SampleDetails} in the high half of {@link #TCP_SEQUENCE}.
+   */
+  static final int VERSION = 6;
+
   /** Adds {@link #EXTENDED_ATTRIBUTES} and {@link #HAS_REVERSE_ROWS}. */
-  static final int VERSION = 5;
+  static final int EXTENDED_VERSION = 5;
 
   /** Adds the flags from {@link #UNCONFIRMED_TEMPLATE} to {@link #RECENT_REDEFINITION}. */
   static final int SENDER_STATE_VERSION = 4;
@@ -54,7 +60,7 @@ final class MessageLayout {
   /** Only in messages of earlier releases, and ignored. */
   static final int RECENT_REDEFINITION = 64;
 
-  /** The meaning of {@link #RECENT_REDEFINITION} in an sFlow message of version 5. */
+  /** The meaning of {@link #RECENT_REDEFINITION} in an sFlow message from version 5 on. */
   static final int HAS_LEASE_TOKEN = 64;
 
   static final int HAS_REVERSE_ROWS = 128;
@@ -94,7 +100,7 @@ final class MessageLayout {
   /** The widest run of bits that one 8-byte access covers at any bit position. */
   static final int MAX_SINGLE_ACCESS_BITS = 56;
 
-  private static final int[] MAX_WIDTHS = {64, 64, 64, 64, 32, 32, 32, 6, 6, 6, 64, 64, 32};
+  private static final int[] MAX_WIDTHS = {64, 64, 64, 64, 32, 32, 32, 6, 6, 6, 64, 64, 64};
 
   private MessageLayout() {}
 

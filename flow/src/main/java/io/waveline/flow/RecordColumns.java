@@ -22,6 +22,7 @@ public final class RecordColumns {
   public int[] classOfService = {};
   public int[] tcpFlags = {};
   public int[] tcpSequence = {};
+  public int[] sampleDetails = {};
   public long[] octets = {};
   public long[] packets = {};
   public long[] startUs = {};
@@ -65,6 +66,7 @@ public final class RecordColumns {
     record.classOfService = classOfService[index];
     record.tcpFlags = tcpFlags[index];
     record.tcpSequence = tcpSequence[index];
+    record.sampleDetails = sampleDetails[index];
     record.octets = octets[index];
     record.packets = packets[index];
     record.startUs = startUs[index];
@@ -92,6 +94,7 @@ public final class RecordColumns {
     System.arraycopy(source.classOfService, firstRow, classOfService, 0, rowCount);
     System.arraycopy(source.tcpFlags, firstRow, tcpFlags, 0, rowCount);
     System.arraycopy(source.tcpSequence, firstRow, tcpSequence, 0, rowCount);
+    System.arraycopy(source.sampleDetails, firstRow, sampleDetails, 0, rowCount);
     System.arraycopy(source.octets, firstRow, octets, 0, rowCount);
     System.arraycopy(source.packets, firstRow, packets, 0, rowCount);
     System.arraycopy(source.startUs, firstRow, startUs, 0, rowCount);
@@ -148,6 +151,7 @@ public final class RecordColumns {
     classOfService = Arrays.copyOf(classOfService, capacity);
     tcpFlags = Arrays.copyOf(tcpFlags, capacity);
     tcpSequence = Arrays.copyOf(tcpSequence, capacity);
+    sampleDetails = Arrays.copyOf(sampleDetails, capacity);
     octets = Arrays.copyOf(octets, capacity);
     packets = Arrays.copyOf(packets, capacity);
     startUs = Arrays.copyOf(startUs, capacity);

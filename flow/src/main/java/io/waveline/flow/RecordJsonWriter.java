@@ -36,6 +36,14 @@ public final class RecordJsonWriter {
           Map.entry(FlowRecord.NOT_FORWARDED, "not_forwarded"),
           Map.entry(FlowRecord.UNKNOWN_SAMPLING, "unknown_sampling"));
 
+  private static final List<Map.Entry<Integer, String>> DETAIL_NAMES =
+      List.of(
+          Map.entry(SampleDetails.SACK, "sack"),
+          Map.entry(SampleDetails.DUPLICATE_SACK, "duplicate_sack"),
+          Map.entry(SampleDetails.ZERO_WINDOW, "zero_window"),
+          Map.entry(SampleDetails.ECN_ECHO, "ecn_echo"),
+          Map.entry(SampleDetails.TUNNELLED, "tunnelled_tcp"));
+
   private final JsonGenerator json;
   private final RecordColumns columns = new RecordColumns();
   private final FlowRecord record = new FlowRecord();
@@ -99,9 +107,14 @@ public final class RecordJsonWriter {
     if ((record.flags & FlowRecord.HAS_TCP_SEQUENCE) != 0) {
       json.writeName(TCP_SEQUENCE).writeNumber(Integer.toUnsignedLong(record.tcpSequence));
     }
-    for (int index = 0; record.flags != 0 && index < FLAG_NAMES.size(); index++) {
-      if ((record.flags & FLAG_NAMES.get(index).getKey()) != 0) {
-        json.writeBooleanProperty(FLAG_NAMES.get(index).getValue(), true);
+    writeFlags(FLAG_NAMES, record.flags);
+    writeFlags(DETAIL_NAMES, record.sampleDetails);
+  }
+
+  private void writeFlags(List<Map.Entry<Integer, String>> names, int flags) {
+    for (int index = 0; flags != 0 && index < names.size(); index++) {
+      if ((flags & names.get(index).getKey()) != 0) {
+        json.writeBooleanProperty(names.get(index).getValue(), true);
       }
     }
   }

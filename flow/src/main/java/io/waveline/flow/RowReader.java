@@ -71,6 +71,7 @@ final class RowReader {
     Arrays.fill(columns.sourceHigh, first, end, baseHigh);
     Arrays.fill(columns.destinationHigh, first, end, baseHigh);
     Arrays.fill(columns.tcpSequence, first, end, 0);
+    Arrays.fill(columns.sampleDetails, first, end, 0);
     if (hasRareFields(data, widthsOffset)) {
       readRareFields();
     }
@@ -203,8 +204,9 @@ final class RowReader {
     for (int row = columns.size, end = row + rowCount; row < end; row++, position += rowBits) {
       columns.sourceHigh[row] ^= readBits(position, sourceWidth);
       columns.destinationHigh[row] ^= readBits(position + sourceWidth, destinationWidth);
-      columns.tcpSequence[row] =
-          (int) readBits(position + sourceWidth + destinationWidth, sequenceWidth);
+      long sampleFields = readBits(position + sourceWidth + destinationWidth, sequenceWidth);
+      columns.tcpSequence[row] = (int) sampleFields;
+      columns.sampleDetails[row] = (int) (sampleFields >>> Integer.SIZE);
     }
   }
 

@@ -103,6 +103,10 @@ final class RowWriter {
     return recordFlags;
   }
 
+  boolean hasSampleDetails() {
+    return tcpSequenceBits >>> Integer.SIZE != 0;
+  }
+
   long getBaseHigh() {
     return baseHigh;
   }
@@ -285,7 +289,11 @@ final class RowWriter {
     sourceHighBits |= stageWord(row, SOURCE_HIGH_WORD, record.sourceHigh ^ baseHigh);
     destinationHighBits |= stageWord(row, DESTINATION_HIGH_WORD, record.destinationHigh ^ baseHigh);
     tcpSequenceBits |=
-        stageWord(row, TCP_SEQUENCE_WORD, Integer.toUnsignedLong(record.tcpSequence));
+        stageWord(
+            row,
+            TCP_SEQUENCE_WORD,
+            Integer.toUnsignedLong(record.tcpSequence)
+                | (long) record.sampleDetails << Integer.SIZE);
   }
 
   private long stageWord(int row, int wordIndex, long value) {

@@ -29,6 +29,7 @@ final class RandomRecords {
       record.endUs = NOW_US;
       record.tcpSequence = random.nextInt();
       record.flags = FlowRecord.HAS_TCP_SEQUENCE;
+      record.sampleDetails = getExpectedDetails(record);
     } else {
       int unitUs = format.timeResolutionUs();
       record.packets = 1 + record.octets / 1400;
@@ -37,6 +38,15 @@ final class RandomRecords {
       record.startUs = record.endUs - random.nextLong(10_000_000 / unitUs) * unitUs;
     }
     return record;
+  }
+
+  private static int getExpectedDetails(FlowRecord record) {
+    boolean isEstablished = (record.tcpFlags & 0x16) == 0x10;
+    return SampleDetails.TCP
+        | (record.octets > (record.isIpv4() ? 58 : 78) ? SampleDetails.HAS_PAYLOAD : 0)
+        | ((record.tcpFlags & 2) != 0 ? SampleDetails.SYN : 0)
+        | (isEstablished ? SampleDetails.ESTABLISHED : 0)
+        | (isEstablished && (record.tcpFlags & 0x40) != 0 ? SampleDetails.ECN_ECHO : 0);
   }
 
   private static IpAddress createAddress(Random random, boolean isIpv4) {

@@ -65,6 +65,7 @@ class SflowDecodingTest {
     expected.protocol = 6;
     expected.tcpFlags = 0x18;
     expected.tcpSequence = 0xfedcba98;
+    expected.sampleDetails = SampleDetails.TCP | SampleDetails.ESTABLISHED;
     expected.octets = 1518;
     expected.packets = 1;
     expected.startUs = NOW_US + 123_000;

@@ -119,6 +119,7 @@ public final class SampleJoiner {
       flow.timeResolutionUs = FlowRecord.SECONDS;
       flow.flags &= ~FlowRecord.HAS_TCP_SEQUENCE;
       flow.tcpSequence = 0;
+      flow.sampleDetails = 0;
       writer.addRecord(flow);
       if (++writtenCount % RECORDS_PER_MESSAGE == 0 || writtenCount == flows.size()) {
         consumer.accept(writer.finish(), exporter);

@@ -1,6 +1,7 @@
 package io.waveline.flow.decoding;
 
 import io.waveline.flow.FlowRecord;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The fixed-length records of one set and what they need from their message; reused. */
 final class DataSet {
@@ -17,6 +18,14 @@ final class DataSet {
   int flags;
 
   boolean hasNanosecondFractions;
+
+  /**
+   * The start and the end of each record's variable-length {@link PacketSection} in {@link
+   * #sectionData}.
+   */
+  final IntArrayList sectionBounds = new IntArrayList();
+
+  byte[] sectionData = {};
 
   /**
    * The {@link ExporterOptions#getInterval interval} of every record, or {@link #VARYING_INTERVAL}.

@@ -23,12 +23,14 @@ record FlowLayout(
     Field physicalIngress,
     Field physicalEgress,
     Field direction,
+    Field sectionLength,
     ForwardingFields forwarding,
     ReverseFields reverse,
     List<String> warnings)
     implements RecordLayout {
 
-  static FlowLayout compile(FieldIndex fields) {
+  /** With {@code hasPacketSection}, the sampled packet states the addresses and the octets. */
+  static FlowLayout compile(FieldIndex fields, boolean hasPacketSection) {
     AddressFields addresses = AddressFields.select(fields);
     CounterFields counters = CounterFields.select(fields);
     List<String> warnings = new ArrayList<>();
@@ -53,9 +55,10 @@ record FlowLayout(
         fields.get(InformationElement.INGRESS_PHYSICAL_INTERFACE),
         fields.get(InformationElement.EGRESS_PHYSICAL_INTERFACE),
         fields.get(InformationElement.FLOW_DIRECTION),
+        fields.get(InformationElement.SECTION_EXPORTED_OCTETS),
         ForwardingFields.select(fields, counters),
         ReverseFields.select(fields),
-        List.copyOf(warnings));
+        hasPacketSection ? List.of() : List.copyOf(warnings));
   }
 
   void readHeaderFields(byte[] data, int offset, FlowRecord record) {

@@ -3,6 +3,7 @@ package io.waveline.flow.decoding;
 import io.waveline.common.IpAddress;
 import io.waveline.flow.BigEndian;
 import io.waveline.flow.Datagram;
+import io.waveline.flow.DropNotification;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
@@ -13,14 +14,16 @@ import java.util.function.BiConsumer;
 
 /**
  * Decodes sFlow v5. Each flow sample becomes a record of one packet at the capture time, and each
- * counter sample of an interface an entry of the counter section. Drop notifications and vendor
- * structures are skipped by their length.
+ * counter sample of an interface an entry of the counter section. So does a drop notification.
+ * Vendor structures are skipped by their length.
  */
 final class Sflow5Decoder {
   private static final int FLOW_SAMPLE = 1;
   private static final int COUNTER_SAMPLE = 2;
   private static final int EXPANDED_FLOW_SAMPLE = 3;
   private static final int EXPANDED_COUNTER_SAMPLE = 4;
+  private static final int DROP_NOTIFICATION = 5;
+  private static final int DROP_FIELDS_LENGTH = 28;
   private static final int SAMPLED_HEADER = 1;
   private static final int SAMPLED_ETHERNET = 2;
   private static final int SAMPLED_IPV4 = 3;
@@ -30,7 +33,7 @@ final class Sflow5Decoder {
   private static final int IPV6_HEADER = 12;
   private static final int MPLS_HEADER = 13;
   private static final int INTERNAL_INTERFACE = 0x3fffffff;
-  private static final int SCTP = 132;
+
   private static final int FIELDS_LENGTH = 28;
   private static final int EXPANDED_FIELDS_LENGTH = 40;
   private static final int DISCARDED_PACKET_FORMAT = 1;
@@ -43,6 +46,7 @@ final class Sflow5Decoder {
   private final FlowMessageWriter writer;
   private final BiConsumer<IpAddress, String> warnings;
   private final PacketHeaders headers = new PacketHeaders();
+  private final SampledHeaderReader headerReader = new SampledHeaderReader();
   private final FlowRecord record = new FlowRecord();
   private final SampleDrops sampleDrops = new SampleDrops();
   private Datagram datagram = new Datagram();
@@ -108,6 +112,10 @@ final class Sflow5Decoder {
         writer.addRecord(record);
       } else if (type == COUNTER_SAMPLE || type == EXPANDED_COUNTER_SAMPLE) {
         readCounterSample(type == EXPANDED_COUNTER_SAMPLE);
+      } else if (type == DROP_NOTIFICATION && limit - position >= DROP_FIELDS_LENGTH) {
+        // The sequence number, the data source and the count of suppressed notifications.
+        skipBytes(4 * Integer.BYTES);
+        writer.addDropNotification(new DropNotification(readInt(), readInt(), readInt()));
       }
       leaveStructure(outerLimit);
     }
@@ -152,7 +160,9 @@ final class Sflow5Decoder {
       leaveStructure(sampleLimit);
     }
     record.flags |= record.octets == 0 ? FlowRecord.MISSING_COUNTERS : 0;
-    hasUnreadableSample |= !hasNoFlowKey && (!hasAddresses() || (hasPortProtocol() && !hasPorts()));
+    hasUnreadableSample |=
+        !hasNoFlowKey
+            && (!hasAddresses() || (SampledHeaderReader.hasPorts(record.protocol) && !hasPorts()));
   }
 
   private boolean hasAddresses() {
@@ -161,12 +171,6 @@ final class Sflow5Decoder {
 
   private boolean hasPorts() {
     return (record.sourcePort | record.destinationPort) != 0;
-  }
-
-  private boolean hasPortProtocol() {
-    return record.protocol == PacketHeaders.TCP
-        || record.protocol == PacketHeaders.UDP
-        || record.protocol == SCTP;
   }
 
   /** Reads the source, rate, pool, drops, input and output of a flow sample. */
@@ -224,6 +228,7 @@ final class Sflow5Decoder {
     record.classOfService = 0;
     record.tcpFlags = 0;
     record.tcpSequence = 0;
+    record.sampleDetails = 0;
     record.octets = 0;
     record.flags = 0;
     hasNoFlowKey = false;
@@ -253,24 +258,7 @@ final class Sflow5Decoder {
     if (headers.ipOffset - start > ETHERNET_HEADER_LENGTH) {
       record.flags |= FlowRecord.TAGGED_FRAMES;
     }
-    record.sourceHigh = headers.sourceHigh;
-    record.sourceLow = headers.sourceLow;
-    record.destinationHigh = headers.destinationHigh;
-    record.destinationLow = headers.destinationLow;
-    record.protocol = headers.protocol;
-    record.classOfService = headers.classOfService;
-    int transport = headers.payloadOffset;
-    int capturedBytes = headers.fragmentOffset == 0 ? position - transport : 0;
-    boolean isTcp = headers.protocol == PacketHeaders.TCP;
-    if (capturedBytes >= 4 && hasPortProtocol()) {
-      record.sourcePort = BigEndian.getUnsignedShort(data, transport);
-      record.destinationPort = BigEndian.getUnsignedShort(data, transport + 2);
-    }
-    if (capturedBytes >= 14 && isTcp) {
-      record.tcpSequence = BigEndian.getInt(data, transport + 4);
-      record.tcpFlags = data[transport + 13] & 0xff;
-      record.flags |= FlowRecord.HAS_TCP_SEQUENCE;
-    }
+    headerReader.readInto(headers, data, position, record);
   }
 
   private boolean isControlFrame() {

@@ -6,7 +6,7 @@ import io.waveline.flow.BigEndian;
 import io.waveline.flow.InterfaceCounters;
 import java.util.Optional;
 
-/** Combines the {@code if_counters} and {@code ethernet_counters} structures of one sample. */
+/** Combines the generic, Ethernet, LAG and optics structures of one counter sample. */
 final class SflowCounterSample {
   private static final int GENERIC_COUNTERS = 1;
   private static final int GENERIC_LENGTH = 88;
@@ -28,10 +28,23 @@ final class SflowCounterSample {
   private static final int OVERSIZED_FRAMES_OFFSET = 40;
   private static final int SYMBOL_ERRORS_OFFSET = 48;
 
+  private static final int LAG_PORT_STATISTICS = 7;
+  private static final int LAG_LENGTH = 56;
+  private static final int AGGREGATOR_OFFSET = 16;
+  private static final int ACTOR_STATE_OFFSET = 21;
+  private static final int LACP_DISTRIBUTING = 0x20;
+
+  private static final int OPTICAL_MODULE = 10;
+  private static final int FIRST_LANE_OFFSET = 20;
+  private static final int LANE_LENGTH = 40;
+  private static final int RECEIVE_POWER_OFFSET = 24;
+  private static final int MIN_RECEIVE_POWER_OFFSET = 28;
+
   private final byte[] data;
   private final int sequence;
   private int genericOffset = -1;
   private int ethernetOffset = -1;
+  private int extendedStatus;
 
   SflowCounterSample(byte[] data, int sequence) {
     this.data = data;
@@ -44,6 +57,24 @@ final class SflowCounterSample {
       genericOffset = offset;
     } else if (type == ETHERNET_COUNTERS && length >= ETHERNET_LENGTH) {
       ethernetOffset = offset;
+    } else if (type == LAG_PORT_STATISTICS && length >= LAG_LENGTH) {
+      int state = data[offset + ACTOR_STATE_OFFSET];
+      // A member of a static bundle has no LACP state.
+      if (readOrZero(offset + AGGREGATOR_OFFSET) != 0
+          && state != 0
+          && (state & LACP_DISTRIBUTING) == 0) {
+        extendedStatus |= InterfaceCounters.INACTIVE_MEMBER;
+      }
+    } else if (type == OPTICAL_MODULE) {
+      for (int lane = offset + FIRST_LANE_OFFSET;
+          lane + LANE_LENGTH <= offset + length;
+          lane += LANE_LENGTH) {
+        // A module without diagnostics reports 0.
+        long powerUw = readOrZero(lane + RECEIVE_POWER_OFFSET);
+        if (powerUw > 0 && powerUw < readOrZero(lane + MIN_RECEIVE_POWER_OFFSET)) {
+          extendedStatus |= InterfaceCounters.LOW_RECEIVE_POWER;
+        }
+      }
     }
   }
 
@@ -57,7 +88,8 @@ final class SflowCounterSample {
             BigEndian.getInt(data, genericOffset),
             sequence,
             BigEndian.getLong(data, genericOffset + SPEED_OFFSET),
-            BigEndian.getInt(data, genericOffset + STATUS_OFFSET) & InterfaceCounters.UP,
+            (BigEndian.getInt(data, genericOffset + STATUS_OFFSET) & InterfaceCounters.UP)
+                | extendedStatus,
             BigEndian.getLong(data, genericOffset + INPUT_OCTETS_OFFSET),
             BigEndian.getInt(data, genericOffset + INPUT_PACKETS_OFFSET),
             BigEndian.getInt(data, genericOffset + INPUT_DISCARDS_OFFSET),

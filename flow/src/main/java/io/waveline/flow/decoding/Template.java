@@ -47,6 +47,8 @@ final class Template {
   /** The lengths of the runs of fixed-length fields; a variable-length field lies between two. */
   private final int[] runLengths;
 
+  private final @Nullable PacketSection packetSection;
+
   private @Nullable BiConsumer<DataSet, FlowMessageWriter> specializedReader;
   private int flowRecordCount;
 
@@ -70,6 +72,7 @@ final class Template {
     IntArrayList runs = new IntArrayList();
     int fixedLength = 0;
     int runStart = 0;
+    PacketSection section = null;
     for (int index = 0; index < fieldCount; index++) {
       requireLength("a template field", 4, limit - position);
       int element = BigEndian.getUnsignedShort(data, position);
@@ -92,6 +95,14 @@ final class Template {
               default -> 0;
             };
       }
+      boolean isFrame = element == InformationElement.DATA_LINK_FRAME_SECTION;
+      if (section == null
+          && enterprise == 0
+          && (isFrame || element == InformationElement.IP_HEADER_PACKET_SECTION)) {
+        section =
+            new PacketSection(
+                isFrame, fixedLength, length, length == VARIABLE_LENGTH ? runs.size() + 1 : 0);
+      }
       if (length == VARIABLE_LENGTH) {
         runs.add(fixedLength - runStart);
         runStart = fixedLength;
@@ -108,11 +119,17 @@ final class Template {
     runLengths = runs.toIntArray();
     definition = Arrays.copyOfRange(data, offset, position);
     hash = 31 * Arrays.hashCode(definition) + setId;
-    layout = isOptions ? OptionsLayout.compile(fields) : FlowLayout.compile(fields);
+    packetSection = section;
+    layout =
+        isOptions ? OptionsLayout.compile(fields) : FlowLayout.compile(fields, section != null);
   }
 
   /** Adds the records of {@code set} to {@code writer}, with a specialized reader once it pays. */
   void readFlowRecords(FlowLayout flowLayout, DataSet set, FlowMessageWriter writer) {
+    if (packetSection != null) {
+      packetSection.readRecords(flowLayout, set, writer);
+      return;
+    }
     if (specializedReader != null) {
       specializedReader.accept(set, writer);
       return;
@@ -150,8 +167,17 @@ final class Template {
     return minRecordLength - (runLengths.length - 1);
   }
 
-  /** Copies the fixed-length fields of one record to {@code target}; returns the record's end. */
-  int compactRecord(byte[] data, int offset, int limit, byte[] target, int targetOffset)
+  /**
+   * Copies the fixed-length fields of one record to {@code target}, adds the bounds of its packet
+   * section to {@code sectionBounds}, and returns the record's end.
+   */
+  int compactRecord(
+      byte[] data,
+      int offset,
+      int limit,
+      byte[] target,
+      int targetOffset,
+      IntArrayList sectionBounds)
       throws MalformedDatagramException {
     int position = offset;
     int targetPosition = targetOffset;
@@ -165,6 +191,10 @@ final class Template {
           position += 2;
         }
         requireLength("a variable-length field", length, limit - position);
+        if (packetSection != null && run == packetSection.followingRun()) {
+          sectionBounds.add(position);
+          sectionBounds.add(position + length);
+        }
         position += length;
       }
       requireLength("a data record", runLengths[run], limit - position);

@@ -310,9 +310,13 @@ final class TemplateDecoder {
     dataSet.data = compactedRecords;
     dataSet.offset = Long.BYTES;
     dataSet.recordCount = 0;
+    dataSet.sectionData = data;
+    dataSet.sectionBounds.clear();
     for (int position = offset; limit - position >= template.minRecordLength; ) {
       int target = dataSet.offset + dataSet.recordCount++ * dataSet.recordLength;
-      position = template.compactRecord(data, position, limit, compactedRecords, target);
+      position =
+          template.compactRecord(
+              data, position, limit, compactedRecords, target, dataSet.sectionBounds);
     }
   }
 

@@ -31,6 +31,8 @@ public record ExportFormat(
     LAYER2_OCTETS,
     /** At microsecond resolution: elements 156 and 157, with nanoseconds as their fraction. */
     NANOSECOND_FRACTION,
+    /** IPFIX: each record is one sampled packet, with its headers in element 315. */
+    PACKET_SECTIONS,
     MESSAGE_SEQUENCE,
     /** The sequence number includes the message itself. */
     INCLUSIVE_SEQUENCE,

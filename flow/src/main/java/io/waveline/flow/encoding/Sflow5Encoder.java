@@ -17,11 +17,8 @@ final class Sflow5Encoder extends ExportEncoder {
   private static final int FULL_DUPLEX = 1;
   private static final int RAW_PACKET_HEADER = 1;
   private static final int ETHERNET = 1;
-  private static final int ETHERNET_HEADER_LENGTH = 14;
+
   private static final int FRAME_CHECK_LENGTH = 4;
-  private static final int TRANSPORT_HEADER_LENGTH = 20;
-  private static final int TCP = 6;
-  private static final int HOP_LIMIT = 64;
 
   private final IpAddress agent;
   private int sampleSequence;
@@ -34,8 +31,7 @@ final class Sflow5Encoder extends ExportEncoder {
 
   @Override
   public void addRecord(FlowRecord record, long timeUs) {
-    int headerLength =
-        ETHERNET_HEADER_LENGTH + (record.isIpv4() ? 20 : 40) + TRANSPORT_HEADER_LENGTH;
+    int headerLength = SampledHeaderWriter.getLength(record);
     int flowDataLength = 16 + headerLength + 2;
     int sampleLength = 52 + flowDataLength;
     int interval =
@@ -49,7 +45,10 @@ final class Sflow5Encoder extends ExportEncoder {
     buffer.putInt(1).putInt(RAW_PACKET_HEADER).putInt(flowDataLength);
     buffer.putInt(ETHERNET).putInt((int) record.octets).putInt(FRAME_CHECK_LENGTH);
     buffer.putInt(headerLength);
-    putPacketHeader(record);
+    SampledHeaderWriter.putHeaders(
+        this,
+        record,
+        record.octets - SampledHeaderWriter.ETHERNET_HEADER_LENGTH - FRAME_CHECK_LENGTH);
     buffer.putShort((short) 0);
     countRecords(1);
   }
@@ -86,32 +85,6 @@ final class Sflow5Encoder extends ExportEncoder {
     buffer.putInt(counters.inputDiscards()).putInt(counters.inputErrors()).putInt(0);
     buffer.putLong(counters.outputOctets()).putInt(counters.outputPackets()).putLong(0);
     buffer.putInt(counters.outputDiscards()).putInt(counters.outputErrors()).putInt(0);
-  }
-
-  private void putPacketHeader(FlowRecord record) {
-    int ipHeaderLength = record.isIpv4() ? 20 : 40;
-    int payloadLength =
-        Math.clamp(
-            record.octets - ETHERNET_HEADER_LENGTH - FRAME_CHECK_LENGTH - ipHeaderLength,
-            TRANSPORT_HEADER_LENGTH,
-            0xffff - ipHeaderLength);
-    buffer.putShort((short) 0x0200).putInt(1).putShort((short) 0x0200).putInt(2);
-    if (record.isIpv4()) {
-      buffer.putShort((short) 0x0800);
-      buffer.putInt(0x45 << 24 | record.classOfService << 16 | (ipHeaderLength + payloadLength));
-      buffer.putInt(0x4000).putInt(HOP_LIMIT << 24 | record.protocol << 16);
-    } else {
-      buffer.putShort((short) 0x86dd).putInt(6 << 28 | record.classOfService << 20);
-      buffer.putInt(payloadLength << 16 | record.protocol << 8 | HOP_LIMIT);
-    }
-    putAddresses(record);
-    putPorts(record);
-    if (record.protocol == TCP) {
-      buffer.putInt(record.tcpSequence).putInt(0);
-      buffer.putInt(5 << 28 | record.tcpFlags << 16 | 0xffff).putInt(0);
-    } else {
-      buffer.putInt(payloadLength << 16).putInt(0).putLong(0);
-    }
   }
 
   @Override

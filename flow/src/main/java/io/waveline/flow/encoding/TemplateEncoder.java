@@ -14,6 +14,7 @@ final class TemplateEncoder extends ExportEncoder {
   private static final int NETFLOW9_SYSTEM_SCOPE = 1;
   private static final int NETFLOW9_TEMPLATE_SCOPE = 5;
   private static final int MAX_TEMPLATES_LENGTH = 192;
+  private static final int VARIABLE_LENGTH = 0xffff;
 
   /** The direction in both templates, and the second options record. */
   private static final int MAX_OPTIONS_LENGTH = 16;
@@ -23,6 +24,7 @@ final class TemplateEncoder extends ExportEncoder {
 
   private final boolean isIpfix;
   private final boolean hasDirection;
+  private final boolean hasPacketSections;
   private final int lengthWithoutAddresses;
   private int openSetId = -1;
   private int openSetOffset;
@@ -31,6 +33,7 @@ final class TemplateEncoder extends ExportEncoder {
     super(format, endpoint, format.protocol() == ExportProtocol.IPFIX ? 16 : 20);
     isIpfix = format.protocol() == ExportProtocol.IPFIX;
     hasDirection = format.hasOption(Option.DIRECTION);
+    hasPacketSections = isIpfix && format.hasOption(Option.PACKET_SECTIONS);
     lengthWithoutAddresses =
         21
             + (hasDirection ? 1 : 0)
@@ -45,8 +48,12 @@ final class TemplateEncoder extends ExportEncoder {
     reserveBytes(
         MAX_TEMPLATES_LENGTH + (hasDirection || hasTemplateScope ? MAX_OPTIONS_LENGTH : 0), timeUs);
     openSet(isIpfix ? 2 : 0);
-    putTemplate(true);
-    putTemplate(false);
+    if (hasPacketSections) {
+      putPacketTemplate();
+    } else {
+      putTemplate(true);
+      putTemplate(false);
+    }
     // The count in a v9 header includes template records; the IPFIX sequence number does not.
     countRecords(isIpfix ? 0 : 2);
     if (format.sampling() == Sampling.IN_OPTIONS || hasTemplateScope) {
@@ -136,8 +143,36 @@ final class TemplateEncoder extends ExportEncoder {
     buffer.putShort(start + 2, (short) ((buffer.position() - start) / 4 - 1));
   }
 
+  private void putPacketTemplate() {
+    boolean hasInterval = format.sampling() == Sampling.IN_RECORD;
+    buffer.putShort((short) IPV4_TEMPLATE_ID).putShort((short) (hasInterval ? 4 : 3));
+    putField(InformationElement.INGRESS_INTERFACE, 4);
+    putField(InformationElement.EGRESS_INTERFACE, 4);
+    if (hasInterval) {
+      putField(InformationElement.SAMPLING_INTERVAL, 4);
+    }
+    putField(InformationElement.DATA_LINK_FRAME_SECTION, VARIABLE_LENGTH);
+  }
+
+  private void addPacketReport(FlowRecord record, long timeUs) {
+    int headerLength = SampledHeaderWriter.getLength(record);
+    reserveBytes(MAX_SET_OVERHEAD + 3 * Integer.BYTES + 1 + headerLength, timeUs);
+    openSet(IPV4_TEMPLATE_ID);
+    buffer.putInt(record.ingressIfindex).putInt(record.egressIfindex);
+    if (format.sampling() == Sampling.IN_RECORD) {
+      buffer.putInt(record.samplingInterval);
+    }
+    buffer.put((byte) headerLength);
+    SampledHeaderWriter.putHeaders(this, record, record.octets);
+    countRecords(1);
+  }
+
   @Override
   public void addRecord(FlowRecord record, long timeUs) {
+    if (hasPacketSections) {
+      addPacketReport(record, timeUs);
+      return;
+    }
     boolean isIpv4 = record.isIpv4();
     reserveBytes(MAX_SET_OVERHEAD + lengthWithoutAddresses + (isIpv4 ? 8 : 32), timeUs);
     openSet(isIpv4 ? IPV4_TEMPLATE_ID : IPV6_TEMPLATE_ID);

@@ -1,0 +1,34 @@
+package io.waveline.flow;
+
+/**
+ * The bits of {@link FlowRecord#sampleDetails}: what the TCP header of one sampled packet shows. In
+ * a VXLAN or Geneve packet they describe the inner header, whereas the record's key is the outer
+ * one. The value is 0 for a record that is not a sampled TCP header.
+ */
+public final class SampleDetails {
+  /** The sample has a TCP header, which the other bits describe. */
+  public static final int TCP = 1;
+
+  public static final int TUNNELLED = 1 << 1;
+
+  /** The packet acknowledges data of an established connection: ACK without SYN and RST. */
+  public static final int ESTABLISHED = 1 << 2;
+
+  /** A SACK block lies above the cumulative ACK, so data of the opposite direction is missing. */
+  public static final int SACK = 1 << 3;
+
+  /** The first SACK block reports data that arrived twice (RFC 2883). */
+  public static final int DUPLICATE_SACK = 1 << 4;
+
+  public static final int HAS_PAYLOAD = 1 << 5;
+
+  /** The sender's receive buffer is full. */
+  public static final int ZERO_WINDOW = 1 << 6;
+
+  /** An established connection echoes a congestion mark of the opposite direction. */
+  public static final int ECN_ECHO = 1 << 7;
+
+  public static final int SYN = 1 << 8;
+
+  private SampleDetails() {}
+}
