@@ -1,20 +1,19 @@
 package io.waveline.cli;
 
+import io.waveline.common.InvalidInputException;
 import io.waveline.common.Json;
 import io.waveline.common.Yaml;
+import io.waveline.connectors.ClusterTopology;
 import io.waveline.fabric.Topology;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.TopologyEndpoints;
 import io.waveline.window.AnalysisSettings;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,25 +67,26 @@ final class TopologyCommand {
       @Mixin OutputOptions output)
       throws IOException {
     Topology.load(directory);
-    String boundary = UUID.randomUUID().toString();
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    for (String name : List.of("devices", "links")) {
-      body.writeBytes(
-          "--%s\r\nContent-Disposition: form-data; name=\"%s\"; filename=\"%s.csv\"\r\n\r\n"
-              .formatted(boundary, name, name)
-              .getBytes(StandardCharsets.US_ASCII));
-      Files.copy(directory.resolve(name + ".csv"), body);
-      body.writeBytes("\r\n".getBytes(StandardCharsets.US_ASCII));
-    }
-    body.writeBytes(("--" + boundary + "--\r\n").getBytes(StandardCharsets.US_ASCII));
     try (ClusterClient client = cluster.openClient(Permission.WRITE)) {
       printVersions(
-          client.send(
-              "PUT",
-              TOPOLOGY_PATH + effectiveTime.toChangeQuery(client),
-              "multipart/form-data; boundary=" + boundary,
-              body.toByteArray()),
+          new ClusterTopology(client).uploadFiles(directory, effectiveTime.toChangeQuery(client)),
           output);
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Writes the cluster's newest topology as devices.csv and links.csv.")
+  void exportTopology(
+      @Parameters(paramLabel = "DIR", description = "The output directory.") Path directory,
+      @Mixin ClusterOptions cluster)
+      throws IOException {
+    try (ClusterClient client = cluster.openClient(Permission.READ)) {
+      Topology topology = new ClusterTopology(client).fetchSnapshot().topology();
+      if (topology == null) {
+        throw new InvalidInputException("the cluster has no topology");
+      }
+      topology.writeCsv(Files.createDirectories(directory));
     }
   }
 

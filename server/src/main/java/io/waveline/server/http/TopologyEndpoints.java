@@ -10,6 +10,7 @@ import io.waveline.cluster.state.ClusterState;
 import io.waveline.cluster.state.Command;
 import io.waveline.cluster.state.EncodedTopology;
 import io.waveline.cluster.state.UploadBudget;
+import io.waveline.common.Compression;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
@@ -50,6 +51,7 @@ public final class TopologyEndpoints {
 
   void register(RoutesConfig routes) {
     routes.get("/api/v1/topology", this::sendVersions);
+    routes.get("/api/v1/topology/content", this::sendContent);
     routes.put("/api/v1/topology", this::setTopology);
     routes.get("/api/v1/settings", this::sendSettings);
     routes.put("/api/v1/settings", this::setSettings);
@@ -77,9 +79,29 @@ public final class TopologyEndpoints {
             revision));
   }
 
-  private Version loadVersion(long fromMs, ContentHash blobHash) {
+  private void sendContent(Context context) {
     Topology topology =
-        node.await((analyzer, callback) -> analyzer.getRouting().loadTopology(blobHash, callback));
+        loadTopology(
+            node.query(
+                analyzer -> {
+                  requireTopology(analyzer.getState());
+                  return analyzer.getState().getUpcomingTopologies().lastEntry().getValue();
+                }));
+    // The lock bounds the memory of concurrent requests to one uncompressed encoding.
+    synchronized (parserLock) {
+      context
+          .contentType("application/octet-stream")
+          .result(Compression.compress(topology.encode()));
+    }
+  }
+
+  private Topology loadTopology(ContentHash blobHash) {
+    return node.await(
+        (analyzer, callback) -> analyzer.getRouting().loadTopology(blobHash, callback));
+  }
+
+  private Version loadVersion(long fromMs, ContentHash blobHash) {
+    Topology topology = loadTopology(blobHash);
     return new Version(
         Responses.toNullableTimeMs(fromMs),
         topology.getContentHash().toString(),
