@@ -102,6 +102,11 @@ final class InventoryCsv {
     writeRows(file, header, links, InventoryCsv::formatLink);
   }
 
+  /** Linux replaces a seed of 0 by a secret one. */
+  private static int readSeed(CsvTable row, EcmpHash hash) {
+    return (int) row.getInteger("ecmp_seed", hash.isLinux() ? 1 : 0, MAX_UNSIGNED_INT);
+  }
+
   private static Device parseDevice(CsvTable row, Map<String, String> sharedWords) {
     String name = row.getText("name");
     String role = row.getText("role");
@@ -115,10 +120,15 @@ final class InventoryCsv {
         switch (row.getText("ecmp_hash").toLowerCase(Locale.ROOT)) {
           case "murmur3" -> EcmpHash.MURMUR3;
           case "crc32" -> EcmpHash.CRC32;
+          case "linux_policy1" -> EcmpHash.LINUX_POLICY1;
+          case "linux_policy3" -> EcmpHash.LINUX_POLICY3;
           case "opaque", "" -> EcmpHash.OPAQUE;
           default ->
               throw row.createFieldError(
-                  "ecmp_hash", "murmur3, crc32 or opaque, since role '" + role + "' is a switch");
+                  "ecmp_hash",
+                  "murmur3, crc32, linux_policy1, linux_policy3 or opaque, since role '"
+                      + role
+                      + "' is a switch");
         };
     SamplingMode samplingMode =
         switch (row.getText("sampling_mode").toLowerCase(Locale.ROOT)) {
@@ -135,7 +145,7 @@ final class InventoryCsv {
         region,
         address,
         hash,
-        hash == EcmpHash.OPAQUE ? 0 : (int) row.getInteger("ecmp_seed", 0, MAX_UNSIGNED_INT),
+        hash == EcmpHash.OPAQUE ? 0 : readSeed(row, hash),
         samplingMode,
         hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0,
         row.getOptionalBoolean(ECMP_VERIFIED),

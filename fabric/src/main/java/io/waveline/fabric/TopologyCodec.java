@@ -19,7 +19,12 @@ final class TopologyCodec {
   private static final int BUNDLES_VERSION = 4;
 
   private static final List<EcmpHash> HASH_CODES =
-      List.of(EcmpHash.MURMUR3, EcmpHash.CRC32, EcmpHash.OPAQUE);
+      List.of(
+          EcmpHash.MURMUR3,
+          EcmpHash.CRC32,
+          EcmpHash.OPAQUE,
+          EcmpHash.LINUX_POLICY1,
+          EcmpHash.LINUX_POLICY3);
   private static final List<SamplingMode> SAMPLING_CODES =
       List.of(SamplingMode.NONE, SamplingMode.FLOW, SamplingMode.PACKET);
 

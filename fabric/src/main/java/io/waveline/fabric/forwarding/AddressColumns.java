@@ -35,6 +35,14 @@ public final class AddressColumns {
     hasIpv6Address = ipv6Bits != 0;
   }
 
+  public long getHigh(int row) {
+    return highs[row];
+  }
+
+  public long getLow(int row) {
+    return lows[row];
+  }
+
   public void setAddress(int row, long high, long low) {
     highs[row] = high;
     lows[row] = low;

@@ -31,20 +31,24 @@ public final class Ecmp {
 
   /** Returns the unsigned hash of {@code key}; {@code function} must not be opaque. */
   public static int computeHash(EcmpHash function, int seed, FlowKey key) {
-    IpAddress source = key.source();
-    IpAddress destination = key.destination();
-    int ports = packPorts(key.sourcePort(), key.destinationPort());
+    return computeHash(function, seed, HashInput.of(key, 0));
+  }
+
+  /** Returns the unsigned hash of {@code input}; {@code function} must not be opaque. */
+  public static int computeHash(EcmpHash function, int seed, HashInput input) {
     return switch (function) {
-      case MURMUR3 -> computeMurmur3(seed, source, destination, ports, key.protocol());
+      case MURMUR3 -> computeMurmur3(seed, input);
       case CRC32 ->
           computeCrc32KeyTerm(
-                  source.high(),
-                  source.low(),
-                  destination.high(),
-                  destination.low(),
-                  ports,
-                  key.protocol())
+                  input.sourceHigh(),
+                  input.sourceLow(),
+                  input.destinationHigh(),
+                  input.destinationLow(),
+                  input.ports(),
+                  input.protocol())
               ^ computeCrc32SeedTerm(seed);
+      case LINUX_POLICY1 -> LinuxMultipath.computePolicy1Hash(seed, input);
+      case LINUX_POLICY3 -> LinuxMultipath.computePolicy3Hash(seed, input);
       case OPAQUE -> throw new IllegalArgumentException("function OPAQUE cannot be computed");
     };
   }
@@ -97,18 +101,22 @@ public final class Ecmp {
     return state ^ state >>> 16;
   }
 
-  private static int computeMurmur3(
-      int seed, IpAddress source, IpAddress destination, int ports, int protocol) {
+  private static int computeMurmur3(int seed, HashInput input) {
     int state;
-    if (source.isIpv4()) {
-      state = foldMurmur3Words(seed, source.low() << 32 | (destination.low() & 0xffff_ffffL));
+    if (input.isIpv4()) {
+      state =
+          foldMurmur3Words(seed, input.sourceLow() << 32 | (input.destinationLow() & 0xffff_ffffL));
     } else {
-      state = foldMurmur3Words(foldMurmur3Words(seed, source.high()), source.low());
-      state = foldMurmur3Words(foldMurmur3Words(state, destination.high()), destination.low());
+      state = foldMurmur3Words(foldMurmur3Words(seed, input.sourceHigh()), input.sourceLow());
+      state =
+          foldMurmur3Words(
+              foldMurmur3Words(state, input.destinationHigh()), input.destinationLow());
     }
-    int keyLength = source.isIpv4() ? IPV4_KEY_LENGTH : IPV6_KEY_LENGTH;
+    int keyLength = input.isIpv4() ? IPV4_KEY_LENGTH : IPV6_KEY_LENGTH;
     return finishMurmur3(
-        foldBlock(state, scrambleWord(ports)) ^ scrambleWord(protocol << 24) ^ keyLength);
+        foldBlock(state, scrambleWord(input.ports()))
+            ^ scrambleWord(input.protocol() << 24)
+            ^ keyLength);
   }
 
   private static int foldMurmur3Words(int state, long words) {

@@ -31,6 +31,10 @@ public record FlatTables(int[] headers, int[] rows, int[] pages, long[] members)
   static final int MURMUR3 = 0;
   static final int CRC32 = -1;
   static final int OPAQUE = 1;
+  static final int LINUX = 2;
+
+  /** Like {@link #OPAQUE}, and a learned hash is not applied either. */
+  static final int DISTRUSTED = 3;
 
   public static final int PAGE_SHIFT = 8;
   public static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
@@ -74,16 +78,28 @@ public record FlatTables(int[] headers, int[] rows, int[] pages, long[] members)
     int[] newHeaders = headers.clone();
     for (int device : switches.stream().toArray()) {
       newHeaders[HEADER_LENGTH * device + ROW_OFFSET] = UNRESOLVED_ROW_OFFSET;
-      newHeaders[HEADER_LENGTH * device + HASH_FUNCTION] = OPAQUE;
+      newHeaders[HEADER_LENGTH * device + HASH_FUNCTION] = DISTRUSTED;
     }
     return new FlatTables(newHeaders, rows, pages, members);
   }
 
   public boolean isOpaque(int device) {
+    return isLearnable(device) || headers[HEADER_LENGTH * device + HASH_FUNCTION] == DISTRUSTED;
+  }
+
+  /** Returns whether a learned hash applies to {@code device}. */
+  public boolean isLearnable(int device) {
     return headers[HEADER_LENGTH * device + HASH_FUNCTION] == OPAQUE;
   }
 
-  /** Returns the hash of a key at {@code device}; the value is arbitrary for an opaque switch. */
+  public boolean isLinux(int device) {
+    return headers[HEADER_LENGTH * device + HASH_FUNCTION] == LINUX;
+  }
+
+  /**
+   * Returns the hash of a key at {@code device}; the value is arbitrary for an opaque or Linux
+   * switch.
+   */
   public int computeHash(int device, HashKeys keys, int keyIndex) {
     int header = HEADER_LENGTH * device;
     return keys.computeHash(

@@ -54,6 +54,7 @@ public final class FlatTablesBuilder {
           switch (device.ecmpHash()) {
             case MURMUR3 -> FlatTables.MURMUR3;
             case CRC32 -> FlatTables.CRC32;
+            case LINUX_POLICY1, LINUX_POLICY3 -> FlatTables.LINUX;
             case OPAQUE -> FlatTables.OPAQUE;
           };
     }
@@ -66,14 +67,15 @@ public final class FlatTablesBuilder {
 
   void setTable(int device, DeviceTable table) {
     int memberOffset = members.size();
-    boolean isOpaque = topology.getDevice(device).ecmpHash() == EcmpHash.OPAQUE;
+    EcmpHash hash = topology.getDevice(device).ecmpHash();
+    boolean hasColumnarHash = hash == EcmpHash.MURMUR3 || hash == EcmpHash.CRC32;
     Object2IntMap<int[]> groupEntries = createArrayMap();
     int[] runs = new int[2 * table.runStarts.length];
     for (int run = 0; run < table.runStarts.length; run++) {
       GroupTimeline timeline = table.timelines[run];
       int[] group = timeline.getLatestGroup();
       int entry =
-          isOpaque && group.length > 1
+          !hasColumnarHash && group.length > 1
               ? FlatTables.UNRESOLVED
               : groupEntries.computeIfAbsent(group, _ -> appendGroup(group, memberOffset));
       boolean isChanged =

@@ -6,8 +6,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ECMP group that one device uses for a destination, over the span of a view. A group is an
@@ -27,6 +30,9 @@ public final class GroupTimeline {
   private final int[][] groups;
   private final int hashCode;
 
+  /** By version, created on demand. Threads that race here store equal immutable values. */
+  private final @Nullable MemberSet[] memberSets;
+
   /** Takes one possible link, NONE or AMBIGUOUS, with its probability. */
   public interface LinkConsumer {
     void accept(int directedLink, double probability);
@@ -35,6 +41,7 @@ public final class GroupTimeline {
   private GroupTimeline(long[] changeTimesMs, int[][] groups) {
     this.changeTimesMs = changeTimesMs;
     this.groups = groups;
+    this.memberSets = new MemberSet[groups.length];
     this.hashCode = 31 * Arrays.hashCode(changeTimesMs) + Arrays.deepHashCode(groups);
   }
 
@@ -61,14 +68,35 @@ public final class GroupTimeline {
 
   /** Returns the link that every version in the span selects, NONE or {@link #AMBIGUOUS}. */
   public int selectLink(int hash, long fromMs, long toMs) {
-    int firstVersion = findVersion(fromMs);
-    int link = selectMember(groups[firstVersion], hash);
-    for (int version = findVersion(toMs); version > firstVersion; version--) {
-      if (selectMember(groups[version], hash) != link) {
-        return AMBIGUOUS;
-      }
-    }
-    return link;
+    return findCommonLink(
+        version -> groups[version][Ecmp.selectMember(hash, groups[version].length)], fromMs, toMs);
+  }
+
+  /** Like {@link #selectLink}, with {@link LinuxMultipath#selectMember}. */
+  public int selectLinuxLink(int hash, long fromMs, long toMs) {
+    return findCommonLink(
+        version -> groups[version][LinuxMultipath.selectMember(hash, groups[version].length)],
+        fromMs,
+        toMs);
+  }
+
+  /** Like {@link #selectLink}, but UNPREDICTED if {@code predictor} returns that for a version. */
+  int predictLink(Topology topology, ToIntFunction<MemberSet> predictor, long fromMs, long toMs) {
+    return findCommonLink(
+        version -> {
+          MemberSet members = getMemberSet(topology, version);
+          return members == null ? MemberPredictor.UNPREDICTED : predictor.applyAsInt(members);
+        },
+        fromMs,
+        toMs);
+  }
+
+  /**
+   * Returns the group in force throughout the span. The result is null if the group changes, offers
+   * no choice, or has a member that is not a known link.
+   */
+  public @Nullable MemberSet findMemberSet(Topology topology, long fromMs, long toMs) {
+    return changesWithin(fromMs, toMs) ? null : getMemberSet(topology, findVersion(fromMs));
   }
 
   /** Returns whether the route is unknown at some time of the span. */
@@ -179,11 +207,36 @@ public final class GroupTimeline {
     return SortedArrays.countAtMost(changeTimesMs, timeMs);
   }
 
-  private static int selectMember(int[] group, int hash) {
+  private @Nullable MemberSet getMemberSet(Topology topology, int version) {
+    MemberSet members = memberSets[version];
+    if (members == null
+        && groups[version].length > 1
+        && Arrays.stream(groups[version]).allMatch(link -> link >= 0)) {
+      members = new MemberSet(topology, groups[version]);
+      memberSets[version] = members;
+    }
+    return members;
+  }
+
+  /** {@code selector} returns the link of a version that has several members. */
+  private int findCommonLink(IntUnaryOperator selector, long fromMs, long toMs) {
+    int firstVersion = findVersion(fromMs);
+    int commonLink = selectMember(firstVersion, selector);
+    for (int version = findVersion(toMs);
+        version > firstVersion && commonLink != MemberPredictor.UNPREDICTED;
+        version--) {
+      int link = selectMember(version, selector);
+      commonLink = link == commonLink || link == MemberPredictor.UNPREDICTED ? link : AMBIGUOUS;
+    }
+    return commonLink;
+  }
+
+  private int selectMember(int version, IntUnaryOperator selector) {
+    int[] group = groups[version];
     if (group.length == 0) {
       return Topology.NONE;
     }
-    return group[0] == AMBIGUOUS ? AMBIGUOUS : group[Ecmp.selectMember(hash, group.length)];
+    return group[0] == AMBIGUOUS || group.length == 1 ? group[0] : selector.applyAsInt(version);
   }
 
   /** Starts without a route, and takes versions in time order. */

@@ -17,6 +17,7 @@ public final class RoutingView {
   private final ContentHash digest;
   private final Forwarding forwarding;
   private final BitSet verifiedSwitches;
+  private final MemberPredictor predictor;
 
   RoutingView(
       Topology topology,
@@ -24,13 +25,40 @@ public final class RoutingView {
       long toMs,
       ContentHash digest,
       Forwarding forwarding,
-      BitSet verifiedSwitches) {
+      BitSet verifiedSwitches,
+      MemberPredictor predictor) {
+    this.predictor = predictor;
     this.verifiedSwitches = verifiedSwitches;
     this.topology = topology;
     this.fromMs = fromMs;
     this.toMs = toMs;
     this.digest = digest;
     this.forwarding = forwarding;
+  }
+
+  /** Returns a view of the same routes in which {@code newPredictor} resolves opaque switches. */
+  public RoutingView withPredictor(MemberPredictor newPredictor) {
+    return new RoutingView(
+        topology, fromMs, toMs, digest, forwarding, verifiedSwitches, newPredictor);
+  }
+
+  public MemberPredictor getPredictor() {
+    return predictor;
+  }
+
+  /**
+   * Returns the link that the opaque switch {@code device} selects from {@code timeline} throughout
+   * the span, NONE, AMBIGUOUS or {@link MemberPredictor#UNPREDICTED}.
+   */
+  public int predictLink(
+      int device, GroupTimeline timeline, HashInput input, long spanFromMs, long spanToMs) {
+    return predictor.hasModel(device)
+        ? timeline.predictLink(
+            topology,
+            members -> predictor.predictLink(device, members, input),
+            spanFromMs,
+            spanToMs)
+        : MemberPredictor.UNPREDICTED;
   }
 
   public Topology getTopology() {

@@ -101,7 +101,8 @@ final class ViewCompiler {
         toMs,
         ContentHash.of(digests.getBuffer(), 0, digests.size()),
         new Forwarding(classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs),
-        verifiedSwitches);
+        verifiedSwitches,
+        MemberPredictor.NONE);
   }
 
   /** Returns false if a prefix divides a destination class. */

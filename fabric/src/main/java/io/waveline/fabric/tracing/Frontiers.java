@@ -91,6 +91,11 @@ public final class Frontiers {
     return fromMs >= validFromTimesMs.getLong(memberIndex - firstMemberIndex);
   }
 
+  /** Takes the step of a flow that a learned hash does not predict. The switch keeps its node. */
+  Step getUnpredictedStep(int device, int destinationClass, long fromMs, long toMs) {
+    return getStep(internFrontier(Distribution.of(device)), destinationClass, fromMs, toMs);
+  }
+
   Step getStep(int node, int destinationClass, long fromMs, long toMs) {
     Frontier frontier = frontierByNode.get(node);
     if (frontier == null) {
@@ -175,9 +180,10 @@ public final class Frontiers {
   }
 
   private int internNode(Distribution switches) {
-    if (switches.size() == 1) {
-      return switches.keys()[0];
-    }
+    return switches.size() == 1 ? switches.keys()[0] : internFrontier(switches);
+  }
+
+  private int internFrontier(Distribution switches) {
     return nodeByDistribution.computeIfAbsent(
         switches,
         _ -> {

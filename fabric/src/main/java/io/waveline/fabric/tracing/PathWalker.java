@@ -1,13 +1,17 @@
 package io.waveline.fabric.tracing;
 
 import static io.waveline.fabric.forwarding.FlatTables.HEADER_LENGTH;
+import static io.waveline.fabric.forwarding.MemberPredictor.UNPREDICTED;
 import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
+import io.waveline.fabric.Device;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.AddressColumns;
 import io.waveline.fabric.forwarding.DeviceTable;
+import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.forwarding.FlatTables;
 import io.waveline.fabric.forwarding.GroupTimeline;
+import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.HashKeys;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
@@ -322,10 +326,14 @@ final class PathWalker {
   private long resolveHop(FlowBatch batch, PathColumns paths, int flow, int node) {
     long fromMs = batch.fromTimesMs[flow];
     long toMs = batch.toTimesMs[flow];
-    Frontiers.Step step =
-        node >= tables.length || (trustedTables.isOpaque(node) && pinnedSwitches[flow] != node)
-            ? getFrontiers().getStep(node, destinationClasses[flow], fromMs, toMs)
-            : resolveSwitch(batch, flow, node, fromMs, toMs);
+    Frontiers.Step step;
+    if (node >= tables.length) {
+      step = getFrontiers().getStep(node, destinationClasses[flow], fromMs, toMs);
+    } else if (trustedTables.isOpaque(node)) {
+      step = resolveOpaqueSwitch(batch, paths, flow, node, fromMs, toMs);
+    } else {
+      step = resolveStatedSwitch(batch, paths, flow, node, fromMs, toMs);
+    }
     if (step.hop() < 0) {
       paths.abandonPath(
           flow,
@@ -338,28 +346,76 @@ final class PathWalker {
     return FlatTables.packMember(step.hop(), step.nextNode());
   }
 
-  /** Takes the step at a switch that is pinned or has a trusted hash. */
-  private Frontiers.Step resolveSwitch(
-      FlowBatch batch, int flow, int device, long fromMs, long toMs) {
+  /** Takes the step at a switch whose hash is not stated, or is distrusted. */
+  private Frontiers.Step resolveOpaqueSwitch(
+      FlowBatch batch, PathColumns paths, int flow, int device, long fromMs, long toMs) {
+    boolean isLearned = trustedTables.isLearnable(device) && view.getPredictor().hasModel(device);
+    if (pinnedSwitches[flow] != device && !isLearned) {
+      return getFrontiers().getStep(device, destinationClasses[flow], fromMs, toMs);
+    }
+    if (!view.getForwarding().flatTables().isOpaque(device)) {
+      return resolveStatedSwitch(batch, paths, flow, device, fromMs, toMs);
+    }
+    GroupTimeline timeline = tables[device].getTimeline(destinationClasses[flow]);
+    int link =
+        isLearned
+            ? view.predictLink(device, timeline, createHashInput(batch, paths, flow), fromMs, toMs)
+            : UNPREDICTED;
+    if (pinnedSwitches[flow] != device) {
+      return link == UNPREDICTED
+          ? getFrontiers().getUnpredictedStep(device, destinationClasses[flow], fromMs, toMs)
+          : createStep(link, false);
+    }
+    if (link == GroupTimeline.AMBIGUOUS || timeline.isUnknownWithin(fromMs, toMs)) {
+      return createStep(GroupTimeline.AMBIGUOUS, false);
+    }
+    batch.isContradicted[flow] |= !timeline.containsLink(batch.pinnedLinks[flow], fromMs, toMs);
+    return createStep(
+        batch.pinnedLinks[flow], link == UNPREDICTED && timeline.changesWithin(fromMs, toMs));
+  }
+
+  /**
+   * Takes the step at a switch with a stated hash, which is trusted or overridden by a pinned link.
+   */
+  private Frontiers.Step resolveStatedSwitch(
+      FlowBatch batch, PathColumns paths, int flow, int device, long fromMs, long toMs) {
     FlatTables statedTables = view.getForwarding().flatTables();
     GroupTimeline timeline = tables[device].getTimeline(destinationClasses[flow]);
-    int link;
-    boolean isChanged = false;
-    if (statedTables.isOpaque(device) && timeline.isUnknownWithin(fromMs, toMs)) {
-      link = GroupTimeline.AMBIGUOUS;
-    } else if (statedTables.isOpaque(device)) {
+    Device stated = topology.getDevice(device);
+    int link =
+        statedTables.isLinux(device)
+            ? timeline.selectLinuxLink(
+                Ecmp.computeHash(
+                    stated.ecmpHash(), stated.ecmpSeed(), createHashInput(batch, paths, flow)),
+                fromMs,
+                toMs)
+            : timeline.selectLink(statedTables.computeHash(device, keys, flow), fromMs, toMs);
+    if (pinnedSwitches[flow] == device && link != GroupTimeline.AMBIGUOUS) {
+      batch.isContradicted[flow] |= link != batch.pinnedLinks[flow];
       link = batch.pinnedLinks[flow];
-      batch.isContradicted[flow] |= !timeline.containsLink(link, fromMs, toMs);
-      isChanged = timeline.changesWithin(fromMs, toMs);
-    } else {
-      link = timeline.selectLink(statedTables.computeHash(device, keys, flow), fromMs, toMs);
-      if (pinnedSwitches[flow] == device && link != GroupTimeline.AMBIGUOUS) {
-        batch.isContradicted[flow] |= link != batch.pinnedLinks[flow];
-        link = batch.pinnedLinks[flow];
-      }
     }
+    return createStep(link, false);
+  }
+
+  private Frontiers.Step createStep(int link, boolean isChanged) {
     return new Frontiers.Step(
         link, link < 0 ? Topology.NONE : topology.getTargetDevice(link), isChanged);
+  }
+
+  /** Returns the input of the switch at the end of the flow's path so far. */
+  private HashInput createHashInput(FlowBatch batch, PathColumns paths, int flow) {
+    int lastHop = paths.getHop(flow, paths.getHopCount(flow) - 1);
+    int ingressIfindex = bundles.isBundle(lastHop) ? 0 : topology.getTargetIfindex(lastHop);
+    boolean isAck = paths.equals(batch.getAckPaths());
+    return new HashInput(
+            batch.sources.getHigh(flow),
+            batch.sources.getLow(flow),
+            batch.destinations.getHigh(flow),
+            batch.destinations.getLow(flow),
+            batch.ports[flow],
+            batch.protocols[flow],
+            ingressIfindex)
+        .swapFields(isAck, isAck);
   }
 
   private Frontiers getFrontiers() {

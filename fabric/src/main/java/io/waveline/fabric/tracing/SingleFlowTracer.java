@@ -7,6 +7,8 @@ import io.waveline.fabric.forwarding.FlatTables;
 import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.GroupTimeline;
+import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.RoutingView;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -21,6 +23,7 @@ import java.util.Map;
  * all of them have weight.
  */
 final class SingleFlowTracer {
+  private final RoutingView view;
   private final Topology topology;
   private final Forwarding forwarding;
   private final FlatTables trustedTables;
@@ -40,6 +43,9 @@ final class SingleFlowTracer {
     double forward;
     double backward;
 
+    /** 0 if several transitions lead to the state. */
+    int ingressIfindex;
+
     /** Whether the state's switch is opaque and its group changed within the span. */
     boolean isChanged;
   }
@@ -53,6 +59,7 @@ final class SingleFlowTracer {
       long fromMs,
       long toMs,
       int[] reportedLinks) {
+    this.view = view;
     this.trustedTables = trustedTables;
     this.topology = view.getTopology();
     this.forwarding = view.getForwarding();
@@ -89,15 +96,17 @@ final class SingleFlowTracer {
     if (view.coversSpan(fromMs, toMs)) {
       status =
           new SingleFlowTracer(view, trustedTables, key, fromMs, toMs, reportedLinks)
-              .appendHops(topology.getAttachedSwitch(source), hops);
+              .appendHops(topology.getUplink(source), hops);
     }
     hops.add(toBundle(Distribution.of(topology.getUplink(destination) ^ 1)));
     return new TracedPath(status, List.copyOf(hops));
   }
 
-  private TraceStatus appendHops(int sourceSwitch, List<LinkBundle> hops) {
+  private TraceStatus appendHops(int uplink, List<LinkBundle> hops) {
+    int sourceSwitch = topology.getTargetDevice(uplink);
     State start = new State();
     start.forward = 1;
+    start.ingressIfindex = topology.getTargetIfindex(uplink);
     Map<StateKey, State> states = Map.of(new StateKey(sourceSwitch, 0), start);
     Map<State, Integer> arrivals = new LinkedHashMap<>();
     while (!states.isEmpty()) {
@@ -124,17 +133,17 @@ final class SingleFlowTracer {
 
   /** Adds the transitions of a state to the last layer, or sets the failure and returns false. */
   private boolean expandState(StateKey stateKey, State state, Map<StateKey, State> nextStates) {
-    Device device = topology.getDevice(stateKey.device());
+
     GroupTimeline timeline = forwarding.tables()[stateKey.device()].getTimeline(destinationClass);
     Distribution links;
-    if (trustedTables.isOpaque(stateKey.device())) {
+    int selectedLink = selectLink(stateKey.device(), timeline, state.ingressIfindex);
+    if (selectedLink == MemberPredictor.UNPREDICTED) {
       Distribution.Builder builder = new Distribution.Builder();
       timeline.spreadProbability(1, fromMs, toMs, builder::add);
       links = builder.build();
       state.isChanged = timeline.changesWithin(fromMs, toMs);
     } else {
-      int hash = Ecmp.computeHash(device.ecmpHash(), device.ecmpSeed(), key);
-      links = Distribution.of(timeline.selectLink(hash, fromMs, toMs));
+      links = Distribution.of(selectedLink);
     }
     if (links.keys()[0] < 0) {
       if (state.isChanged || links.keys()[0] == GroupTimeline.AMBIGUOUS) {
@@ -149,10 +158,25 @@ final class SingleFlowTracer {
       State target =
           nextStates.computeIfAbsent(
               new StateKey(topology.getTargetDevice(link), reportedCount), _ -> new State());
+      target.ingressIfindex = target.forward == 0 ? topology.getTargetIfindex(link) : 0;
       target.forward += state.forward * probability;
       layers.getLast().add(new Transition(state, link, probability, target));
     }
     return true;
+  }
+
+  private int selectLink(int device, GroupTimeline timeline, int ingressIfindex) {
+    HashInput input = HashInput.of(key, ingressIfindex);
+    if (trustedTables.isOpaque(device)) {
+      return trustedTables.isLearnable(device)
+          ? view.predictLink(device, timeline, input, fromMs, toMs)
+          : MemberPredictor.UNPREDICTED;
+    }
+    Device stated = topology.getDevice(device);
+    int hash = Ecmp.computeHash(stated.ecmpHash(), stated.ecmpSeed(), input);
+    return trustedTables.isLinux(device)
+        ? timeline.selectLinuxLink(hash, fromMs, toMs)
+        : timeline.selectLink(hash, fromMs, toMs);
   }
 
   private TraceStatus appendPosteriors(double totalWeight, List<LinkBundle> hops) {
