@@ -59,8 +59,10 @@ public class ControlCluster {
     waitUntilReady();
   }
 
-  /** Lets a subclass start further services in each new process. */
-  protected void onNodeStarted(Environment environment, Node node) throws IOException {}
+  /** Starts the copy stores of a new process. Promotions need one, so the default is empty. */
+  protected void onNodeStarted(Environment environment, Node node) throws IOException {
+    node.log().addCopyStore(onFinished -> onFinished.accept(true));
+  }
 
   static ControlConfig createConfig(String clusterId, Member localMember, List<Member> members) {
     return new ControlConfig(clusterId, localMember, members, ANALYSIS_VERSION);
