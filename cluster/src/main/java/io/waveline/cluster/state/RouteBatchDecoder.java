@@ -168,7 +168,7 @@ final class RouteBatchDecoder {
               onAllocation.accept(MARK_BYTES * names.size());
               return List.copyOf(names);
             });
-    byte[] encoded = batch.encode();
+    byte[] encoded = submission.stamp() == null ? batch.encodeUnnumbered() : batch.encode();
     if (encoded.length > RouteAdmission.MAX_BATCH_BYTES) {
       throw new InvalidInputException(
           "the route batch has %d bytes; the limit is %d"

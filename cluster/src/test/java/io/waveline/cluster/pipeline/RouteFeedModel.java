@@ -162,7 +162,7 @@ final class RouteFeedModel {
     };
   }
 
-  private static String formatLine(long timeMs, String fields) {
+  static String formatLine(long timeMs, String fields) {
     return "{\"time_ms\":" + timeMs + "," + fields + "}\n";
   }
 }

@@ -226,7 +226,7 @@ final class RouteFeedPropertyTest {
     }
   }
 
-  private static Optional<List<Integer>> findNextHops(
+  static Optional<List<Integer>> findNextHops(
       Forwarding forwarding, String device, int rack, long timeMs) {
     int destination = forwarding.classes().getAttachedClasses(TOPOLOGY.findDevice("t" + rack))[0];
     GroupTimeline timeline =

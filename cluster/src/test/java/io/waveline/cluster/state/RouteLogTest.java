@@ -82,10 +82,10 @@ class RouteLogTest {
         .isEqualTo(new WriterStatus(1, 2, 2_000));
   }
 
-  /** Without a number, the repeat has the bytes of a change that returns to the first route. */
+  /** The unnumbered entries of earlier releases have no request digest, and keep their effect. */
   @ParameterizedTest
   @CsvSource({"false, 11", "true, 12"})
-  void repeatWithEqualTimeAndWatermarkIsAChangeUnlessItIsNumbered(
+  void repeatWithoutRequestDigestIsAChangeUnlessItIsNumbered(
       boolean isNumbered, int expectedNextHop) throws IOException {
     for (int sequence : new int[] {1, 2, 1}) {
       Command append =

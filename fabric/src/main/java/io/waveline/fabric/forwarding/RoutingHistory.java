@@ -29,6 +29,7 @@ public final class RoutingHistory {
   private final List<RouteSlot> slots = new ArrayList<>();
   private final StatedRoutes stated = new StatedRoutes(this::recordChanges);
   private final FeedOutages outages = new FeedOutages();
+  private final RecentRequests recentRequests = new RecentRequests();
   private long maxHeapBytes;
   private long retainedFromMs = Long.MIN_VALUE;
   private @Nullable ViewCompiler compiler;
@@ -65,6 +66,9 @@ public final class RoutingHistory {
       history.outages.restoreFrom(reader);
       for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
         history.getSlot(reader.readString()).replaceSpans(_ -> TimeSpans.readFrom(reader));
+      }
+      if (reader.getRemaining() > 0) {
+        history.recentRequests.restoreFrom(reader);
       }
     }
     routes.forEach((name, rows) -> history.getSlot(name).routes = new DeviceHistory(rows));
@@ -103,6 +107,7 @@ public final class RoutingHistory {
           slot.unknownSpans.writeTo(writer.writeString(slot.deviceName));
           slot.verifiedSpans.writeTo(writer);
         });
+    recentRequests.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -131,7 +136,9 @@ public final class RoutingHistory {
    */
   public void addUpdates(RouteBatch batch) {
     maxHeapBytes += batch.getColumns().estimateHeapBytes();
-    stated.addUpdates(batch);
+    boolean mayBeRepeat = recentRequests.recordRequest(batch.getRequestDigest());
+    stated.addUpdates(
+        mayBeRepeat ? batch : new RouteBatch(batch.getColumns(), batch.getWatermarkMs()));
   }
 
   public void advanceWatermark(long timeMs) {
@@ -185,6 +192,7 @@ public final class RoutingHistory {
    */
   public void rewindWatermark(long timeMs) {
     stated.rewindWatermark(timeMs);
+    recentRequests.clear();
     for (RouteSlot slot : slots) {
       slot.routes = new DeviceHistory(slot.routes.joinAllSegments().limitTimes(timeMs + 1));
       slot.replaceSpans(spans -> spans.limitTimes(timeMs + 1));

@@ -54,6 +54,10 @@ final class StatedRoutes {
     return tables.keySet().stream().sorted().toList();
   }
 
+  /**
+   * A batch with a request digest is either a repeat or a change back to what it states, so it
+   * makes unknown whatever it would change.
+   */
   void addUpdates(RouteBatch batch) {
     discardWithdrawals();
     pendingUpdates.removeSuperseded(batch);
@@ -163,10 +167,21 @@ final class StatedRoutes {
           scratch);
       StatedTable table = getTable(deviceNames.get(code));
       DeviceChanges changes = new DeviceChanges();
-      for (int index = start; index < end; index++) {
-        int row = rows[index];
-        RouteBatch batch = batches.get(SortedArrays.countAtMost(endRows, row));
-        table.applyRow(columns, row, timesMs.applyAsLong(row), batch.getWatermarkMs(), changes);
+      for (int index = start; index < end; ) {
+        int batchIndex = SortedArrays.countAtMost(endRows, rows[index]);
+        RouteBatch batch = batches.get(batchIndex);
+        long timeMs = timesMs.applyAsLong(rows[index]);
+        boolean mayBeRepeat = batch.getRequestDigest() != RouteBatch.NO_REQUEST_DIGEST;
+        StatedTable target = mayBeRepeat ? table.createCopy() : table;
+        DeviceChanges targetChanges = mayBeRepeat ? new DeviceChanges() : changes;
+        do {
+          target.applyRow(columns, rows[index++], timeMs, batch.getWatermarkMs(), targetChanges);
+        } while (index < end
+            && rows[index] < endRows[batchIndex]
+            && timesMs.applyAsLong(rows[index]) == timeMs);
+        if (mayBeRepeat) {
+          table.markDifferencesUnknown(target, timeMs, changes);
+        }
       }
       listener.accept(deviceNames.get(code), changes);
     }

@@ -11,6 +11,8 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -100,6 +102,39 @@ final class StatedTable {
       case UNKNOWN_REGION -> throw new IllegalArgumentException("a region has no table");
     }
     if (isUnknown() != wasUnknown || isOrderVerified != wasOrderVerified) {
+      changes.setFlags(timeMs, isUnknown(), isOrderVerified);
+    }
+  }
+
+  StatedTable createCopy() {
+    StatedTable copy = new StatedTable(entryCache);
+    copy.entries.putAll(entries);
+    BinaryWriter marks = new BinaryWriter();
+    writeMarks(marks);
+    copy.readMarks(new BinaryReader(marks.toByteArray()));
+    return copy;
+  }
+
+  /** Keeps known only what holds whether this table or {@code alternative} is the right one. */
+  void markDifferencesUnknown(StatedTable alternative, long timeMs, DeviceChanges changes) {
+    Set<Prefix> prefixes = new TreeSet<>(entries.keySet());
+    prefixes.addAll(alternative.entries.keySet());
+    for (Prefix prefix : prefixes) {
+      Entry current = getEntry(prefix);
+      Entry other = alternative.getEntry(prefix);
+      if (!current.nextHops().equals(other.nextHops())) {
+        NextHops members = current.nextHops().toUnknownWith(other.nextHops());
+        if (!members.equals(current.nextHops())) {
+          changes.addRoute(prefix, timeMs, members);
+          long statedTimeMs = Math.max(current.statedTimeMs(), other.statedTimeMs());
+          putEntry(prefix, new Entry(statedTimeMs, members, current.tieWatermarkMs()));
+        }
+      }
+    }
+    if (alternative.unknownTimeMs > unknownTimeMs
+        || (isOrderVerified && !alternative.isOrderVerified)) {
+      unknownTimeMs = Math.max(unknownTimeMs, alternative.unknownTimeMs);
+      isOrderVerified &= alternative.isOrderVerified;
       changes.setFlags(timeMs, isUnknown(), isOrderVerified);
     }
   }

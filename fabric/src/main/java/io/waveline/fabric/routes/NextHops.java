@@ -21,12 +21,17 @@ public final class NextHops {
 
   /** Returns a route whose flows are ambiguous, and that keeps these members routed. */
   public NextHops toUnknown() {
-    return isUnknown()
-        ? this
-        : new NextHops(
-            IntStream.concat(Arrays.stream(UNKNOWN_MARKER), Arrays.stream(ifindexes).distinct())
-                .limit(RouteUpdate.MAX_NEXT_HOPS)
-                .toArray());
+    return isUnknown() ? this : toUnknownWith(WITHDRAWN);
+  }
+
+  /** Returns an unknown route with the members of this one and of {@code other}. */
+  public NextHops toUnknownWith(NextHops other) {
+    IntStream members =
+        IntStream.concat(Arrays.stream(listMembers()), Arrays.stream(other.listMembers()));
+    return new NextHops(
+        IntStream.concat(Arrays.stream(UNKNOWN_MARKER), members.distinct())
+            .limit(RouteUpdate.MAX_NEXT_HOPS)
+            .toArray());
   }
 
   public boolean isUnknown() {

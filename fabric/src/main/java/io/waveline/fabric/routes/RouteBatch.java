@@ -1,5 +1,6 @@
 package io.waveline.fabric.routes;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
@@ -15,18 +16,28 @@ import java.util.function.Predicate;
 /**
  * Route updates in any order, and the assertion that none is missing up to the watermark. The
  * encoding is a version byte, the watermark, and the columns as one length-prefixed Zstandard frame
- * (empty when there are no updates).
+ * (empty when there are no updates). The digest of an unnumbered request follows, which earlier
+ * releases ignore.
  */
 public final class RouteBatch {
   /** Version 1 lacks the stated times, and version 2 the marks. */
   private static final int VERSION = 3;
 
+  /** In place of the digest of a batch that cannot be a repeat. */
+  public static final long NO_REQUEST_DIGEST = 0;
+
   private final RouteColumns columns;
   private final long watermarkMs;
+  private final long requestDigest;
 
   public RouteBatch(RouteColumns columns, long watermarkMs) {
+    this(columns, watermarkMs, NO_REQUEST_DIGEST);
+  }
+
+  private RouteBatch(RouteColumns columns, long watermarkMs, long requestDigest) {
     this.columns = columns;
     this.watermarkMs = watermarkMs;
+    this.requestDigest = requestDigest;
   }
 
   public static RouteBatch of(List<RouteUpdate> updates, long watermarkMs) {
@@ -68,10 +79,29 @@ public final class RouteBatch {
     if (version >= 3) {
       columns.readKinds(body);
     }
-    return new RouteBatch(columns, watermarkMs);
+    return new RouteBatch(
+        columns, watermarkMs, reader.getRemaining() > 0 ? reader.readLong() : NO_REQUEST_DIGEST);
   }
 
   public byte[] encode() {
+    BinaryWriter writer = encodeContent();
+    return (requestDigest == NO_REQUEST_DIGEST ? writer : writer.writeLong(requestDigest))
+        .toByteArray();
+  }
+
+  /** Encodes the batch of an unnumbered request, with a digest that its repeats have too. */
+  public byte[] encodeUnnumbered() {
+    BinaryWriter writer = encodeContent();
+    long digest = Hashing.xxh3_64().hashBytesToLong(writer.getBuffer(), 0, writer.size());
+    return writer.writeLong(digest | 1).toByteArray();
+  }
+
+  /** See {@link #encodeUnnumbered}. */
+  public long getRequestDigest() {
+    return requestDigest;
+  }
+
+  private BinaryWriter encodeContent() {
     byte[] frame = {};
     if (columns.size() > 0) {
       BinaryWriter body = new BinaryWriter();
@@ -80,11 +110,7 @@ public final class RouteBatch {
       columns.writeKinds(body);
       frame = Compression.compress(body.toByteArray());
     }
-    return new BinaryWriter()
-        .writeByte(VERSION)
-        .writeLong(watermarkMs)
-        .writeBytes(frame)
-        .toByteArray();
+    return new BinaryWriter().writeByte(VERSION).writeLong(watermarkMs).writeBytes(frame);
   }
 
   public long getWatermarkMs() {
@@ -110,16 +136,18 @@ public final class RouteBatch {
   public RouteBatch selectUpdates(LongPredicate isSelected, long newWatermarkMs) {
     List<Long> timesMs = columns.timesMs.getDictionary();
     if (timesMs.stream().allMatch(isSelected::test)) {
-      return new RouteBatch(columns, newWatermarkMs);
+      return new RouteBatch(columns, newWatermarkMs, requestDigest);
     }
     return new RouteBatch(
-        filterUpdates(update -> isSelected.test(update.timeMs())).columns, newWatermarkMs);
+        filterUpdates(update -> isSelected.test(update.timeMs())).columns,
+        newWatermarkMs,
+        requestDigest);
   }
 
   public RouteBatch filterUpdates(Predicate<RouteUpdate> isSelected) {
     RouteColumns selected = new RouteColumns();
     getUpdates().stream().filter(isSelected).forEach(selected::add);
-    return new RouteBatch(selected, watermarkMs);
+    return new RouteBatch(selected, watermarkMs, requestDigest);
   }
 
   /** Replaces each mark of a region with marks of the switches that {@code listSwitches} names. */
@@ -154,7 +182,7 @@ public final class RouteBatch {
               ? update
               : update.withTimes(timeMs, Math.min(timeMs, update.statedTimeMs())));
     }
-    return new RouteBatch(moved, watermarkMs <= limitMs ? watermarkMs : timeMs);
+    return new RouteBatch(moved, watermarkMs <= limitMs ? watermarkMs : timeMs, requestDigest);
   }
 
   public List<String> getDeviceNames() {
