@@ -1,5 +1,6 @@
 package io.waveline.fabric;
 
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -23,7 +24,7 @@ public final class Bundles {
   /** By directed link; empty without bundles. */
   private final int[] bundleIndexes;
 
-  private final Long2ObjectMap<int[]> linksByInterface = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<int[]> linksByInterface = new Long2ObjectOpenHashMap<>(); private final BitSet multiChassisSwitches = new BitSet();
 
   Bundles(Topology topology) {
     boolean mayHaveBundles = topology.hasBundleIfindexes() || topology.hasMultihomedHosts();
@@ -77,7 +78,10 @@ public final class Bundles {
     return linksByInterface.getOrDefault(packInterface(device, ifindex), IntArrays.EMPTY_ARRAY);
   }
 
-  static long packInterface(int device, int ifindex) {
+  /** Returns whether a LAG of switch {@code device} leads to several switches. */
+public boolean hasMultiChassisLag(int device) { return multiChassisSwitches.get(device); }
+
+static long packInterface(int device, int ifindex) {
     return (long) device << 32 | Integer.toUnsignedLong(ifindex);
   }
 
@@ -102,6 +106,7 @@ public final class Bundles {
         .forEach(links -> members.add(links.toIntArray()));
     for (Long2ObjectMap.Entry<IntArrayList> entry : byInterface.long2ObjectEntrySet()) {
       linksByInterface.put(entry.getLongKey(), entry.getValue().toIntArray());
+ if (entry.getValue().intStream().map(topology::getTargetDevice).distinct().count() > 1) { multiChassisSwitches.set(device); }
     }
   }
 }

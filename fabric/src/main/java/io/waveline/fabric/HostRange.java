@@ -43,6 +43,25 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
     return ranges;
   }
 
+  /** Returns the fewest prefixes that make up this range, in ascending order. */
+  public List<Prefix> listPrefixes() {
+    List<Prefix> prefixes = new ArrayList<>(1);
+    for (IpAddress start = first; ; start = getSuccessor(prefixes.getLast().getLastAddress())) {
+      Prefix prefix = Prefix.ofAddress(start);
+      while (prefix.length() > 0) {
+        Prefix wider = Prefix.containing(start, prefix.length() - 1);
+        if (!wider.address().equals(start) || wider.getLastAddress().compareTo(last) > 0) {
+          break;
+        }
+        prefix = wider;
+      }
+      prefixes.add(prefix);
+      if (prefix.getLastAddress().equals(last)) {
+        return prefixes;
+      }
+    }
+  }
+
   private static IpAddress getPredecessor(IpAddress address) {
     return new IpAddress(address.high() - (address.low() == 0 ? 1 : 0), address.low() - 1);
   }

@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
 
 /**
  * A compressed binary trie of host addresses. Its leaves are blocks: the largest subtrees whose
- * hosts are all on one switch, numbered in address order.
+ * hosts are all on the same switches, numbered in address order.
  */
 final class AddressTrie {
   private static final int NO_LABEL = -1;
 
   private final List<Node> roots = new ArrayList<>();
-  private final IntArrayList blockSwitches = new IntArrayList();
+  private final IntArrayList blockHosts = new IntArrayList();
 
   private record Node(Prefix prefix, int startBlock, int endBlock, List<Node> children) {}
 
-  private record Host(Prefix route, int attachedSwitch) {}
+  private record Host(Prefix route, int device, int attachmentGroup) {}
 
   /** A label for every block, as runs. A block before the first run has that run's label. */
   static final class LabelRuns {
@@ -49,9 +49,7 @@ final class AddressTrie {
 
   AddressTrie(Topology topology) {
     List<Host> hosts =
-        IntStream.range(topology.getSwitchCount(), topology.getDeviceCount())
-            .mapToObj(host -> createHost(topology, host))
-            .sorted(Comparator.comparing(Host::route))
+        HostRange.listRanges(topology).stream().flatMap(range -> range.listPrefixes().stream().map(prefix -> new Host(prefix, range.host(), topology.getAttachmentGroup(range.host()))))
             .toList();
     int ipv4Count = (int) hosts.stream().filter(host -> host.route().address().isIpv4()).count();
     for (List<Host> family :
@@ -63,11 +61,11 @@ final class AddressTrie {
   }
 
   int getBlockCount() {
-    return blockSwitches.size();
+    return blockHosts.size();
   }
 
-  int getSwitch(int block) {
-    return blockSwitches.getInt(block);
+  /** Returns the device index of one of the block's hosts. */
+ int getHost(int block) { return blockHosts.getInt(block);
   }
 
   /** Gives a small set of prefixes whose longest match for every block has the block's label. */
@@ -125,8 +123,8 @@ final class AddressTrie {
       prefix = Prefix.containing(prefix.address(), prefix.length() - 1);
     }
     int startBlock = getBlockCount();
-    if (hosts.stream().allMatch(host -> host.attachedSwitch() == first.attachedSwitch())) {
-      blockSwitches.add(first.attachedSwitch());
+    if (hosts.stream().allMatch(host -> host.attachmentGroup() == first.attachmentGroup())) {
+      blockHosts.add(first.device());
       return new Node(prefix, startBlock, startBlock + 1, List.of());
     }
     Prefix lowerHalf = new Prefix(prefix.address(), prefix.length() + 1);
@@ -140,9 +138,5 @@ final class AddressTrie {
     return new Node(prefix, startBlock, getBlockCount(), children);
   }
 
-  private static Host createHost(Topology topology, int host) {
-    IpAddress address = Objects.requireNonNull(topology.getDevice(host).address());
-    return new Host(
-        new Prefix(address, address.isIpv4() ? 32 : 128), topology.getAttachedSwitch(host));
-  }
+  
 }

@@ -1,5 +1,6 @@
 package io.waveline.fabric.derivation;
 
+import java.util.stream.IntStream;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
@@ -38,7 +39,7 @@ public final class ShortestPathRoutes {
   private final BitSet staleSwitches = new BitSet();
   private Map<IntArrayList, byte[]> distancesByNeighbors = Map.of();
 
-  /** For each block, the hop counts to the nearest neighbor of its switch; initially empty. */
+  /** For each block, the hop counts to the nearest neighbor of its switches; initially empty. */
   private final byte[][] blockDistances;
 
   /** The bounds of the runs of blocks that share their distances. */
@@ -100,10 +101,10 @@ public final class ShortestPathRoutes {
     Set<List<byte[]>> comparedPairs = new HashSet<>();
     segmentBounds.clear();
     for (int block = 0; block < blockDistances.length; block++) {
-      int[] neighbors = graph.getNeighbors(trie.getSwitch(block));
+      IntStream neighbors = Arrays.stream(topology.listAttachedSwitches(trie.getHost(block))).flatMap(device -> Arrays.stream(graph.getNeighbors(device)));
       byte[] distances =
           current.computeIfAbsent(
-              IntArrayList.toList(Arrays.stream(neighbors).sorted().distinct()),
+              IntArrayList.toList(neighbors.sorted().distinct()),
               this::findDistances);
       byte[] previous = blockDistances[block];
       if (previous != distances && comparedPairs.add(List.of(previous, distances))) {
@@ -179,14 +180,14 @@ public final class ShortestPathRoutes {
 
     private void labelSegment(int startBlock, int endBlock) {
       byte[] distances = blockDistances[startBlock];
-      while (startBlock < endBlock && trie.getSwitch(startBlock) == device) {
+      while (startBlock < endBlock && topology.isAttached(trie.getHost(startBlock), device)) {
         startBlock++;
       }
       if (distances[device] == 0) {
         for (int block = startBlock; block < endBlock; block++) {
           for (int port = 0; port < neighbors.length; port++) {
-            if (neighbors[port] == trie.getSwitch(block)) {
-              group.add(ifindexes[port]);
+            if (topology.isAttached(trie.getHost(block), neighbors[port])) {
+              addMember(ifindexes[port]);
             }
           }
           finishGroup(block);
@@ -195,14 +196,17 @@ public final class ShortestPathRoutes {
         int nextDistance = distances[device] - 1;
         for (int port = 0; port < neighbors.length; port++) {
           if (distances[neighbors[port]] == nextDistance) {
-            group.add(ifindexes[port]);
+            addMember(ifindexes[port]);
           }
         }
         finishGroup(startBlock);
       }
     }
 
-    private void finishGroup(int block) {
+    /** A multi-chassis LAG has one ifindex for several neighbors. */
+private void addMember(int ifindex) { if (group.isEmpty() || group.topInt() != ifindex) { group.add(ifindex); } }
+
+private void finishGroup(int block) {
       if (!group.isEmpty() && !group.equals(previousGroup)) {
         int label = labelByGroup.getOrDefault(group, groups.size());
         if (label == groups.size()) {

@@ -1,5 +1,7 @@
 package io.waveline.fabric.derivation;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.waveline.fabric.Link;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.PathColumns;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -7,7 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/** The links between switches that are up. */
+/** The links between switches that are up. A bundle is one edge while it has a member that is up. */
 final class SwitchGraph {
   static final byte UNREACHABLE = Byte.MAX_VALUE;
 
@@ -82,12 +84,15 @@ final class SwitchGraph {
   }
 
   private void updatePorts(int device) {
-    int[] links =
-        IntStream.range(0, topology.getPortCount(device))
-            .map(port -> topology.getEgressLink(device, port))
-            .filter(link -> !topology.isHostLink(link >> 1) && isUp(link >> 1))
-            .toArray();
+    int[] links = topology.listEgressLinks(device)
+.filter(link -> !topology.isHostLink(link >> 1) && isUp(link >> 1)).map(topology.getBundles()::getLeader).distinct()
+.toArray();
+IntArrays.stableSort(links, (a, b) -> Integer.compareUnsigned(getNextHopIfindex(a), getNextHopIfindex(b)));
     neighbors[device] = Arrays.stream(links).map(topology::getTargetDevice).toArray();
-    ifindexes[device] = Arrays.stream(links).map(topology::getSourceIfindex).toArray();
-  }
+    ifindexes[device] = Arrays.stream(links).map(this::getNextHopIfindex).toArray(); }
+
+private int getNextHopIfindex(int directedLink) {
+ int bundleIfindex = topology.getSourceBundleIfindex(directedLink);
+ return bundleIfindex == Link.NO_BUNDLE ? topology.getSourceIfindex(directedLink) : bundleIfindex;
+}
 }

@@ -1,5 +1,7 @@
 package io.waveline.fabric.forwarding;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.waveline.fabric.Bundles;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.DestinationClasses.Range;
@@ -103,7 +105,7 @@ final class DeviceTableCompiler {
   }
 
   private int skipOwnClasses(int start, int end) {
-    while (start < end && classes.getSwitch(start) == device) {
+    while (start < end && classes.isAttached(start, device)) {
       start++;
     }
     return start;
@@ -128,14 +130,29 @@ final class DeviceTableCompiler {
     return timeline;
   }
 
-  private int[] resolveGroup(NextHops nextHops) {
-    int[] links = new int[nextHops.ifindexes.length];
-    boolean isUniform = links.length > 1;
-    for (int member = 0; member < links.length; member++) {
-      int link = topology.findEgressLink(device, nextHops.ifindexes[member]);
-      links[member] = link < 0 || topology.isHostLink(link >> 1) ? Topology.NONE : link;
-      isUniform &= links[member] == links[0];
+  /** A bundle, named by its own ifindex or by a member's, is represented by its leader. */
+private void addMembers(int ifindex, IntArrayList members) {
+  Bundles bundles = topology.getBundles();
+  int port = topology.findEgressLink(device, ifindex);
+  int[] lagLinks = port == Topology.NONE ? bundles.findEgressLinks(device, ifindex) : IntArrays.EMPTY_ARRAY;
+  int first = lagLinks.length == 0 ? port : lagLinks[0];
+  if (first == Topology.NONE || topology.isHostLink(first >> 1)) {
+    members.add(Topology.NONE);
+  } else if (lagLinks.length == 0) {
+    members.add(bundles.getLeader(port));
+  } else {
+    for (int link : lagLinks) {
+      if (bundles.getLeader(link) == link) { members.add(link); }
     }
+  }
+}
+
+private int[] resolveGroup(NextHops nextHops) {
+    IntArrayList members = new IntArrayList(nextHops.ifindexes.length);
+for (int ifindex : nextHops.ifindexes) { addMembers(ifindex, members); }
+int[] links = members.toIntArray();
+boolean isUniform = links.length > 1;
+for (int link : links) { isUniform &= link == links[0]; }
     if (nextHops.isUnknown()) {
       return GroupTimeline.createUnknownGroup(links);
     }

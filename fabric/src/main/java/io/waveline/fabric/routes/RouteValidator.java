@@ -1,5 +1,9 @@
 package io.waveline.fabric.routes;
 
+import io.waveline.fabric.HostRange;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
@@ -29,7 +33,7 @@ public final class RouteValidator {
   private final Topology topology;
 
   /** Empty until a route without a valid next hop needs it. */
-  private final NavigableSet<IpAddress> hostAddresses = new TreeSet<>(Prefix::compareAddresses);
+  private final NavigableMap<IpAddress, HostRange> rangeByLastAddress = new TreeMap<>(Prefix::compareAddresses);
 
   public RouteValidator(Topology topology) {
     this.topology = topology;
@@ -71,14 +75,10 @@ public final class RouteValidator {
   }
 
   private boolean containsHost(Prefix prefix) {
-    if (hostAddresses.isEmpty()) {
-      IntStream.range(0, topology.getHostCount())
-          .mapToObj(link -> topology.getDevice(topology.getSourceDevice(2 * link)).address())
-          .filter(Objects::nonNull)
-          .forEach(hostAddresses::add);
-    }
-    IpAddress first = hostAddresses.ceiling(prefix.address());
-    return first != null && prefix.contains(first);
+    if (rangeByLastAddress.isEmpty()) {
+      HostRange.listRanges(topology).forEach(range -> rangeByLastAddress.put(range.last(), range)); }
+Map.Entry<IpAddress, HostRange> next = rangeByLastAddress.ceilingEntry(prefix.address());
+return next != null && Prefix.compareAddresses(next.getValue().first(), prefix.getLastAddress()) <= 0;
   }
 
   public List<String> listSwitches(String region) {
@@ -90,10 +90,10 @@ public final class RouteValidator {
 
   /** Returns false for a fabric whose switches only deliver to their own hosts. */
   boolean requiresRoutes() {
-    return topology.getLinkCount() > topology.getHostCount();
+    return topology.getLinkCount() > topology.getHostLinkCount();
   }
 
   private boolean isLink(int device, int ifindex) {
-    return topology.findEgressLink(device, ifindex) != Topology.NONE;
+    return topology.findEgressLink(device, ifindex) != Topology.NONE || topology.getBundles().findEgressLinks(device, ifindex).length > 0;
   }
 }
