@@ -107,10 +107,10 @@ final class EventAttribution {
           ? Proximity.IN_SCOPE
           : Proximity.UNRELATED;
     }
-    if (influence.link == link) {
+    if (network.getLogicalLink(influence.link) == network.getLogicalLink(link)) {
       return Proximity.SAME_LINK;
     }
-    if (link < network.hostCount && influence.link < network.hostCount) {
+    if (network.isHostLink(link) && network.isHostLink(influence.link)) {
       // Two hosts of one rack have almost no flows in common.
       return Proximity.UNRELATED;
     }

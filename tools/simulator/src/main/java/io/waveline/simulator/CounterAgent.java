@@ -71,8 +71,7 @@ final class CounterAgent {
             SOURCE_PORT,
             0,
             this::sendDatagram);
-    for (int port = 0; port < device.getPortCount(); port++) {
-      int link = device.getEgressLink(port);
+    for (int link : device.listCables().toArray()) {
       ports.add(
           new Port(
               random.nextIndex(periodS),
@@ -133,7 +132,7 @@ final class CounterAgent {
             .toList();
     long stepUs = effects.isEmpty() ? 1_000_000 : STEP_US;
     double background = loads.getLoad(totals.directedLink) * random.nextLogNormal(LOAD_SIGMA);
-    int link = totals.directedLink / 2;
+    int link = simulation.getNetwork().getLogicalLink(totals.directedLink / 2);
     for (long timeUs = fromUs + stepUs; timeUs <= nowUs; timeUs += stepUs) {
       double share =
           link < simulation.getNetwork().hostCount

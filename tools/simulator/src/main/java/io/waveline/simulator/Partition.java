@@ -1,5 +1,6 @@
 package io.waveline.simulator;
 
+import io.waveline.simulator.network.Switch;
 /** One of {@code count} disjoint sets of exporters that together are all of them. */
 public record Partition(int index, int count) {
   public static final Partition ALL = new Partition(0, 1);
@@ -12,8 +13,8 @@ public record Partition(int index, int count) {
   }
 
   /** Racks are split into contiguous ranges; the other switches are dealt in turn. */
-  boolean containsSwitch(int switchIndex, int rackCount) {
+  boolean containsSwitch(Switch device, int rackCount) {
     return index
-        == (switchIndex < rackCount ? (long) switchIndex * count / rackCount : switchIndex % count);
+        == (device.isRackSwitch() ? (long) device.racks.first() * count / rackCount : device.index % count);
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.simulator;
 
+import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.flow.Datagram;
 import io.waveline.flow.DatagramSource;
 import io.waveline.flow.ExportProtocol;
@@ -87,10 +88,10 @@ final class SimulatedSource implements DatagramSource {
     for (int index = 0; index < exporters.length; index++) {
       long phaseUs = random.nextIndex((int) SECOND_US);
       long delayUs = (long) (maxDelayUs * random.nextDouble());
-      if (simulation.isExporter(index) && partition.containsSwitch(index, network.rackCount)) {
+      if (simulation.isExporter(index) && partition.containsSwitch(network.getSwitch(index), network.rackCount)) {
         exporters[index] = new Exporter(simulation, index, format, queue, observer);
       }
-      if (spec.portCounters() && partition.containsSwitch(index, network.rackCount)) {
+      if (spec.portCounters() && partition.containsSwitch(network.getSwitch(index), network.rackCount)) {
         counterAgents[index] = new CounterAgent(simulation, index, queue);
       }
       // With export across racks, the flows of any rack can pass this partition's switches.
@@ -182,10 +183,8 @@ final class SimulatedSource implements DatagramSource {
     record.sourceLow = network.getHostAddressLow(sender);
     record.destinationHigh = network.getHostAddressHigh(receiver);
     record.destinationLow = network.getHostAddressLow(receiver);
-    if (route.outsideSource != null || route.outsideDestination != null) {
-      record.setAddresses(
-          Objects.requireNonNullElse(route.outsideSource, record.getSourceAddress()),
-          Objects.requireNonNullElse(route.outsideDestination, record.getDestinationAddress()));
+    if (route.outsideSource != null || route.outsideDestination != null || network.spec.podPrefixes()) {
+FlowKey key = route.createKey(network); record.setAddresses(key.source(), key.destination());
     }
     record.protocol = route.protocol;
     record.sourcePort = route.sourcePort;
@@ -202,9 +201,8 @@ final class SimulatedSource implements DatagramSource {
         }
       }
     } else {
-      int egressLink =
-          spec.interfaces() ? simulation.getForwarding().findSecondLink(route, slice.endUs) : -1;
-      exportRecord(flow, slice, 2 * sender, egressLink);
+      simulation.getForwarding().traceLinks(route, slice.endUs, 2);
+exportRecord(flow, slice, route.getLink(0), route.getLink(1));
     }
   }
 
@@ -214,8 +212,8 @@ final class SimulatedSource implements DatagramSource {
       return;
     }
     if (spec.interfaces()) {
-      record.ingressIfindex = network.getSourceIfindex(ingressLink ^ 1);
-      record.egressIfindex = network.getSourceIfindex(egressLink);
+      record.ingressIfindex = network.getReportedIfindex(ingressLink ^ 1);
+      record.egressIfindex = network.getReportedIfindex(egressLink);
     }
     record.tcpFlags = route.protocol == Route.TCP ? slice.tcpFlags : 0;
     record.octets =

@@ -40,8 +40,8 @@ public final class Simulation {
   private volatile Forwarding forwarding;
 
   public Simulation(Scenario scenario) {
-    if (scenario.fabric().ipv6() && scenario.export().protocol() == ExportProtocol.NETFLOW5) {
-      throw new InvalidInputException("export.protocol netflow5 cannot carry fabric.ipv6");
+    if ((scenario.fabric().ipv6() || scenario.fabric().podPrefixes()) && scenario.export().protocol() == ExportProtocol.NETFLOW5) {
+      throw new InvalidInputException("export.protocol netflow5 cannot carry fabric.ipv6 or fabric.pod_prefixes");
     }
     this.scenario = scenario;
     network = new ClosNetwork(scenario.fabric(), scenario.seed());
@@ -105,17 +105,17 @@ public final class Simulation {
           Device.ofHost(
               getHostName(host),
               getRegionName(network.getRack(host)),
-              network.getHostAddress(host)));
+              network.listHostPrefixes(host)));
     }
     for (int link = 0; link < network.getLinkCount(); link++) {
       builder.addLink(
           new Link(
               ClosNetwork.getLinkId(link),
-              link < network.hostCount ? getHostName(link) : network.getLowerSwitch(link).name,
+              network.isHostLink(link) ? getHostName(network.getLogicalLink(link)) : network.getLowerSwitch(link).name,
               network.getSourceIfindex(2 * link),
               network.getUpperSwitch(link).name,
               network.getSourceIfindex(2 * link + 1),
-              traffic.getLoads().getSpeedGbps(link)));
+              traffic.getLoads().getSpeedGbps(link)).withBundles(getBundleIfindex(2 * link), getBundleIfindex(2 * link + 1)));
     }
     return builder.build();
   }
@@ -148,7 +148,7 @@ public final class Simulation {
    * convergence error, than the last datagram that any source has returned.
    */
   public synchronized void drainLink(int link, long startMs, long endMs) {
-    routeChanges.addAll(Timeline.createDrain(link, startMs, endMs));
+    routeChanges.addAll(Timeline.createDrain(network, link, startMs, endMs));
     forwarding =
         new Forwarding(network, routeChanges, scenario.routing().convergenceMs(), scenario.seed());
   }
@@ -163,10 +163,12 @@ public final class Simulation {
   }
 
   boolean isExporter(int switchIndex) {
-    return switchIndex < network.rackCount || scenario.export().everyHop();
+    return network.getSwitch(switchIndex).isRackSwitch() || scenario.export().everyHop();
   }
 
-  private Device createDevice(Switch device) {
+  private int getBundleIfindex(int directedLink) { return network.getBundleSize(directedLink / 2) > 1 ? network.getLogicalIfindex(directedLink) : Link.NO_BUNDLE; }
+
+ private Device createDevice(Switch device) {
     double draw =
         SeededRandom.deriveFraction(
             SeededRandom.deriveSeed(scenario.seed(), "opaque"), device.index);

@@ -83,7 +83,7 @@ final class Timeline {
       }
       if (event.effect() instanceof Operation operation) {
         operation.applyTo(
-            new Site(network, traffic, disturbances, routeChanges, index, link, interval, random));
+            new Site(network, traffic, disturbances, routeChanges, index, network.getLogicalLink(link), interval, random));
       } else {
         deferredEvents.add(() -> addEvent(placed, eventIndex, random));
       }
@@ -107,7 +107,8 @@ final class Timeline {
     }
   }
 
-  static List<RouteChange> createDrain(int link, long startMs, long endMs) {
+  static List<RouteChange> createDrain(ClosNetwork network, int link, long startMs, long endMs) {
+if (network.getBundleSize(link) > 1) { return List.of(new RouteChange.MemberState(startMs, link, true), new RouteChange.MemberState(endMs, link, false)); }
     return List.of(
         new RouteChange.Drain(startMs, link, true), new RouteChange.Drain(endMs, link, false));
   }
@@ -128,11 +129,11 @@ final class Timeline {
       case Effect.SlowService slow -> addSlowService(placed, slow);
       case Effect.Surge surge -> disturbances.addSurge(interval, surge);
       case Effect.Drain _ -> {
-        if (link < network.hostCount) {
+        if (network.getBundleSize(link) > 1) { disturbances.addMemberShutdown(index, link, interval); } else if (network.isHostLink(link)) {
           throw new InvalidInputException(
-              "drain: " + placed.getLinkId() + " is a host's only link");
+              "drain: " + placed.getLinkId() + " is a host's only link to its switch");
         }
-        routeChanges.addAll(createDrain(link, placed.getStartMs(), placed.getEndMs()));
+        routeChanges.addAll(createDrain(network, link, placed.getStartMs(), placed.getEndMs()));
       }
       case Effect.MissedRouteUpdate _ -> {
         Switch device = network.getLowerSwitch(link);
@@ -178,8 +179,7 @@ final class Timeline {
     Switch device = network.getUpperSwitch(placed.link());
     int[] links =
         fault.wholeSwitch()
-            ? IntStream.range(0, device.getPortCount())
-                .map(port -> device.getEgressLink(port) / 2)
+            ? device.listCables().map(cable -> cable / 2)
                 .toArray()
             : new int[] {placed.link()};
     boolean isSilent =
@@ -188,7 +188,7 @@ final class Timeline {
             < SILENT_FAULT_SHARE;
     for (int link : links) {
       // A host link slows down by renegotiating, which its port reports.
-      boolean isRenegotiated = link < network.hostCount && fault.rateFactor() < 1;
+      boolean isRenegotiated = network.isHostLink(link) && fault.rateFactor() < 1;
       disturbances.addFault(
           faults.size(), link, placed.interval(), fault, isSilent && !isRenegotiated);
       faults.add(new PlacedEvent(placed.event(), link, network.getTier(link), placed.interval()));
@@ -268,10 +268,10 @@ final class Timeline {
   }
 
   private int requireHost(PlacedEvent placed) {
-    if (placed.link() >= network.hostCount) {
+    if (!network.isHostLink(placed.link())) {
       throw new InvalidInputException(placed.event().type() + ": the target must be a host link");
     }
-    return placed.link();
+    return network.getLogicalLink(placed.link());
   }
 
   private int findService(@Nullable String name, int host) {

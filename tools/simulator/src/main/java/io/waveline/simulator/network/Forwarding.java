@@ -19,7 +19,7 @@ public final class Forwarding {
   private static final int[] INITIAL = {};
 
   private final ClosNetwork network;
-  private final List<RouteUpdate> reportedUpdates = new ArrayList<>();
+  private final CableChoice cables; private final List<RouteUpdate> reportedUpdates = new ArrayList<>();
 
   /** For each switch, the entries that ever change, most specific first. */
   private final EntryHistory[][] histories;
@@ -28,17 +28,17 @@ public final class Forwarding {
 
   public Forwarding(
       ClosNetwork network, List<RouteChange> changes, double convergenceMs, long seed) {
-    this.network = network;
+    this.network = network; cables = new CableChoice(network, seed);
     histories = new EntryHistory[network.getSwitches().size()][0];
     RoutePlanner planner = new RoutePlanner(network);
     for (RouteChange change :
         changes.stream().sorted(Comparator.comparingLong(RouteChange::timeMs)).toList()) {
-      long changeSeed = SeededRandom.deriveSeed(seed, change.timeMs());
+      if (change instanceof RouteChange.MemberState state) { cables.addState(state); } long changeSeed = SeededRandom.deriveSeed(seed, change.timeMs());
       for (RoutePlanner.Entry entry : planner.applyChange(change)) {
         double error = 2 * SeededRandom.deriveFraction(changeSeed, entry.device().index) - 1;
         addVersion(entry, 1000 * change.timeMs() + Math.round(1000 * convergenceMs * error));
         if (!(change instanceof RouteChange.Reweight reweight) || reweight.isReported()) {
-          reportedUpdates.add(createUpdate(change.timeMs(), entry));
+          reportedUpdates.addAll(createUpdates(change.timeMs(), entry));
         }
       }
     }
@@ -56,7 +56,7 @@ public final class Forwarding {
     for (Switch device : network.getSwitches()) {
       planner
           .createInitialEntries(device)
-          .forEach(entry -> feed.add(createUpdate(tableTimeMs, entry)));
+          .forEach(entry -> feed.addAll(createUpdates(tableTimeMs, entry)));
     }
     feed.addAll(reportedUpdates);
     return feed;
@@ -64,26 +64,22 @@ public final class Forwarding {
 
   /** Fills {@code route} with the links that its packets take at {@code timeUs}. */
   public void traceRoute(Route route, long timeUs) {
-    int source = route.source;
-    int destination = route.destination;
-    int destinationRack = network.getRack(destination);
-    route.clear();
-    route.addLink(2 * source);
-    for (int index = network.getRack(source); index != destinationRack; ) {
-      int link = selectLink(network.getSwitch(index), destinationRack, timeUs, route);
-      route.addLink(link);
-      index = network.getSourceSwitch(link ^ 1);
-    }
-    route.addLink(2 * destination + 1);
+    traceLinks(route, timeUs, Route.MAX_LINK_COUNT);
   }
 
-  /** Returns the second directed link of {@code route}, without tracing the others. */
-  public int findSecondLink(Route route, long timeUs) {
-    int sourceRack = network.getRack(route.source);
+  /** Like {@link #traceRoute}, but stops after {@code maxLinkCount} links. */
+public void traceLinks(Route route, long timeUs, int maxLinkCount) {
     int destinationRack = network.getRack(route.destination);
-    return sourceRack == destinationRack
-        ? 2 * route.destination + 1
-        : selectLink(network.getSwitch(sourceRack), destinationRack, timeUs, route);
+    route.clear();
+int link = cables.selectUplink(route, timeUs);
+route.addLink(link);
+while (route.getLinkCount() < maxLinkCount && network.getSourceSwitch(link ^ 1) != ClosNetwork.HOST) {
+  Switch device = network.getSwitch(network.getSourceSwitch(link ^ 1));
+  link = device.isRackSwitch() && device.racks.contains(destinationRack)
+     ? cables.selectDownlink(device, route, timeUs)
+     : cables.selectMember(selectLink(device, destinationRack, timeUs, route), route, timeUs);
+  route.addLink(link);
+}
   }
 
   private int selectLink(Switch device, int rack, long timeUs, Route route) {
@@ -142,11 +138,8 @@ public final class Forwarding {
     return added;
   }
 
-  private RouteUpdate createUpdate(long timeMs, RoutePlanner.Entry entry) {
-    return new RouteUpdate(
-        timeMs,
-        entry.device().name,
-        network.getPrefix(entry.destination()),
-        Arrays.stream(entry.ports()).map(port -> port + 1).toArray());
+  private List<RouteUpdate> createUpdates(long timeMs, RoutePlanner.Entry entry) {
+int[] ifindexes = Arrays.stream(entry.ports()).map(entry.device()::getEgressLink).map(network::getLogicalIfindex).toArray();
+return network.listPrefixes(entry.destination()).map(prefix -> new RouteUpdate(timeMs, entry.device().name, prefix, ifindexes)).toList();
   }
 }

@@ -39,14 +39,21 @@ public final class Route {
 
   public FlowKey createKey(ClosNetwork network) {
     return new FlowKey(
-        outsideSource == null ? network.getHostAddress(source) : outsideSource,
-        outsideDestination == null ? network.getHostAddress(destination) : outsideDestination,
+        outsideSource == null ? getAddress(network, source) : outsideSource,
+        outsideDestination == null ? getAddress(network, destination) : outsideDestination,
         sourcePort,
         destinationPort,
         protocol);
   }
 
-  public int getLinkCount() {
+  /** With pod prefixes, half of the TCP connections within the fabric are between pods. */
+private IpAddress getAddress(ClosNetwork network, int host) {
+  int portSum = sourcePort + destinationPort;
+  return network.spec.podPrefixes() && protocol == TCP && portSum % 2 == 0 && outsideSource == null && outsideDestination == null
+    ? network.getPodAddress(host, 1 + portSum % 61) : network.getHostAddress(host);
+}
+
+public int getLinkCount() {
     return linkCount;
   }
 

@@ -40,7 +40,7 @@ final class RoutePlanner {
   /** Returns the entries of {@code device} before any change. */
   List<Entry> createInitialEntries(Switch device) {
     List<Entry> entries = new ArrayList<>();
-    if (device.index >= network.rackCount) {
+    if (!device.isRackSwitch()) {
       for (int rack = device.racks.first();
           rack < device.racks.end();
           rack += device.racksPerChild) {
@@ -72,7 +72,7 @@ final class RoutePlanner {
         drainCounts.addTo(drain.link(), drain.isDrained() ? 1 : -1);
         reachability.clear();
       }
-      case RouteChange.Reweight reweight -> {
+      case RouteChange.MemberState _ -> { return List.of(); } case RouteChange.Reweight reweight -> {
         uplinkWeights.put(reweight.switchIndex(), reweight.uplinks());
         devices = List.of(network.getSwitch(reweight.switchIndex()));
       }
@@ -121,7 +121,7 @@ final class RoutePlanner {
       return device.cablesPerRegion == 0;
     }
     return device.racks.contains(destination)
-        ? device.index >= network.rackCount && destination.size() == device.racksPerChild
+        ? !device.isRackSwitch() && destination.size() == device.racksPerChild
         : device.cablesPerRegion > 0 && destination.size() == network.racksPerRegion;
   }
 

@@ -1,11 +1,12 @@
 package io.waveline.simulator.network;
 
+import java.util.stream.IntStream;
 import io.waveline.fabric.EcmpHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * One switch. Its ports are ordered: those towards the hosts, child by child, and then those away
- * from the hosts. The ifindex of a port is its index plus one.
+ * from the hosts. The ifindex of a port is its index plus one. A bundle is one port, whose link is its first member.
  */
 public final class Switch {
   public final int index;
@@ -21,7 +22,10 @@ public final class Switch {
   /** The directed link that leaves each port. */
   final IntArrayList egressLinks = new IntArrayList(0);
 
-  int racksPerChild = 1;
+  /** The directed links of the further members of its bundles. */
+final IntArrayList memberLinks = new IntArrayList(0);
+
+int racksPerChild = 1;
   int cablesPerChild = 1;
   int downPortCount;
 
@@ -45,7 +49,12 @@ public final class Switch {
     return egressLinks.getInt(port);
   }
 
-  public int getUpPortCount() {
+  /** Returns the directed link of every cable, in the order of their ifindexes. */
+public IntStream listCables() { return IntStream.concat(egressLinks.intStream(), memberLinks.intStream()); }
+
+public boolean isRackSwitch() { return racks.size() == 1; }
+
+public int getUpPortCount() {
     return getPortCount() - downPortCount;
   }
 

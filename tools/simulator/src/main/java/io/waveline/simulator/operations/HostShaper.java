@@ -15,12 +15,11 @@ public record HostShaper(Effect.Direction direction, double rateFactor) implemen
 
   @Override
   public void applyTo(Site site) {
-    site.disturbances()
+    for (int cable : site.network().listCables(2 * site.getHost()).toArray()) { site.disturbances()
         .addFault(
             ~site.eventIndex(),
-            site.getHost(),
-            site.interval(),
+            cable / 2, site.interval(),
             new Effect.Fault(direction, 0, rateFactor, 0, 1, 0, 1, 1, false),
-            true);
+            true); }
   }
 }

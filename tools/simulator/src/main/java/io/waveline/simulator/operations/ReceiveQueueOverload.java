@@ -21,7 +21,7 @@ public record ReceiveQueueOverload(int queues, double delayMs, double lossRate)
   public void applyTo(Site site) {
     site.disturbances()
         .addCondition(
-            2 * site.getHost() + 1,
+            site.selectCable(2 * site.getHost() + 1),
             new Condition(
                 site.interval(),
                 ~site.eventIndex(),

@@ -1,5 +1,6 @@
 package io.waveline.simulator.operations;
 
+import io.waveline.simulator.network.Switch;
 import static io.waveline.simulator.scenario.Ranges.requireRange;
 
 import io.waveline.simulator.network.ClosNetwork;
@@ -37,12 +38,8 @@ public record Shuffle(int workers, double blockBytes, double loadShare) implemen
               / (members.size() - 1);
       for (int direction = 0; direction < 2; direction++) {
         weights.put(2 * host + direction, 1.0);
-        for (int plane = 0; plane < network.spec.planes(); plane++) {
-          weights.merge(
-              network.getSwitch(rack).getUplink(plane) + direction,
-              remoteShare / network.spec.planes(),
-              Double::sum);
-        }
+        for (Switch tor : network.listRackSwitches(rack)) { for (int plane = 0; plane < network.spec.planes(); plane++) {
+weights.merge(tor.getUplink(plane) + direction, remoteShare / network.spec.planes() / network.spec.cabling().rackSwitches(), Double::sum); } }
       }
     }
     double rate =

@@ -23,8 +23,7 @@ public record TenantRateLimit(
 
   @Override
   public void applyTo(Site site) {
-    site.disturbances()
-        .addCondition(
+    site.addCondition(
             2 * site.getHost() + (inbound ? 1 : 0),
             new Condition(
                 site.interval(),

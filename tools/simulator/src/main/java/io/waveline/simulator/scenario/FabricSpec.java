@@ -14,7 +14,7 @@ public record FabricSpec(
     int planes,
     int spinesPerPlane,
     int parallelCables,
-    boolean borderSwitches,
+    CablingSpec cabling, boolean podPrefixes, boolean borderSwitches,
     boolean ipv6,
     boolean loopbackExporters,
     double hostGbps,

@@ -217,7 +217,16 @@ public final class Disturbances {
             ServiceMasks.ALL));
   }
 
-  /** Adds senders that together fill the victim's link, or the narrowest links into its rack. */
+  /** Takes the ports of a bundle's member down, and moves its load to the other members. */
+public void addMemberShutdown(int eventIndex, int link, Interval interval) {
+  for (int member : getDirectedLinks(link, Direction.BOTH)) {
+    addPortEffect(member, interval, PortEffect.Type.DOWN, 0);
+    int[] others = network.listCables(member).filter(cable -> cable != member && network.getSourceSwitch(cable) == network.getSourceSwitch(member)).toArray();
+    for (int other : others) { addLoad(eventIndex, other, interval, loads.getLoad(member) / others.length); }
+  }
+}
+
+/** Adds senders that together fill the victim's link, or the narrowest links into its rack. */
   public void addIncast(
       int eventIndex,
       int victim,
@@ -230,10 +239,9 @@ public final class Disturbances {
     int firstVictim = incast.wholeRack() ? rack * network.hostsPerRack : victim;
     int victimCount = incast.wholeRack() ? network.hostsPerRack : 1;
     int[] hostLinks =
-        IntStream.range(firstVictim, firstVictim + victimCount).map(host -> 2 * host + 1).toArray();
+        IntStream.range(firstVictim, firstVictim + victimCount).flatMap(host -> network.listCables(2 * host + 1)).toArray();
     int[] rackLinks =
-        IntStream.range(0, network.spec.planes())
-            .map(plane -> network.getSwitch(rack).getUplink(plane) + 1)
+        network.listRackSwitches(rack).stream().flatMapToInt(tor -> IntStream.range(0, tor.getUpPortCount()).map(tor::getUplink)).flatMap(uplink -> network.listCables(uplink + 1))
             .toArray();
     int[] bottleneck =
         getEvenFillRate(hostLinks) <= getEvenFillRate(rackLinks) ? hostLinks : rackLinks;
@@ -282,7 +290,7 @@ public final class Disturbances {
       }
     }
     for (int sender : senders) {
-      addPortEffect(2 * sender, interval, PortEffect.Type.ADDED_LOAD, totalRate / senderCount);
+      network.listCables(2 * sender).forEach(cable -> addPortEffect(cable, interval, PortEffect.Type.ADDED_LOAD, network.getShare(cable) * totalRate / senderCount));
     }
     double bottleneckRate = totalRate / bottleneck.length;
     for (int link : bottleneck) {
@@ -389,7 +397,7 @@ public final class Disturbances {
         network.getRacks(
             near.size() < network.racksPerRegion ? Scope.REGION : Scope.FABRIC, near.first());
     for (int attempt = 0; attempt < MAX_PLACEMENT_ATTEMPTS; attempt++) {
-      int nearHost = link < network.hostCount ? link : drawHost(near, random);
+      int nearHost = network.isHostLink(link) ? network.getLogicalLink(link) : drawHost(near, random);
       int farHost = drawHost(far, random);
       if (hostRules.hasRule(nearHost, interval) || hostRules.hasRule(farHost, interval)) {
         continue;

@@ -1,5 +1,6 @@
 package io.waveline.simulator.traffic;
 
+import java.util.stream.IntStream;
 import static io.waveline.simulator.traffic.PeerSelector.RINGS;
 import static io.waveline.simulator.traffic.TrafficModel.BYTES_PER_US_PER_GBPS;
 
@@ -39,13 +40,13 @@ public final class LinkLoads {
         .filter(population -> population.byteRate() > 0)
         .forEach(population -> addPopulation(population, peers));
     for (int host = 0; host < network.hostCount; host++) {
-      installLink(host, network.spec.hostGbps());
+      installCables(host, network.spec.hostGbps());
     }
     double minGbps = 2 * network.spec.hostGbps();
     for (Tier tier : List.of(Tier.RACK, Tier.SPINE, Tier.BORDER, Tier.INTER_REGION)) {
       for (int link = network.getFirstLink(tier); link < network.getEndLink(tier); link++) {
         spreadLoad(tier, link);
-        installLink(link, tier == Tier.RACK ? minGbps : 2 * minGbps);
+        installCables(link, tier == Tier.RACK ? minGbps : 2 * minGbps);
       }
     }
   }
@@ -124,13 +125,22 @@ public final class LinkLoads {
     loads[2 * link + 1] = incoming[level][lower.racks.first()] / linksPerUnit;
   }
 
-  private void installLink(int link, double minGbps) {
-    double peakGbps = Math.max(loads[2 * link], loads[2 * link + 1]) / BYTES_PER_US_PER_GBPS;
+  private void installCables(int logicalLink, double minGbps) {
+  for (int direction = 0; direction < 2; direction++) {
+    double total = loads[2 * logicalLink + direction];
+    network.listCables(2 * logicalLink + direction).forEach(cable -> loads[cable] = total * network.getShare(cable));
+  }
+  int[] cables = network.listCables(2 * logicalLink).toArray();
+  double peakLoad = IntStream.of(cables).mapToDouble(cable -> Math.max(loads[cable], loads[cable + 1])).max().orElseThrow();
+  for (int cable : cables) { speedsGbps[cable / 2] = selectSpeedGbps(peakLoad / BYTES_PER_US_PER_GBPS, minGbps); }
+}
+
+private float selectSpeedGbps(double peakGbps, double minGbps) {
     double requiredGbps = Math.max(minGbps, peakGbps / network.spec.maxLinkUtilization());
     double gbps = STANDARD_GBPS[0];
     for (int step = 1; gbps < requiredGbps; step++) {
       gbps = step < STANDARD_GBPS.length ? STANDARD_GBPS[step] : 2 * gbps;
     }
-    speedsGbps[link] = (float) gbps;
+    return (float) gbps;
   }
 }

@@ -10,6 +10,14 @@ scenario:
     planes: 4
     spines_per_plane: 2
     parallel_cables: 1
+    cabling:
+      rack_switches: 1
+      host_bundle: 1
+      rack_bundle: 1
+      core_bundle: 1
+      standby_fraction: 0
+      reports_members: true
+    pod_prefixes: false
     border_switches: false
     ipv6: false
     loopback_exporters: false
