@@ -1,6 +1,5 @@
 package io.waveline.fabric;
 
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -8,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -24,7 +24,8 @@ public final class Bundles {
   /** By directed link; empty without bundles. */
   private final int[] bundleIndexes;
 
-  private final Long2ObjectMap<int[]> linksByInterface = new Long2ObjectOpenHashMap<>(); private final BitSet multiChassisSwitches = new BitSet();
+  private final Long2ObjectMap<int[]> linksByInterface = new Long2ObjectOpenHashMap<>();
+  private final BitSet multiChassisSwitches = new BitSet();
 
   Bundles(Topology topology) {
     boolean mayHaveBundles = topology.hasBundleIfindexes() || topology.hasMultihomedHosts();
@@ -79,9 +80,11 @@ public final class Bundles {
   }
 
   /** Returns whether a LAG of switch {@code device} leads to several switches. */
-public boolean hasMultiChassisLag(int device) { return multiChassisSwitches.get(device); }
+  public boolean hasMultiChassisLag(int device) {
+    return multiChassisSwitches.get(device);
+  }
 
-static long packInterface(int device, int ifindex) {
+  static long packInterface(int device, int ifindex) {
     return (long) device << 32 | Integer.toUnsignedLong(ifindex);
   }
 
@@ -106,7 +109,9 @@ static long packInterface(int device, int ifindex) {
         .forEach(links -> members.add(links.toIntArray()));
     for (Long2ObjectMap.Entry<IntArrayList> entry : byInterface.long2ObjectEntrySet()) {
       linksByInterface.put(entry.getLongKey(), entry.getValue().toIntArray());
- if (entry.getValue().intStream().map(topology::getTargetDevice).distinct().count() > 1) { multiChassisSwitches.set(device); }
+      if (entry.getValue().intStream().map(topology::getTargetDevice).distinct().count() > 1) {
+        multiChassisSwitches.set(device);
+      }
     }
   }
 }

@@ -9,7 +9,10 @@ import java.util.List;
 
 /** The addresses from {@code first} to {@code last}, whose longest match is device {@code host}. */
 public record HostRange(IpAddress first, IpAddress last, int host) {
-  /** Returns disjoint ranges in the order of {@link Prefix#compareAddresses}. */
+  /**
+   * Returns disjoint ranges, each of which is a prefix, in the order of {@link
+   * Prefix#compareAddresses}.
+   */
   public static List<HostRange> listRanges(Topology topology) {
     List<HostRange> nested = new ArrayList<>();
     for (int host = topology.getSwitchCount(); host < topology.getDeviceCount(); host++) {
@@ -26,7 +29,7 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
     for (HostRange inner : nested) {
       while (!pending.isEmpty()
           && Prefix.compareAddresses(pending.getFirst().last, inner.first) < 0) {
-        ranges.add(pending.pop());
+        pending.pop().addAlignedParts(ranges);
       }
       if (!pending.isEmpty()) {
         HostRange outer = pending.pop();
@@ -39,26 +42,31 @@ public record HostRange(IpAddress first, IpAddress last, int host) {
       }
       pending.push(inner);
     }
-    ranges.addAll(pending);
+    pending.forEach(range -> range.addAlignedParts(ranges));
     return ranges;
   }
 
-  /** Returns the fewest prefixes that make up this range, in ascending order. */
-  public List<Prefix> listPrefixes() {
-    List<Prefix> prefixes = new ArrayList<>(1);
-    for (IpAddress start = first; ; start = getSuccessor(prefixes.getLast().getLastAddress())) {
-      Prefix prefix = Prefix.ofAddress(start);
-      while (prefix.length() > 0) {
-        Prefix wider = Prefix.containing(start, prefix.length() - 1);
-        if (!wider.address().equals(start) || wider.getLastAddress().compareTo(last) > 0) {
-          break;
-        }
-        prefix = wider;
-      }
-      prefixes.add(prefix);
-      if (prefix.getLastAddress().equals(last)) {
-        return prefixes;
-      }
+  /** Returns the largest prefix that starts at {@code first} and ends within this range. */
+  public Prefix findFirstPrefix() {
+    Prefix prefix =
+        Prefix.containing(first, first.isIpv4() ? countCommonBits() - 96 : countCommonBits());
+    while (!prefix.address().equals(first) || prefix.getLastAddress().compareTo(last) > 0) {
+      prefix = Prefix.containing(first, prefix.length() + 1);
+    }
+    return prefix;
+  }
+
+  private int countCommonBits() {
+    return first.high() != last.high()
+        ? Long.numberOfLeadingZeros(first.high() ^ last.high())
+        : Long.SIZE + Long.numberOfLeadingZeros(first.low() ^ last.low());
+  }
+
+  private void addAlignedParts(List<HostRange> ranges) {
+    IpAddress end = findFirstPrefix().getLastAddress();
+    ranges.add(new HostRange(first, end, host));
+    if (!end.equals(last)) {
+      new HostRange(getSuccessor(end), last, host).addAlignedParts(ranges);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waveline.fabric.derivation.DerivedRouteFeed;
 import io.waveline.fabric.derivation.ShortestPathRoutes;
+import io.waveline.fabric.forwarding.DestinationClasses;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -182,7 +183,8 @@ final class RouteDerivationTest {
             .toArray();
     for (int target = 0; target < forwarding.classes().size(); target++) {
       int[] distances =
-          RandomFabric.computeDistances(topology, upLinks, forwarding.classes().getSwitch(target));
+          RandomFabric.computeDistances(
+              topology, upLinks, findSwitch(topology, forwarding.classes(), target));
       for (int device : IntStream.range(0, topology.getSwitchCount()).toArray()) {
         int[] expected =
             Arrays.stream(upLinks)
@@ -195,5 +197,12 @@ final class RouteDerivationTest {
         }
       }
     }
+  }
+
+  private static int findSwitch(Topology topology, DestinationClasses classes, int hostClass) {
+    return IntStream.range(0, topology.getSwitchCount())
+        .filter(device -> classes.isAttached(hostClass, device))
+        .findFirst()
+        .orElseThrow();
   }
 }

@@ -1,15 +1,12 @@
 package io.waveline.fabric.derivation;
 
-import io.waveline.common.IpAddress;
+import io.waveline.fabric.HostRange;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
 
 /**
  * A compressed binary trie of host addresses. Its leaves are blocks: the largest subtrees whose
@@ -49,7 +46,13 @@ final class AddressTrie {
 
   AddressTrie(Topology topology) {
     List<Host> hosts =
-        HostRange.listRanges(topology).stream().flatMap(range -> range.listPrefixes().stream().map(prefix -> new Host(prefix, range.host(), topology.getAttachmentGroup(range.host()))))
+        HostRange.listRanges(topology).stream()
+            .map(
+                range ->
+                    new Host(
+                        range.findFirstPrefix(),
+                        range.host(),
+                        topology.getAttachmentGroup(range.host())))
             .toList();
     int ipv4Count = (int) hosts.stream().filter(host -> host.route().address().isIpv4()).count();
     for (List<Host> family :
@@ -65,7 +68,8 @@ final class AddressTrie {
   }
 
   /** Returns the device index of one of the block's hosts. */
- int getHost(int block) { return blockHosts.getInt(block);
+  int getHost(int block) {
+    return blockHosts.getInt(block);
   }
 
   /** Gives a small set of prefixes whose longest match for every block has the block's label. */
@@ -137,6 +141,4 @@ final class AddressTrie {
             createNode(hosts.subList(0, split)), createNode(hosts.subList(split, hosts.size())));
     return new Node(prefix, startBlock, getBlockCount(), children);
   }
-
-  
 }

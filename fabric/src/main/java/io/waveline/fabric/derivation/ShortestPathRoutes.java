@@ -1,6 +1,5 @@
 package io.waveline.fabric.derivation;
 
-import java.util.stream.IntStream;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Maintains, for every switch, aggregated routes over all paths of fewest hops, with members in
@@ -101,11 +101,12 @@ public final class ShortestPathRoutes {
     Set<List<byte[]>> comparedPairs = new HashSet<>();
     segmentBounds.clear();
     for (int block = 0; block < blockDistances.length; block++) {
-      IntStream neighbors = Arrays.stream(topology.listAttachedSwitches(trie.getHost(block))).flatMap(device -> Arrays.stream(graph.getNeighbors(device)));
+      IntStream neighbors =
+          Arrays.stream(topology.listAttachedSwitches(trie.getHost(block)))
+              .flatMap(device -> Arrays.stream(graph.getNeighbors(device)));
       byte[] distances =
           current.computeIfAbsent(
-              IntArrayList.toList(neighbors.sorted().distinct()),
-              this::findDistances);
+              IntArrayList.toList(neighbors.sorted().distinct()), this::findDistances);
       byte[] previous = blockDistances[block];
       if (previous != distances && comparedPairs.add(List.of(previous, distances))) {
         markDifferences(previous, distances);
@@ -204,9 +205,13 @@ public final class ShortestPathRoutes {
     }
 
     /** A multi-chassis LAG has one ifindex for several neighbors. */
-private void addMember(int ifindex) { if (group.isEmpty() || group.topInt() != ifindex) { group.add(ifindex); } }
+    private void addMember(int ifindex) {
+      if (group.isEmpty() || group.topInt() != ifindex) {
+        group.add(ifindex);
+      }
+    }
 
-private void finishGroup(int block) {
+    private void finishGroup(int block) {
       if (!group.isEmpty() && !group.equals(previousGroup)) {
         int label = labelByGroup.getOrDefault(group, groups.size());
         if (label == groups.size()) {

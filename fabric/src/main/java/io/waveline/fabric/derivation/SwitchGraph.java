@@ -1,15 +1,16 @@
 package io.waveline.fabric.derivation;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.waveline.fabric.Link;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.PathColumns;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
-/** The links between switches that are up. A bundle is one edge while it has a member that is up. */
+/**
+ * The links between switches that are up. A bundle is one edge while it has a member that is up.
+ */
 final class SwitchGraph {
   static final byte UNREACHABLE = Byte.MAX_VALUE;
 
@@ -84,15 +85,23 @@ final class SwitchGraph {
   }
 
   private void updatePorts(int device) {
-    int[] links = topology.listEgressLinks(device)
-.filter(link -> !topology.isHostLink(link >> 1) && isUp(link >> 1)).map(topology.getBundles()::getLeader).distinct()
-.toArray();
-IntArrays.stableSort(links, (a, b) -> Integer.compareUnsigned(getNextHopIfindex(a), getNextHopIfindex(b)));
+    int[] links =
+        topology
+            .listEgressLinks(device)
+            .filter(link -> !topology.isHostLink(link >> 1) && isUp(link >> 1))
+            .map(topology.getBundles()::getLeader)
+            .distinct()
+            .toArray();
+    IntArrays.stableSort(
+        links, (a, b) -> Integer.compareUnsigned(getNextHopIfindex(a), getNextHopIfindex(b)));
     neighbors[device] = Arrays.stream(links).map(topology::getTargetDevice).toArray();
-    ifindexes[device] = Arrays.stream(links).map(this::getNextHopIfindex).toArray(); }
+    ifindexes[device] = Arrays.stream(links).map(this::getNextHopIfindex).toArray();
+  }
 
-private int getNextHopIfindex(int directedLink) {
- int bundleIfindex = topology.getSourceBundleIfindex(directedLink);
- return bundleIfindex == Link.NO_BUNDLE ? topology.getSourceIfindex(directedLink) : bundleIfindex;
-}
+  private int getNextHopIfindex(int directedLink) {
+    int bundleIfindex = topology.getSourceBundleIfindex(directedLink);
+    return bundleIfindex == Link.NO_BUNDLE
+        ? topology.getSourceIfindex(directedLink)
+        : bundleIfindex;
+  }
 }

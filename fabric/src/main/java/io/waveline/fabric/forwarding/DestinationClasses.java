@@ -2,32 +2,39 @@ package io.waveline.fabric.forwarding;
 
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.AddressIndex;
+import io.waveline.fabric.HostRange;
 import io.waveline.fabric.IndexGroups;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Partitions the hosts into classes that are numbered in address order, so that a prefix is a range
  * of classes and a routing table is a step function of the class. A class is either all hosts of
- * one switch that are consecutive in address order (a rack), or one host.
+ * the same switches that are consecutive in address order (a rack), or one {@link HostRange}.
  */
 public final class DestinationClasses {
   private final int firstHost;
   private final AddressIndex hostIndex;
   private final boolean isPerHost;
+  private final boolean isIndexedByHost;
 
-  /** See {@link #getLocation}. By host if isPerHost, and otherwise by block of the host index. */
+  /**
+   * See {@link #getLocation}. By host if isIndexedByHost, and otherwise by block of the host index.
+   */
   private final long[] locations;
 
   private final List<IpAddress> firstAddresses = new ArrayList<>();
   private final List<IpAddress> lastAddresses = new ArrayList<>();
+
+  /** Class c has the switches from switchOffsets[c] up to switchOffsets[c + 1]. */
+  private final IntArrayList switchOffsets = IntArrayList.of(0);
+
   private final IntArrayList switches = new IntArrayList();
   private final IndexGroups classesBySwitch;
 
@@ -38,35 +45,38 @@ public final class DestinationClasses {
     firstHost = topology.getSwitchCount();
     hostIndex = topology.getHostIndex();
     this.isPerHost = isPerHost;
-    locations = new long[isPerHost ? topology.getHostCount() + 1 : hostIndex.getBlockCount()];
-    int[] hosts = IntStream.range(firstHost, topology.getDeviceCount()).toArray();
-    IpAddress[] addresses =
-        IntStream.of(hosts).mapToObj(host -> getAddress(topology, host)).toArray(IpAddress[]::new);
-    IntArrays.stableSort(
-        hosts,
-        (a, b) -> Prefix.compareAddresses(addresses[a - firstHost], addresses[b - firstHost]));
-    for (int host : hosts) {
-      IpAddress address = addresses[host - firstHost];
-      int attachedSwitch = topology.getAttachedSwitch(host);
+    isIndexedByHost = isPerHost && !topology.hasHostPrefixes();
+    locations = new long[isIndexedByHost ? topology.getHostCount() + 1 : hostIndex.getBlockCount()];
+    IntArrayList switchClasses = new IntArrayList();
+    int group = Topology.NONE;
+    for (HostRange range : HostRange.listRanges(topology)) {
+      IpAddress address = range.first();
+      int attachedSwitch = topology.getAttachedSwitch(range.host());
       if (isPerHost
-          || switches.isEmpty()
-          || switches.topInt() != attachedSwitch
+          || group != topology.getAttachmentGroup(range.host())
           || lastAddresses.getLast().isIpv4() != address.isIpv4()) {
         firstAddresses.add(address);
         lastAddresses.add(address);
-        switches.add(attachedSwitch);
+        group = topology.getAttachmentGroup(range.host());
+        for (int device : topology.listAttachedSwitches(range.host())) {
+          switches.add(device);
+          switchClasses.add(size() - 1);
+        }
+        switchOffsets.add(switches.size());
       }
-      lastAddresses.set(size() - 1, address);
+      lastAddresses.set(size() - 1, range.last());
       locations[getLocationIndex(address)] = (long) (size() - 1) << 32 | attachedSwitch;
     }
     classesBySwitch = new IndexGroups(topology.getSwitchCount(), switches.toIntArray());
+    Arrays.setAll(
+        classesBySwitch.indexes, index -> switchClasses.getInt(classesBySwitch.indexes[index]));
   }
 
   public int size() {
-    return switches.size();
+    return firstAddresses.size();
   }
 
-  /** Returns the host's class in the high half and its switch in the low half. */
+  /** Returns the host's class in the high half and its lowest switch in the low half. */
   public long getLocation(IpAddress hostAddress) {
     return locations[getLocationIndex(hostAddress)];
   }
@@ -78,17 +88,24 @@ public final class DestinationClasses {
   public void resolveHosts(int count, AddressColumns columns) {
     int[] hosts = columns.hosts;
     hostIndex.findBlocks(columns.highs, columns.lows, count, hosts);
-    for (int row = 0; !isPerHost && row < count; row++) {
+    for (int row = 0; !isIndexedByHost && row < count; row++) {
       columns.locations[row] = locations[hosts[row]];
     }
     hostIndex.findDevicesInBlocks(columns.lows, count, hosts, columns.blockWords);
-    for (int row = 0; isPerHost && row < count; row++) {
+    for (int row = 0; isIndexedByHost && row < count; row++) {
       columns.locations[row] = locations[Math.max(0, hosts[row] - firstHost)];
     }
   }
 
-  public int getSwitch(int destinationClass) {
-    return switches.getInt(destinationClass);
+  /** Returns whether switch {@code device} has links to the hosts of {@code destinationClass}. */
+  public boolean isAttached(int destinationClass, int device) {
+    int end = switchOffsets.getInt(destinationClass + 1);
+    for (int index = switchOffsets.getInt(destinationClass); index < end; index++) {
+      if (switches.getInt(index) == device) {
+        return true;
+      }
+    }
+    return false;
   }
 
   IpAddress getFirstAddress(int destinationClass) {
@@ -115,8 +132,10 @@ public final class DestinationClasses {
             index ->
                 Prefix.compareAddresses(getFirstAddress(index), prefix.address()) > 0
                     && !prefix.contains(getFirstAddress(index)));
+    // A route to a part of a host's prefix is applied to all of it.
     boolean isPartial =
-        start < end
+        !isPerHost
+            && start < end
             && !(prefix.contains(getFirstAddress(start))
                 && prefix.contains(getLastAddress(end - 1)));
     return new Range(start, end, isPartial);
@@ -137,12 +156,8 @@ public final class DestinationClasses {
   }
 
   private int getLocationIndex(IpAddress address) {
-    return isPerHost
+    return isIndexedByHost
         ? hostIndex.findDevice(address.high(), address.low()) - firstHost
         : hostIndex.findBlock(address.high(), address.low());
-  }
-
-  private static IpAddress getAddress(Topology topology, int host) {
-    return Objects.requireNonNull(topology.getDevice(host).address());
   }
 }

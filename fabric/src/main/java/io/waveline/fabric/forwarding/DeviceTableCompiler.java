@@ -1,12 +1,12 @@
 package io.waveline.fabric.forwarding;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import io.waveline.fabric.Bundles;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.DestinationClasses.Range;
 import io.waveline.fabric.routes.NextHops;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -131,28 +131,35 @@ final class DeviceTableCompiler {
   }
 
   /** A bundle, named by its own ifindex or by a member's, is represented by its leader. */
-private void addMembers(int ifindex, IntArrayList members) {
-  Bundles bundles = topology.getBundles();
-  int port = topology.findEgressLink(device, ifindex);
-  int[] lagLinks = port == Topology.NONE ? bundles.findEgressLinks(device, ifindex) : IntArrays.EMPTY_ARRAY;
-  int first = lagLinks.length == 0 ? port : lagLinks[0];
-  if (first == Topology.NONE || topology.isHostLink(first >> 1)) {
-    members.add(Topology.NONE);
-  } else if (lagLinks.length == 0) {
-    members.add(bundles.getLeader(port));
-  } else {
-    for (int link : lagLinks) {
-      if (bundles.getLeader(link) == link) { members.add(link); }
+  private void addMembers(int ifindex, IntArrayList members) {
+    Bundles bundles = topology.getBundles();
+    int port = topology.findEgressLink(device, ifindex);
+    int[] lagLinks =
+        port == Topology.NONE ? bundles.findEgressLinks(device, ifindex) : IntArrays.EMPTY_ARRAY;
+    int first = lagLinks.length == 0 ? port : lagLinks[0];
+    if (first == Topology.NONE || topology.isHostLink(first >> 1)) {
+      members.add(Topology.NONE);
+    } else if (lagLinks.length == 0) {
+      members.add(bundles.getLeader(port));
+    } else {
+      for (int link : lagLinks) {
+        if (bundles.getLeader(link) == link) {
+          members.add(link);
+        }
+      }
     }
   }
-}
 
-private int[] resolveGroup(NextHops nextHops) {
+  private int[] resolveGroup(NextHops nextHops) {
     IntArrayList members = new IntArrayList(nextHops.ifindexes.length);
-for (int ifindex : nextHops.ifindexes) { addMembers(ifindex, members); }
-int[] links = members.toIntArray();
-boolean isUniform = links.length > 1;
-for (int link : links) { isUniform &= link == links[0]; }
+    for (int ifindex : nextHops.ifindexes) {
+      addMembers(ifindex, members);
+    }
+    int[] links = members.toIntArray();
+    boolean isUniform = links.length > 1;
+    for (int link : links) {
+      isUniform &= link == links[0];
+    }
     if (nextHops.isUnknown()) {
       return GroupTimeline.createUnknownGroup(links);
     }

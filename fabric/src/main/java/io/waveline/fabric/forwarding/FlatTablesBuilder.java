@@ -51,7 +51,7 @@ public final class FlatTablesBuilder {
               ? Ecmp.computeCrc32SeedTerm(device.ecmpSeed())
               : device.ecmpSeed();
       headers[HEADER_LENGTH * index + FlatTables.HASH_FUNCTION] =
-          switch (device.ecmpHash()) {
+          switch (getUsableHash(topology, index)) {
             case MURMUR3 -> FlatTables.MURMUR3;
             case CRC32 -> FlatTables.CRC32;
             case LINUX_POLICY1, LINUX_POLICY3 -> FlatTables.LINUX;
@@ -65,9 +65,16 @@ public final class FlatTablesBuilder {
         new FlatTables(headers, unresolvedRow, new int[PAGE_LENGTH], new long[1]));
   }
 
+  /** The ECMP hash does not select the neighbor within a multi-chassis LAG. */
+  private static EcmpHash getUsableHash(Topology topology, int device) {
+    return topology.getBundles().hasMultiChassisLag(device)
+        ? EcmpHash.OPAQUE
+        : topology.getDevice(device).ecmpHash();
+  }
+
   void setTable(int device, DeviceTable table) {
     int memberOffset = members.size();
-    EcmpHash hash = topology.getDevice(device).ecmpHash();
+    EcmpHash hash = getUsableHash(topology, device);
     boolean hasColumnarHash = hash == EcmpHash.MURMUR3 || hash == EcmpHash.CRC32;
     Object2IntMap<int[]> groupEntries = createArrayMap();
     int[] runs = new int[2 * table.runStarts.length];

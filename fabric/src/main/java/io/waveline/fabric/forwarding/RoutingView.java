@@ -87,7 +87,8 @@ public final class RoutingView {
    */
   public boolean isRouted(int directedLink) {
     return topology.isHostLink(directedLink >> 1)
-        || forwarding.tables()[topology.getSourceDevice(directedLink)].isRouted(directedLink);
+        || forwarding.tables()[topology.getSourceDevice(directedLink)].isRouted(
+            topology.getBundles().getLeader(directedLink));
   }
 
   /**
@@ -120,7 +121,7 @@ public final class RoutingView {
 
   /**
    * Returns the ECMP groups in force at toMs that contain {@code directedLink}, as directed links.
-   * A member is repeated by its weight.
+   * A member is repeated by its weight, and a bundle is represented by its leader.
    */
   public List<int[]> listGroups(int directedLink) {
     if (topology.isHostLink(directedLink >> 1)) {
@@ -131,7 +132,9 @@ public final class RoutingView {
         .map(
             timeline ->
                 Arrays.stream(timeline.getLatestGroup()).filter(member -> member >= 0).toArray())
-        .filter(group -> IntArrayList.wrap(group).contains(directedLink))
+        .filter(
+            group ->
+                IntArrayList.wrap(group).contains(topology.getBundles().getLeader(directedLink)))
         .toList();
   }
 
@@ -180,7 +183,7 @@ public final class RoutingView {
     return topology.isHostLink(directedLink >> 1)
         ? List.of()
         : forwarding.tables()[topology.getSourceDevice(directedLink)].listNetworkGroups(
-            directedLink);
+            topology.getBundles().getLeader(directedLink));
   }
 
   public Forwarding getForwarding() {

@@ -53,7 +53,9 @@ public final class TransitSearch {
         if (isExcluded || !routing.isRouted(ingressLink) || !isReachable(neighbor)) {
           continue;
         }
-        BitSet forwarded = findForwardedClasses(routing.getForwarding(), neighbor, ingressLink);
+        BitSet forwarded =
+            findForwardedClasses(
+                routing.getForwarding(), neighbor, topology.getBundles().getLeader(ingressLink));
         forwarded.and(step.classes);
         int[] attachedClasses = classes.getAttachedClasses(neighbor);
         if (attachedClasses.length > 0) {

@@ -1,18 +1,15 @@
 package io.waveline.fabric.routes;
 
-import io.waveline.fabric.HostRange;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.HostRange;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.Objects;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Compares route updates with a topology, for the file reader and for the cluster. */
@@ -33,7 +30,8 @@ public final class RouteValidator {
   private final Topology topology;
 
   /** Empty until a route without a valid next hop needs it. */
-  private final NavigableMap<IpAddress, HostRange> rangeByLastAddress = new TreeMap<>(Prefix::compareAddresses);
+  private final NavigableMap<IpAddress, HostRange> rangeByLastAddress =
+      new TreeMap<>(Prefix::compareAddresses);
 
   public RouteValidator(Topology topology) {
     this.topology = topology;
@@ -76,9 +74,11 @@ public final class RouteValidator {
 
   private boolean containsHost(Prefix prefix) {
     if (rangeByLastAddress.isEmpty()) {
-      HostRange.listRanges(topology).forEach(range -> rangeByLastAddress.put(range.last(), range)); }
-Map.Entry<IpAddress, HostRange> next = rangeByLastAddress.ceilingEntry(prefix.address());
-return next != null && Prefix.compareAddresses(next.getValue().first(), prefix.getLastAddress()) <= 0;
+      HostRange.listRanges(topology).forEach(range -> rangeByLastAddress.put(range.last(), range));
+    }
+    Map.Entry<IpAddress, HostRange> next = rangeByLastAddress.ceilingEntry(prefix.address());
+    return next != null
+        && Prefix.compareAddresses(next.getValue().first(), prefix.getLastAddress()) <= 0;
   }
 
   public List<String> listSwitches(String region) {
@@ -94,6 +94,7 @@ return next != null && Prefix.compareAddresses(next.getValue().first(), prefix.g
   }
 
   private boolean isLink(int device, int ifindex) {
-    return topology.findEgressLink(device, ifindex) != Topology.NONE || topology.getBundles().findEgressLinks(device, ifindex).length > 0;
+    return topology.findEgressLink(device, ifindex) != Topology.NONE
+        || topology.getBundles().findEgressLinks(device, ifindex).length > 0;
   }
 }

@@ -28,6 +28,11 @@ final class BundleTable {
     return bundles.get(hop - firstHop);
   }
 
+  /** Returns the only link of {@code links}, which have the sum 1, or else their bundle. */
+  int internHop(Distribution links) {
+    return links.size() == 1 ? links.keys()[0] : internBundle(links);
+  }
+
   int internBundle(Distribution links) {
     return hopByLinks.computeIfAbsent(
         links,

@@ -13,6 +13,13 @@ record Distribution(int[] keys, float[] probabilities) {
     return new Distribution(new int[] {certainKey}, new float[] {1});
   }
 
+  /** Gives equal probabilities to {@code keys}, of which some may be equal. */
+  static Distribution ofUniform(int[] keys) {
+    Builder builder = new Builder();
+    builder.addEvenly(keys, 1);
+    return builder.build();
+  }
+
   int size() {
     return keys.length;
   }
@@ -34,6 +41,12 @@ record Distribution(int[] keys, float[] probabilities) {
 
     void add(int key, double probability) {
       sums.addTo(key, probability);
+    }
+
+    void addEvenly(int[] keys, double probability) {
+      for (int key : keys) {
+        add(key, probability / keys.length);
+      }
     }
 
     Distribution build() {

@@ -18,6 +18,9 @@ public final class FlowBatch {
   final long[] fromTimesMs = new long[CAPACITY];
   final long[] toTimesMs = new long[CAPACITY];
   final int[] pinnedLinks = new int[CAPACITY];
+  final int[] sourceSwitches = new int[CAPACITY];
+  final int[] ingressCables = new int[CAPACITY];
+  final int[] egressCables = new int[CAPACITY];
   final boolean[] isContradicted = new boolean[CAPACITY];
 
   private final PathColumns dataPaths = new PathColumns();
@@ -45,6 +48,7 @@ public final class FlowBatch {
     protocols[flow] = protocol;
     setSpan(flow, fromMs, toMs);
     pinnedLinks[flow] = Topology.NONE;
+    reportCables(flow, Topology.NONE, Topology.NONE, Topology.NONE);
     isContradicted[flow] = false;
     size++;
     return flow;
@@ -72,6 +76,9 @@ public final class FlowBatch {
       protocols[flow] = protocolNumbers[rows[flow]];
     }
     Arrays.fill(pinnedLinks, Topology.NONE);
+    Arrays.fill(sourceSwitches, 0, count, Topology.NONE);
+    Arrays.fill(ingressCables, 0, count, Topology.NONE);
+    Arrays.fill(egressCables, 0, count, Topology.NONE);
     Arrays.fill(isContradicted, false);
   }
 
@@ -95,11 +102,24 @@ public final class FlowBatch {
   }
 
   /**
-   * States that the flow's data left a switch by {@code directedLink}. If the path reaches that
-   * switch with certainty, it continues over this link, whatever the switch's routes and hash say.
+   * States that the flow's data left a switch by {@code directedLink}, which for a bundle is its
+   * leader. If the path reaches that switch with certainty, it continues over this link, whatever
+   * the switch's routes and hash say.
    */
   public void pinLink(int flow, int directedLink) {
     pinnedLinks[flow] = directedLink;
+  }
+
+  /**
+   * States what a record shows of the choices that hosts and bundles make for the flow's data: the
+   * switch that its host sent it to, and the directed cables by which it entered and left the
+   * exporter. Each may be {@link Topology#NONE}. A cable counts only if the path has its bundle or
+   * its host.
+   */
+  public void reportCables(int flow, int sourceSwitch, int ingressCable, int egressCable) {
+    sourceSwitches[flow] = sourceSwitch;
+    ingressCables[flow] = ingressCable;
+    egressCables[flow] = egressCable;
   }
 
   /**
@@ -130,6 +150,11 @@ public final class FlowBatch {
   /** Returns a device index, or {@link Topology#NONE} for an unknown address. */
   public int getDestinationHost(int flow) {
     return destinations.hosts[flow];
+  }
+
+  /** Returns the senders of the data, or of the ACKs. */
+  AddressColumns getSources(boolean isAck) {
+    return isAck ? destinations : sources;
   }
 
   public PathColumns getDataPaths() {

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -49,6 +50,12 @@ public final class Frontiers {
   /** For each member that was added here, the start of the earliest span for which it holds. */
   private final LongArrayList validFromTimesMs = new LongArrayList();
 
+  /** By class: the node of the switches of its hosts, or NONE until it is needed. */
+  private final int[] sourceNodes;
+
+  /** The frontiers whose switches all have hosts. */
+  private final BitSet edgeNodes = new BitSet();
+
   private final int firstMemberIndex;
   private final long latestFirstRouteMs;
 
@@ -67,6 +74,8 @@ public final class Frontiers {
     classes = view.getForwarding().classes();
     tables = view.getForwarding().tables();
     flatBuilder = new FlatTablesBuilder(topology, classes.size(), flatTables);
+    sourceNodes = new int[classes.size()];
+    Arrays.fill(sourceNodes, Topology.NONE);
     firstMemberIndex = flatTables.members().length;
     latestFirstRouteMs = view.getForwarding().latestFirstRouteMs();
   }
@@ -80,6 +89,37 @@ public final class Frontiers {
   boolean isFull() {
     long objectCount = (long) frontierByNode.size() + spanStepsByMember.size();
     return 2 * flatBuilder.getSizeBytes() + ESTIMATED_OBJECT_BYTES * objectCount > MAX_SIZE_BYTES;
+  }
+
+  /**
+   * Returns the node at which a flow of {@code host}, of {@code hostClass}, starts if its switch is
+   * unknown.
+   */
+  int getSourceNode(int host, int hostClass) {
+    if (sourceNodes[hostClass] == Topology.NONE) {
+      sourceNodes[hostClass] =
+          internNode(Distribution.ofUniform(topology.listAttachedSwitches(host)));
+    }
+    return sourceNodes[hostClass];
+  }
+
+  /**
+   * Returns whether all switches of the frontier {@code node} deliver to {@code destinationClass}.
+   */
+  boolean hasArrived(int node, int destinationClass) {
+    if (!edgeNodes.get(node)) {
+      return false;
+    }
+    for (int device : getSwitches(node).keys()) {
+      if (!classes.isAttached(destinationClass, device)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  Distribution getSwitches(int node) {
+    return frontierByNode.get(node).switches();
   }
 
   boolean ownsMember(int memberIndex) {
@@ -154,7 +194,7 @@ public final class Frontiers {
     for (int index = 0; index < switches.size(); index++) {
       int device = switches.keys()[index];
       double probability = switches.probabilities()[index];
-      if (device == classes.getSwitch(destinationClass)) {
+      if (classes.isAttached(destinationClass, device)) {
         // Paths of unequal length: this one has arrived and waits for the others.
         nextSwitches.add(device, probability);
       } else {
@@ -174,7 +214,9 @@ public final class Frontiers {
     }
     boolean isCertain = bundle.size() == 1 && switches.size() == 1;
     return new Step(
-        isCertain ? bundle.keys()[0] : bundles.internBundle(bundle),
+        isCertain
+            ? bundle.keys()[0]
+            : bundles.internBundle(CableSelector.expandLeaders(topology, bundle)),
         internNode(nextSwitches.build()),
         isChanged && !isCertain);
   }
@@ -200,6 +242,8 @@ public final class Frontiers {
       validFromTimesMs.add(Long.MAX_VALUE);
     }
     frontierByNode.put(node, frontier);
+    edgeNodes.set(
+        node, Arrays.stream(switches.keys()).allMatch(device -> topology.getTier(device) == 1));
     return frontier;
   }
 

@@ -7,8 +7,9 @@ import java.util.Arrays;
 
 /**
  * One direction's paths. A hop below the topology's directed link count is a directed link; any
- * other hop names a bundle of {@link Tracer#getBundle}. The first and last hops are the host links.
- * An ambiguous or untraceable path has only those two, or no hops if a host is unknown.
+ * other hop names a bundle of {@link Tracer#getBundle}. The first and last hops are the host links,
+ * or bundles of a multihomed host's links. An ambiguous or untraceable path has only those two, or
+ * no hops if a host is unknown.
  */
 public final class PathColumns {
   /** A longer path is taken to be a loop. */

@@ -36,6 +36,8 @@ final class PathWalker {
   private final DeviceTable[] tables;
   private final FlatTables trustedTables;
   private final BundleTable bundles;
+  private final CableSelector cables;
+  private final boolean hasCableChoices;
   private final HashKeys keys;
 
   /** Absent until a flow meets an opaque switch. */
@@ -47,6 +49,9 @@ final class PathWalker {
   private final int[] destinationClasses = new int[CAPACITY];
   private final int[] destinationSwitches = new int[CAPACITY];
   private final int[] pinnedSwitches = new int[CAPACITY];
+
+  /** With cable choices: the node that delivers the flow, or NONE. */
+  private final int[] lastNodes = new int[CAPACITY];
 
   /** All ones for a flow that starts before some switch had routes. */
   private final int[] earlyMasks = new int[CAPACITY];
@@ -63,8 +68,11 @@ final class PathWalker {
   private final int[] memberIndexes = new int[CAPACITY];
   private final long[] selectedMembers = new long[CAPACITY];
 
-  PathWalker(RoutingView view, FlatTables trustedTables, BundleTable bundles) {
+  PathWalker(
+      RoutingView view, FlatTables trustedTables, BundleTable bundles, CableSelector cables) {
     this.view = view;
+    this.cables = cables;
+    hasCableChoices = cables.hasChoices();
     this.trustedTables = trustedTables;
     this.bundles = bundles;
     topology = view.getTopology();
@@ -77,14 +85,14 @@ final class PathWalker {
       frontiers = null;
     }
     PathColumns paths = isAck ? batch.getAckPaths() : batch.getDataPaths();
-    AddressColumns sources = isAck ? batch.destinations : batch.sources;
-    AddressColumns destinations = isAck ? batch.sources : batch.destinations;
+    AddressColumns sources = batch.getSources(isAck);
+    AddressColumns destinations = batch.getSources(!isAck);
     keys.setKeys(batch.size(), sources, destinations, batch.ports, isAck ? 16 : 0, batch.protocols);
 
     readDestinations(batch.size(), destinations);
     readPinnedSwitches(batch, isAck);
     markEarlyFlows(batch);
-    int activeCount = startPaths(batch, paths, sources, destinations);
+    int activeCount = startPaths(batch, paths, isAck);
     for (int hopIndex = 1; activeCount > 0 && hopIndex < END_HOP_INDEX; hopIndex++) {
       FlatTables flatTables = frontiers == null ? trustedTables : frontiers.getFlatTables();
       readHeaders(flatTables.headers(), activeCount);
@@ -98,6 +106,9 @@ final class PathWalker {
       if (hasException(activeCount)) {
         resolveExceptions(batch, paths, selectExceptions(activeCount));
       }
+      if (hasCableChoices) {
+        selectCables(batch, isAck, activeCount);
+      }
       paths.addHops(activeFlows, selectedMembers, activeCount, hopIndex);
       activeCount = removeArrivedFlows(activeCount);
     }
@@ -106,6 +117,9 @@ final class PathWalker {
     }
     paths.truncateAbandonedPaths();
     appendDownlinks(batch.size(), paths, destinations.hosts);
+    if (topology.hasMultihomedHosts()) {
+      selectHostLinks(batch, paths, isAck);
+    }
     if (bundles.size() > 0) {
       markOpaquePaths(batch.size(), paths);
     }
@@ -144,8 +158,9 @@ final class PathWalker {
     hasEarlyFlow = bits != 0;
   }
 
-  private int startPaths(
-      FlowBatch batch, PathColumns paths, AddressColumns sources, AddressColumns destinations) {
+  private int startPaths(FlowBatch batch, PathColumns paths, boolean isAck) {
+    AddressColumns sources = batch.getSources(isAck);
+    AddressColumns destinations = batch.getSources(!isAck);
     int flowCount = batch.size();
     paths.startPaths(flowCount);
     int activeCount = 0;
@@ -157,9 +172,12 @@ final class PathWalker {
         exceptions[untraceableCount++] = flow;
         continue;
       }
-      int sourceSwitch = (int) sources.locations[flow];
-      int isUnderway = countIfDifferent(sourceSwitch, destinationSwitches[flow]);
-      nodes[activeCount] = sourceSwitch;
+      int node =
+          hasCableChoices
+              ? checkArrival(flow, findSourceNode(batch, flow, isAck))
+              : (int) sources.locations[flow];
+      int isUnderway = countIfDifferent(node, destinationSwitches[flow]);
+      nodes[activeCount] = node;
       activeFlows[activeCount] = flow;
       activeCount += isUnderway;
     }
@@ -169,6 +187,91 @@ final class PathWalker {
       paths.setHopCount(flow, (sources.hosts[flow] | destinations.hosts[flow]) < 0 ? 0 : 1);
     }
     return activeCount;
+  }
+
+  private int findSourceNode(FlowBatch batch, int flow, boolean isAck) {
+    if (!isAck && batch.sourceSwitches[flow] != Topology.NONE) {
+      return batch.sourceSwitches[flow];
+    }
+    return getHostNode(batch.getSources(isAck), flow);
+  }
+
+  /**
+   * Returns the only switch of the flow's host in {@code ends}, or the frontier of all its
+   * switches.
+   */
+  private int getHostNode(AddressColumns ends, int flow) {
+    int group = topology.getAttachmentGroup(ends.hosts[flow]);
+    return group < tables.length
+        ? group
+        : getFrontiers().getSourceNode(ends.hosts[flow], (int) (ends.locations[flow] >>> 32));
+  }
+
+  /**
+   * Returns the destination's lowest switch, which ends the walk, if {@code node} delivers the
+   * flow.
+   */
+  private int checkArrival(int flow, int node) {
+    lastNodes[flow] = node;
+    boolean hasArrived =
+        node < tables.length
+            ? topology.getTier(node) == 1
+                && view.getForwarding().classes().isAttached(destinationClasses[flow], node)
+            : getFrontiers().hasArrived(node, destinationClasses[flow]);
+    return hasArrived ? destinationSwitches[flow] : node;
+  }
+
+  private void selectCables(FlowBatch batch, boolean isAck, int activeCount) {
+    for (int position = 0; position < activeCount; position++) {
+      int flow = activeFlows[position];
+      long member = selectedMembers[position];
+      int hop =
+          cables.selectMember(
+              FlatTables.getHop(member),
+              isAck ? Topology.NONE : batch.ingressCables[flow],
+              isAck ? Topology.NONE : batch.egressCables[flow]);
+      selectedMembers[position] =
+          FlatTables.packMember(hop, checkArrival(flow, FlatTables.getNextNode(member)));
+    }
+  }
+
+  /** Replaces the first and the last hop of each path, which are the first links of its hosts. */
+  private void selectHostLinks(FlowBatch batch, PathColumns paths, boolean isAck) {
+    for (int flow = 0; flow < batch.size(); flow++) {
+      if (paths.getHopCount(flow) > 0) {
+        paths.setHop(
+            flow,
+            0,
+            cables.selectHostLink(
+                batch.getSources(isAck).hosts[flow],
+                0,
+                isAck ? Topology.NONE : batch.sourceSwitches[flow],
+                isAck ? Topology.NONE : batch.ingressCables[flow]));
+        paths.setHop(
+            flow,
+            paths.getHopCount(flow) - 1,
+            selectDownlink(
+                batch.getSources(!isAck),
+                flow,
+                paths.getStatus(flow),
+                isAck ? Topology.NONE : batch.egressCables[flow]));
+      }
+    }
+  }
+
+  private int selectDownlink(
+      AddressColumns destinations, int flow, TraceStatus status, int reportedCable) {
+    int host = destinations.hosts[flow];
+    boolean isAbandoned = status == TraceStatus.AMBIGUOUS || status == TraceStatus.UNTRACEABLE;
+    boolean isReported =
+        reportedCable != Topology.NONE && topology.getTargetDevice(reportedCable) == host;
+    int node = isAbandoned || isReported ? Topology.NONE : lastNodes[flow];
+    if (node < tables.length) {
+      return cables.selectHostLink(host, 1, node, reportedCable);
+    }
+    return node == getHostNode(destinations, flow)
+        ? cables.selectHostLink(host, 1, Topology.NONE, Topology.NONE)
+        : cables.selectHostLink(host, 1, getFrontiers().getSwitches(node));
   }
 
   private void readHeaders(int[] headers, int activeCount) {
@@ -302,7 +405,7 @@ final class PathWalker {
 
   private void markOpaquePaths(int flowCount, PathColumns paths) {
     for (int flow = 0; flow < flowCount; flow++) {
-      for (int hopIndex = 1; hopIndex < paths.getHopCount(flow) - 1; hopIndex++) {
+      for (int hopIndex = 0; hopIndex < paths.getHopCount(flow); hopIndex++) {
         if (bundles.isBundle(paths.getHop(flow, hopIndex))) {
           if (paths.getStatus(flow) == TraceStatus.EXACT) {
             paths.setStatus(flow, TraceStatus.OPAQUE);
@@ -316,7 +419,9 @@ final class PathWalker {
   private static void checkPinnedLinks(FlowBatch batch, PathColumns paths) {
     for (int flow = 0; flow < batch.size(); flow++) {
       int link = batch.pinnedLinks[flow];
-      if (link != Topology.NONE && !paths.containsHop(flow, link)) {
+      if (link != Topology.NONE
+          && !paths.containsHop(flow, link)
+          && !paths.containsHop(flow, batch.egressCables[flow])) {
         batch.isContradicted[flow] |= paths.getStatus(flow) == TraceStatus.EXACT;
       }
     }

@@ -32,7 +32,8 @@ final class SingleFlowTracer {
   private final long toMs;
   private final IntSet reportedLinks;
   private final int destinationClass;
-  private final int destinationSwitch;
+  private final int source;
+  private final int destination;
 
   private final List<List<Transition>> layers = new ArrayList<>();
   private TraceStatus failure = TraceStatus.UNTRACEABLE;
@@ -66,15 +67,19 @@ final class SingleFlowTracer {
     this.key = key;
     this.fromMs = fromMs;
     this.toMs = toMs;
+    source = topology.findHost(key.source());
+    destination = topology.findHost(key.destination());
     this.reportedLinks = new IntOpenHashSet();
     for (int link : reportedLinks) {
-      if (link != Topology.NONE && !topology.isHostLink(link >> 1)) {
+      if (link != Topology.NONE
+          && (!topology.isHostLink(link >> 1)
+              || topology.getSourceDevice(link) == source
+              || topology.getTargetDevice(link) == destination)) {
         this.reportedLinks.add(link);
       }
     }
     long location = forwarding.classes().getLocation(key.destination());
     destinationClass = (int) (location >>> 32);
-    destinationSwitch = (int) location;
   }
 
   static TracedPath traceFlow(
@@ -91,40 +96,60 @@ final class SingleFlowTracer {
       return new TracedPath(TraceStatus.UNTRACEABLE, List.of());
     }
     List<LinkBundle> hops = new ArrayList<>();
-    hops.add(toBundle(Distribution.of(topology.getUplink(source))));
+
     TraceStatus status = TraceStatus.UNTRACEABLE;
     if (view.coversSpan(fromMs, toMs)) {
       status =
           new SingleFlowTracer(view, trustedTables, key, fromMs, toMs, reportedLinks)
-              .appendHops(topology.getUplink(source), hops);
+              .appendHops(hops);
     }
-    hops.add(toBundle(Distribution.of(topology.getUplink(destination) ^ 1)));
+    if (hops.isEmpty()) {
+      hops.add(toBundle(listHostLinks(topology, source, 0)));
+      hops.add(toBundle(listHostLinks(topology, destination, 1)));
+    }
     return new TracedPath(status, List.copyOf(hops));
   }
 
-  private TraceStatus appendHops(int uplink, List<LinkBundle> hops) {
-    int sourceSwitch = topology.getTargetDevice(uplink);
+  private static Distribution listHostLinks(Topology topology, int host, int direction) {
+    return CableSelector.listHostLinks(
+        topology, host, direction, Distribution.ofUniform(topology.listAttachedSwitches(host)));
+  }
+
+  private TraceStatus appendHops(List<LinkBundle> hops) {
     State start = new State();
     start.forward = 1;
-    start.ingressIfindex = topology.getTargetIfindex(uplink);
-    Map<StateKey, State> states = Map.of(new StateKey(sourceSwitch, 0), start);
-    Map<State, Integer> arrivals = new LinkedHashMap<>();
+
+    Map<StateKey, State> states = new LinkedHashMap<>();
+    layers.add(new ArrayList<>());
+    addTransitions(new StateKey(source, 0), start, listHostLinks(topology, source, 0), states);
+    List<Map.Entry<StateKey, State>> lastSwitches = new ArrayList<>();
     while (!states.isEmpty()) {
       Map<StateKey, State> nextStates = new LinkedHashMap<>();
       layers.add(new ArrayList<>());
       for (Map.Entry<StateKey, State> entry : states.entrySet()) {
-        if (entry.getKey().device() == destinationSwitch) {
-          arrivals.put(entry.getValue(), entry.getKey().reportedCount());
-        } else if (layers.size() == PathColumns.MAX_HOP_COUNT - 1
+        if (forwarding.classes().isAttached(destinationClass, entry.getKey().device())) {
+          lastSwitches.add(entry);
+        } else if (layers.size() == PathColumns.MAX_HOP_COUNT
             || !expandState(entry.getKey(), entry.getValue(), nextStates)) {
           return failure;
         }
       }
       states = nextStates;
     }
-    boolean isConsistent = arrivals.containsValue(reportedLinks.size());
+    // No switch forwarded in the last layer, so it takes the downlinks of paths of any length.
+    Map<StateKey, State> arrivals = new LinkedHashMap<>();
+    for (Map.Entry<StateKey, State> last : lastSwitches) {
+      addTransitions(
+          last.getKey(),
+          last.getValue(),
+          CableSelector.listHostLinks(
+              topology, destination, 1, Distribution.of(last.getKey().device())),
+          arrivals);
+    }
+    StateKey complete = new StateKey(destination, reportedLinks.size());
     arrivals.forEach(
-        (state, count) -> state.backward = !isConsistent || count == reportedLinks.size() ? 1 : 0);
+        (arrival, state) ->
+            state.backward = arrival.equals(complete) || !arrivals.containsKey(complete) ? 1 : 0);
     for (List<Transition> layer : layers.reversed()) {
       layer.forEach(step -> step.source().backward += step.probability() * step.target().backward);
     }
@@ -151,6 +176,12 @@ final class SingleFlowTracer {
       }
       return false;
     }
+    addTransitions(stateKey, state, CableSelector.expandLeaders(topology, links), nextStates);
+    return true;
+  }
+
+  private void addTransitions(
+      StateKey stateKey, State state, Distribution links, Map<StateKey, State> nextStates) {
     for (int index = 0; index < links.size(); index++) {
       int link = links.keys()[index];
       double probability = links.probabilities()[index];
@@ -162,7 +193,6 @@ final class SingleFlowTracer {
       target.forward += state.forward * probability;
       layers.getLast().add(new Transition(state, link, probability, target));
     }
-    return true;
   }
 
   private int selectLink(int device, GroupTimeline timeline, int ingressIfindex) {

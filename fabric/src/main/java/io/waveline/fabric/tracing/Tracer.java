@@ -9,6 +9,7 @@ import java.util.BitSet;
 public final class Tracer {
   private final BitSet distrustedSwitches;
   private final BundleTable bundles;
+  private final CableSelector cables;
   private RoutingView view;
   private FlatTables trustedTables;
   private PathWalker walker;
@@ -21,6 +22,7 @@ public final class Tracer {
   public Tracer(RoutingView view, BitSet distrustedSwitches) {
     this.distrustedSwitches = distrustedSwitches;
     bundles = new BundleTable(view.getTopology());
+    cables = new CableSelector(view.getTopology(), bundles);
     extendView(view);
   }
 
@@ -28,7 +30,7 @@ public final class Tracer {
   public void extendView(RoutingView view) {
     this.view = view;
     trustedTables = view.getForwarding().flatTables().makeOpaque(distrustedSwitches);
-    walker = new PathWalker(view, trustedTables, bundles);
+    walker = new PathWalker(view, trustedTables, bundles, cables);
   }
 
   /** Looks up the hosts and traces the data and ACK paths of every flow in {@code batch}. */

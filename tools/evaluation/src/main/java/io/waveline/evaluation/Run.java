@@ -219,7 +219,8 @@ final class Run {
     long durationMs = Math.round(1000 * simulation.getScenario().routing().drainOnAlarmS());
     if (durationMs > 0
         && event.type() == AlarmEvent.Type.RAISED
-        && (!simulation.getNetwork().isHostLink(link) || simulation.getNetwork().getBundleSize(link) > 1)
+        && (!simulation.getNetwork().isHostLink(link)
+            || simulation.getNetwork().getBundleSize(link) > 1)
         && !Boolean.FALSE.equals(event.safeToDrain())) {
       simulation.drainLink(link, startMs, startMs + durationMs);
       alarmLog.drains.add(new AlarmLog.Drain(link, startMs, startMs + durationMs));

@@ -1,6 +1,7 @@
 package io.waveline.simulator;
 
 import io.waveline.simulator.network.Switch;
+
 /** One of {@code count} disjoint sets of exporters that together are all of them. */
 public record Partition(int index, int count) {
   public static final Partition ALL = new Partition(0, 1);
@@ -15,6 +16,8 @@ public record Partition(int index, int count) {
   /** Racks are split into contiguous ranges; the other switches are dealt in turn. */
   boolean containsSwitch(Switch device, int rackCount) {
     return index
-        == (device.isRackSwitch() ? (long) device.racks.first() * count / rackCount : device.index % count);
+        == (device.isRackSwitch()
+            ? (long) device.racks.first() * count / rackCount
+            : device.index % count);
   }
 }

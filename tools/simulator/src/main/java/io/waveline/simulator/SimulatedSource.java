@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -88,10 +87,12 @@ final class SimulatedSource implements DatagramSource {
     for (int index = 0; index < exporters.length; index++) {
       long phaseUs = random.nextIndex((int) SECOND_US);
       long delayUs = (long) (maxDelayUs * random.nextDouble());
-      if (simulation.isExporter(index) && partition.containsSwitch(network.getSwitch(index), network.rackCount)) {
+      if (simulation.isExporter(index)
+          && partition.containsSwitch(network.getSwitch(index), network.rackCount)) {
         exporters[index] = new Exporter(simulation, index, format, queue, observer);
       }
-      if (spec.portCounters() && partition.containsSwitch(network.getSwitch(index), network.rackCount)) {
+      if (spec.portCounters()
+          && partition.containsSwitch(network.getSwitch(index), network.rackCount)) {
         counterAgents[index] = new CounterAgent(simulation, index, queue);
       }
       // With export across racks, the flows of any rack can pass this partition's switches.
@@ -183,8 +184,11 @@ final class SimulatedSource implements DatagramSource {
     record.sourceLow = network.getHostAddressLow(sender);
     record.destinationHigh = network.getHostAddressHigh(receiver);
     record.destinationLow = network.getHostAddressLow(receiver);
-    if (route.outsideSource != null || route.outsideDestination != null || network.spec.podPrefixes()) {
-FlowKey key = route.createKey(network); record.setAddresses(key.source(), key.destination());
+    if (route.outsideSource != null
+        || route.outsideDestination != null
+        || network.spec.podPrefixes()) {
+      FlowKey key = route.createKey(network);
+      record.setAddresses(key.source(), key.destination());
     }
     record.protocol = route.protocol;
     record.sourcePort = route.sourcePort;
@@ -202,7 +206,7 @@ FlowKey key = route.createKey(network); record.setAddresses(key.source(), key.de
       }
     } else {
       simulation.getForwarding().traceLinks(route, slice.endUs, 2);
-exportRecord(flow, slice, route.getLink(0), route.getLink(1));
+      exportRecord(flow, slice, route.getLink(0), route.getLink(1));
     }
   }
 

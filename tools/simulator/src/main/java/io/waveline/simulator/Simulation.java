@@ -40,8 +40,10 @@ public final class Simulation {
   private volatile Forwarding forwarding;
 
   public Simulation(Scenario scenario) {
-    if ((scenario.fabric().ipv6() || scenario.fabric().podPrefixes()) && scenario.export().protocol() == ExportProtocol.NETFLOW5) {
-      throw new InvalidInputException("export.protocol netflow5 cannot carry fabric.ipv6 or fabric.pod_prefixes");
+    if ((scenario.fabric().ipv6() || scenario.fabric().podPrefixes())
+        && scenario.export().protocol() == ExportProtocol.NETFLOW5) {
+      throw new InvalidInputException(
+          "export.protocol netflow5 cannot carry fabric.ipv6 or fabric.pod_prefixes");
     }
     this.scenario = scenario;
     network = new ClosNetwork(scenario.fabric(), scenario.seed());
@@ -110,12 +112,15 @@ public final class Simulation {
     for (int link = 0; link < network.getLinkCount(); link++) {
       builder.addLink(
           new Link(
-              ClosNetwork.getLinkId(link),
-              network.isHostLink(link) ? getHostName(network.getLogicalLink(link)) : network.getLowerSwitch(link).name,
-              network.getSourceIfindex(2 * link),
-              network.getUpperSwitch(link).name,
-              network.getSourceIfindex(2 * link + 1),
-              traffic.getLoads().getSpeedGbps(link)).withBundles(getBundleIfindex(2 * link), getBundleIfindex(2 * link + 1)));
+                  ClosNetwork.getLinkId(link),
+                  network.isHostLink(link)
+                      ? getHostName(network.getLogicalLink(link))
+                      : network.getLowerSwitch(link).name,
+                  network.getSourceIfindex(2 * link),
+                  network.getUpperSwitch(link).name,
+                  network.getSourceIfindex(2 * link + 1),
+                  traffic.getLoads().getSpeedGbps(link))
+              .withBundles(getBundleIfindex(2 * link), getBundleIfindex(2 * link + 1)));
     }
     return builder.build();
   }
@@ -166,9 +171,13 @@ public final class Simulation {
     return network.getSwitch(switchIndex).isRackSwitch() || scenario.export().everyHop();
   }
 
-  private int getBundleIfindex(int directedLink) { return network.getBundleSize(directedLink / 2) > 1 ? network.getLogicalIfindex(directedLink) : Link.NO_BUNDLE; }
+  private int getBundleIfindex(int directedLink) {
+    return network.getBundleSize(directedLink / 2) > 1
+        ? network.getLogicalIfindex(directedLink)
+        : Link.NO_BUNDLE;
+  }
 
- private Device createDevice(Switch device) {
+  private Device createDevice(Switch device) {
     double draw =
         SeededRandom.deriveFraction(
             SeededRandom.deriveSeed(scenario.seed(), "opaque"), device.index);

@@ -75,7 +75,11 @@ final class TargetSelector {
                 link -> {
                   RackRange below = network.getLowerSwitch(link).racks;
                   return around.contains(below) || below.contains(around);
-                }).flatMap(link -> network.listCables(2 * link)).map(cable -> cable / 2).toArray(); if (links.length == 0) {
+                })
+            .flatMap(link -> network.listCables(2 * link))
+            .map(cable -> cable / 2)
+            .toArray();
+    if (links.length == 0) {
       return findCandidates(network.getTier(network.getFirstLink(tier) - 1), around);
     }
     int[] unused = IntStream.of(links).filter(link -> !usedLinks.get(link)).toArray();

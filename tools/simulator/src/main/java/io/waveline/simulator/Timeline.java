@@ -83,7 +83,15 @@ final class Timeline {
       }
       if (event.effect() instanceof Operation operation) {
         operation.applyTo(
-            new Site(network, traffic, disturbances, routeChanges, index, network.getLogicalLink(link), interval, random));
+            new Site(
+                network,
+                traffic,
+                disturbances,
+                routeChanges,
+                index,
+                network.getLogicalLink(link),
+                interval,
+                random));
       } else {
         deferredEvents.add(() -> addEvent(placed, eventIndex, random));
       }
@@ -108,7 +116,11 @@ final class Timeline {
   }
 
   static List<RouteChange> createDrain(ClosNetwork network, int link, long startMs, long endMs) {
-if (network.getBundleSize(link) > 1) { return List.of(new RouteChange.MemberState(startMs, link, true), new RouteChange.MemberState(endMs, link, false)); }
+    if (network.getBundleSize(link) > 1) {
+      return List.of(
+          new RouteChange.MemberState(startMs, link, true),
+          new RouteChange.MemberState(endMs, link, false));
+    }
     return List.of(
         new RouteChange.Drain(startMs, link, true), new RouteChange.Drain(endMs, link, false));
   }
@@ -129,7 +141,9 @@ if (network.getBundleSize(link) > 1) { return List.of(new RouteChange.MemberStat
       case Effect.SlowService slow -> addSlowService(placed, slow);
       case Effect.Surge surge -> disturbances.addSurge(interval, surge);
       case Effect.Drain _ -> {
-        if (network.getBundleSize(link) > 1) { disturbances.addMemberShutdown(index, link, interval); } else if (network.isHostLink(link)) {
+        if (network.getBundleSize(link) > 1) {
+          disturbances.addMemberShutdown(index, link, interval);
+        } else if (network.isHostLink(link)) {
           throw new InvalidInputException(
               "drain: " + placed.getLinkId() + " is a host's only link to its switch");
         }
@@ -179,8 +193,7 @@ if (network.getBundleSize(link) > 1) { return List.of(new RouteChange.MemberStat
     Switch device = network.getUpperSwitch(placed.link());
     int[] links =
         fault.wholeSwitch()
-            ? device.listCables().map(cable -> cable / 2)
-                .toArray()
+            ? device.listCables().map(cable -> cable / 2).toArray()
             : new int[] {placed.link()};
     boolean isSilent =
         SeededRandom.deriveFraction(

@@ -14,7 +14,8 @@ final class CableChoice {
   private final long seed;
 
   /** By logical link, in time order. */
-  private final Int2ObjectMap<List<RouteChange.MemberState>> statesByLink = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<List<RouteChange.MemberState>> statesByLink =
+      new Int2ObjectOpenHashMap<>();
 
   CableChoice(ClosNetwork network, long seed) {
     this.network = network;
@@ -22,7 +23,9 @@ final class CableChoice {
   }
 
   void addState(RouteChange.MemberState state) {
-    statesByLink.computeIfAbsent(network.getLogicalLink(state.link()), _ -> new ArrayList<>()).add(state);
+    statesByLink
+        .computeIfAbsent(network.getLogicalLink(state.link()), _ -> new ArrayList<>())
+        .add(state);
   }
 
   int selectUplink(Route route, long timeUs) {
@@ -31,7 +34,8 @@ final class CableChoice {
     }
     int cableCount = network.spec.cabling().countCables(Tier.HOST);
     int activeMember = network.findActiveMember(route.source);
-    double draw = activeMember < 0 ? hashFlow(2 * route.source, route) : (activeMember + 0.5) / cableCount;
+    double draw =
+        activeMember < 0 ? hashFlow(2 * route.source, route) : (activeMember + 0.5) / cableCount;
     return selectCable(2 * route.source, 0, cableCount, draw, route, timeUs);
   }
 
@@ -39,14 +43,16 @@ final class CableChoice {
     int link = 2 * route.destination + 1;
     int size = network.spec.cabling().hostBundle();
     return network.hasRedundantCables()
-        ? selectCable(link, tor.index / network.rackCount * size, size, hashFlow(link, route), route, timeUs)
+        ? selectCable(
+            link, tor.index / network.rackCount * size, size, hashFlow(link, route), route, timeUs)
         : link;
   }
 
   /** Returns the member of the directed logical {@code link} between switches. */
   int selectMember(int link, Route route, long timeUs) {
     return network.hasRedundantCables()
-        ? selectCable(link, 0, network.getBundleSize(link / 2), hashFlow(link, route), route, timeUs)
+        ? selectCable(
+            link, 0, network.getBundleSize(link / 2), hashFlow(link, route), route, timeUs)
         : link;
   }
 
@@ -57,7 +63,8 @@ final class CableChoice {
   }
 
   /** A bundle whose members are all down keeps forwarding on its first. */
-  private int selectCable(int link, int firstMember, int memberCount, double draw, Route route, long timeUs) {
+  private int selectCable(
+      int link, int firstMember, int memberCount, double draw, Route route, long timeUs) {
     List<RouteChange.MemberState> states = statesByLink.getOrDefault(link / 2, List.of());
     if (states.isEmpty()) {
       return 2 * network.getCable(link / 2, firstMember + (int) (draw * memberCount)) + link % 2;
@@ -72,13 +79,18 @@ final class CableChoice {
             .map(member -> network.getCable(link / 2, member))
             .filter(cable -> isUp(cable, states, timeUs))
             .toArray();
-    return 2 * (cables.length == 0 ? network.getCable(link / 2, firstMember) : cables[(int) (draw * cables.length)]) + link % 2;
+    return 2
+            * (cables.length == 0
+                ? network.getCable(link / 2, firstMember)
+                : cables[(int) (draw * cables.length)])
+        + link % 2;
   }
 
   private static boolean isUp(int cable, List<RouteChange.MemberState> states, long timeUs) {
     return states.stream()
             .filter(state -> state.link() == cable && 1000 * state.timeMs() <= timeUs)
             .mapToInt(state -> state.isDown() ? 1 : -1)
-            .sum() == 0;
+            .sum()
+        == 0;
   }
 }

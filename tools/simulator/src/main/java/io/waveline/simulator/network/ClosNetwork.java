@@ -1,7 +1,5 @@
 package io.waveline.simulator.network;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.EcmpHash;
@@ -14,6 +12,8 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The cabling. Each pod has one aggregation switch for each plane, each region has the plane's
@@ -34,7 +34,9 @@ public final class ClosNetwork {
   private static final int IPV4_SWITCH_BASE = (172 << 24) | (16 << 16);
   private static final int LOOPBACK_SWITCH_BASE = (127 << 24) | (16 << 16);
   private static final long IPV6_HOST_BASE = 0xfd00L << 48;
-  private static final long IPV6_SWITCH_BASE = 0xfd01L << 48; private static final long IPV6_POD_BASE = 0xfd02L << 48; private static final int BUNDLE_IFINDEX_BASE = 40_000;
+  private static final long IPV6_SWITCH_BASE = 0xfd01L << 48;
+  private static final long IPV6_POD_BASE = 0xfd02L << 48;
+  private static final int BUNDLE_IFINDEX_BASE = 40_000;
 
   public final FabricSpec spec;
   public final int hostsPerRack;
@@ -46,14 +48,15 @@ public final class ClosNetwork {
   private final IntArrayList sourceSwitches = new IntArrayList();
   private final IntArrayList sourcePorts = new IntArrayList();
   private final int[] tierStarts = new int[Tier.values().length + 1];
+
   /** By tier: the second cable of its first logical link. */
-private final int[] memberStarts = new int[Tier.values().length];
+  private final int[] memberStarts = new int[Tier.values().length];
 
-/** The logical link of each further cable. */
-private final IntArrayList logicalLinks = new IntArrayList();
+  /** The logical link of each further cable. */
+  private final IntArrayList logicalLinks = new IntArrayList();
 
-private final long standbySeed;
-private final int hostBits;
+  private final long standbySeed;
+  private final int hostBits;
   private final int podShift;
   private final int regionShift;
   private final int[] rackAddresses;
@@ -62,7 +65,8 @@ private final int hostBits;
   public ClosNetwork(FabricSpec spec, long seed) {
     this.spec = spec;
     random = new SeededRandom(seed, "hash seeds");
-    standbySeed = SeededRandom.deriveSeed(seed, "standby hosts"); hostsPerRack = spec.hostsPerRack();
+    standbySeed = SeededRandom.deriveSeed(seed, "standby hosts");
+    hostsPerRack = spec.hostsPerRack();
     racksPerRegion = spec.podsPerRegion() * spec.racksPerPod();
     rackCount = spec.regions() * racksPerRegion;
     hostCount = rackCount * hostsPerRack;
@@ -79,7 +83,8 @@ private final int hostBits;
               | ((rack % racksPerRegion / spec.racksPerPod()) << podShift)
               | ((rack % spec.racksPerPod()) << hostBits);
     }
-    connectTiers(); }
+    connectTiers();
+  }
 
   private void connectTiers() {
     List<Switch> tors = addSwitches("tor", 1, 1);
@@ -89,10 +94,14 @@ private final int hostBits;
       addDirectedLink(tors.get(getRack(host)));
     }
     for (int copy = 1; copy < spec.cabling().rackSwitches(); copy++) {
-  addSwitches("tor", 1, 1).forEach(tor -> tor.egressLinks.size(hostsPerRack));
-}
-List<Switch> rackSwitches = IntStream.range(0, rackCount).boxed().flatMap(rack -> listRackSwitches(rack).stream()).toList();
-rackSwitches.forEach(tor -> tor.downPortCount = hostsPerRack);
+      addSwitches("tor", 1, 1).forEach(tor -> tor.egressLinks.size(hostsPerRack));
+    }
+    List<Switch> rackSwitches =
+        IntStream.range(0, rackCount)
+            .boxed()
+            .flatMap(rack -> listRackSwitches(rack).stream())
+            .toList();
+    rackSwitches.forEach(tor -> tor.downPortCount = hostsPerRack);
     int planes = spec.planes();
     int cables = spec.parallelCables();
     List<Switch> aggregates = addSwitches("agg", spec.racksPerPod(), planes);
@@ -114,47 +123,57 @@ rackSwitches.forEach(tor -> tor.downPortCount = hostsPerRack);
       }
     }
     tierStarts[tierStarts.length - 1] = getLinkCount();
-for (Tier tier : Tier.values()) {
-  memberStarts[tier.level] = getLinkCount();
-  for (int link = getFirstLink(tier); link < getEndLink(tier); link++) {
-    for (int member = 1; member < spec.cabling().countCables(tier); member++) { addMember(link, member); }
+    for (Tier tier : Tier.values()) {
+      memberStarts[tier.level] = getLinkCount();
+      for (int link = getFirstLink(tier); link < getEndLink(tier); link++) {
+        for (int member = 1; member < spec.cabling().countCables(tier); member++) {
+          addMember(link, member);
+        }
+      }
+    }
   }
-}
-}
 
-private void addMember(int logicalLink, int member) {
-  logicalLinks.add(logicalLink);
-  if (logicalLink >= hostCount) {
-    addMemberEnd(getLowerSwitch(logicalLink));
-    addMemberEnd(getUpperSwitch(logicalLink));
-    return;
+  private void addMember(int logicalLink, int member) {
+    logicalLinks.add(logicalLink);
+    if (logicalLink >= hostCount) {
+      addMemberEnd(getLowerSwitch(logicalLink));
+      addMemberEnd(getUpperSwitch(logicalLink));
+      return;
+    }
+    sourceSwitches.add(HOST);
+    sourcePorts.add(member);
+    Switch tor = listRackSwitches(getRack(logicalLink)).get(member / spec.cabling().hostBundle());
+    if (member % spec.cabling().hostBundle() == 0) {
+      tor.egressLinks.set(logicalLink % hostsPerRack, sourceSwitches.size());
+      sourceSwitches.add(tor.index);
+      sourcePorts.add(logicalLink % hostsPerRack);
+    } else {
+      addMemberEnd(tor);
+    }
   }
-  sourceSwitches.add(HOST);
-  sourcePorts.add(member);
-  Switch tor = listRackSwitches(getRack(logicalLink)).get(member / spec.cabling().hostBundle());
-  if (member % spec.cabling().hostBundle() == 0) {
-    tor.egressLinks.set(logicalLink % hostsPerRack, sourceSwitches.size());
-    sourceSwitches.add(tor.index);
-    sourcePorts.add(logicalLink % hostsPerRack);
-  } else {
-    addMemberEnd(tor);
-  }
-}
 
-private void addMemberEnd(Switch source) {
-  sourcePorts.add(source.getPortCount() + source.memberLinks.size());
-  source.memberLinks.add(sourceSwitches.size());
-  sourceSwitches.add(source.index);
-}
+  private void addMemberEnd(Switch source) {
+    sourcePorts.add(source.getPortCount() + source.memberLinks.size());
+    source.memberLinks.add(sourceSwitches.size());
+    sourceSwitches.add(source.index);
+  }
 
   private List<Switch> addSwitches(String role, int racksPerGroup, int switchesPerGroup) {
     EcmpHash function = spec.ecmpHash() == EcmpHash.OPAQUE ? EcmpHash.MURMUR3 : spec.ecmpHash();
-    List<Switch> added = new ArrayList<>(); long firstNumber = switches.stream().filter(device -> device.role.equals(role)).count();
+    List<Switch> added = new ArrayList<>();
+    long firstNumber = switches.stream().filter(device -> device.role.equals(role)).count();
     for (int first = 0; first < rackCount; first += racksPerGroup) {
       RackRange racks = new RackRange(first, first + racksPerGroup);
       for (int member = 0; member < switchesPerGroup; member++) {
         int index = switches.size() + added.size();
-        added.add(new Switch(index, role + (firstNumber + added.size()), role, racks, function, random.nextInt()));
+        added.add(
+            new Switch(
+                index,
+                role + (firstNumber + added.size()),
+                role,
+                racks,
+                function,
+                random.nextInt()));
       }
     }
     switches.addAll(added);
@@ -223,67 +242,87 @@ private void addMemberEnd(Switch source) {
     throw new IndexOutOfBoundsException(link);
   }
 
-  /** Returns the first cable of the host or the bundle of {@code link}, which for a host is its index. */
-public int getLogicalLink(int link) {
-  int logicalCount = tierStarts[tierStarts.length - 1];
-  return link < logicalCount ? link : logicalLinks.getInt(link - logicalCount);
-}
+  /**
+   * Returns the first cable of the host or the bundle of {@code link}, which for a host is its
+   * index.
+   */
+  public int getLogicalLink(int link) {
+    int logicalCount = tierStarts[tierStarts.length - 1];
+    return link < logicalCount ? link : logicalLinks.getInt(link - logicalCount);
+  }
 
-public boolean isHostLink(int link) { return getLogicalLink(link) < hostCount; }
+  public boolean isHostLink(int link) {
+    return getLogicalLink(link) < hostCount;
+  }
 
-/** Returns the cable with index {@code member} among those of {@code logicalLink}. */
-public int getCable(int logicalLink, int member) {
-  if (member == 0) { return logicalLink; }
-  Tier tier = getTier(logicalLink);
-  return memberStarts[tier.level] + (logicalLink - getFirstLink(tier)) * (spec.cabling().countCables(tier) - 1) + member - 1;
-}
+  /** Returns the cable with index {@code member} among those of {@code logicalLink}. */
+  public int getCable(int logicalLink, int member) {
+    if (member == 0) {
+      return logicalLink;
+    }
+    Tier tier = getTier(logicalLink);
+    return memberStarts[tier.level]
+        + (logicalLink - getFirstLink(tier)) * (spec.cabling().countCables(tier) - 1)
+        + member
+        - 1;
+  }
 
-/** Returns all cables of the host or the bundle of {@code directedLink}, in its direction. */
-public IntStream listCables(int directedLink) {
-  int logicalLink = getLogicalLink(directedLink / 2);
-  return IntStream.range(0, spec.cabling().countCables(getTier(logicalLink)))
-      .map(member -> 2 * getCable(logicalLink, member) + directedLink % 2);
-}
+  /** Returns all cables of the host or the bundle of {@code directedLink}, in its direction. */
+  public IntStream listCables(int directedLink) {
+    int logicalLink = getLogicalLink(directedLink / 2);
+    return IntStream.range(0, spec.cabling().countCables(getTier(logicalLink)))
+        .map(member -> 2 * getCable(logicalLink, member) + directedLink % 2);
+  }
 
-public boolean hasRedundantCables() { return !logicalLinks.isEmpty(); }
+  public boolean hasRedundantCables() {
+    return !logicalLinks.isEmpty();
+  }
 
-/** Returns the number of cables between the two ends of {@code link} that are bundled with it. */
-public int getBundleSize(int link) {
-  return isHostLink(link) ? spec.cabling().hostBundle() : spec.cabling().countCables(getTier(link));
-}
+  /** Returns the number of cables between the two ends of {@code link} that are bundled with it. */
+  public int getBundleSize(int link) {
+    return isHostLink(link)
+        ? spec.cabling().hostBundle()
+        : spec.cabling().countCables(getTier(link));
+  }
 
-/** Returns the index of the only cable on which {@code host} sends, or -1 if it uses all. */
-int findActiveMember(int host) {
-  double draw = SeededRandom.deriveFraction(standbySeed, host) / spec.cabling().standbyFraction();
-  return draw < 1 ? (int) (draw * spec.cabling().countCables(Tier.HOST)) : -1;
-}
+  /** Returns the index of the only cable on which {@code host} sends, or -1 if it uses all. */
+  int findActiveMember(int host) {
+    double draw = SeededRandom.deriveFraction(standbySeed, host) / spec.cabling().standbyFraction();
+    return draw < 1 ? (int) (draw * spec.cabling().countCables(Tier.HOST)) : -1;
+  }
 
-/** Returns the part of its logical link's traffic that a directed cable carries. */
-public double getShare(int directedLink) {
-  int logicalLink = getLogicalLink(directedLink / 2);
-  int activeMember = getSourceSwitch(directedLink) == HOST ? findActiveMember(logicalLink) : -1;
-  if (activeMember < 0) { return 1.0 / spec.cabling().countCables(getTier(logicalLink)); }
-  return getCable(logicalLink, activeMember) == directedLink / 2 ? 1 : 0;
-}
+  /** Returns the part of its logical link's traffic that a directed cable carries. */
+  public double getShare(int directedLink) {
+    int logicalLink = getLogicalLink(directedLink / 2);
+    int activeMember = getSourceSwitch(directedLink) == HOST ? findActiveMember(logicalLink) : -1;
+    if (activeMember < 0) {
+      return 1.0 / spec.cabling().countCables(getTier(logicalLink));
+    }
+    return getCable(logicalLink, activeMember) == directedLink / 2 ? 1 : 0;
+  }
 
-/** Returns the ifindex of the LAG of {@code directedLink}, or its own if it is in none. */
-public int getLogicalIfindex(int directedLink) {
-  int link = directedLink / 2;
-  return hasRedundantCables() && getBundleSize(link) > 1
-      ? BUNDLE_IFINDEX_BASE + getSourceIfindex(2 * getLogicalLink(link) + directedLink % 2)
-      : getSourceIfindex(directedLink);
-}
+  /** Returns the ifindex of the LAG of {@code directedLink}, or its own if it is in none. */
+  public int getLogicalIfindex(int directedLink) {
+    int link = directedLink / 2;
+    return hasRedundantCables() && getBundleSize(link) > 1
+        ? BUNDLE_IFINDEX_BASE + getSourceIfindex(2 * getLogicalLink(link) + directedLink % 2)
+        : getSourceIfindex(directedLink);
+  }
 
-/** Returns the ifindex that flow records have for {@code directedLink}. */
-public int getReportedIfindex(int directedLink) {
-  return spec.cabling().reportsMembers() ? getSourceIfindex(directedLink) : getLogicalIfindex(directedLink);
-}
+  /** Returns the ifindex that flow records have for {@code directedLink}. */
+  public int getReportedIfindex(int directedLink) {
+    return spec.cabling().reportsMembers()
+        ? getSourceIfindex(directedLink)
+        : getLogicalIfindex(directedLink);
+  }
 
-public List<Switch> listRackSwitches(int rack) {
-  return IntStream.range(0, spec.cabling().rackSwitches()).mapToObj(copy -> getSwitch(copy * rackCount + rack)).toList();
-}
+  public List<Switch> listRackSwitches(int rack) {
+    return IntStream.range(0, spec.cabling().rackSwitches())
+        .mapToObj(copy -> getSwitch(copy * rackCount + rack))
+        .toList();
+  }
 
-public static String getLinkId(int link) {
+  public static String getLinkId(int link) {
     return "L" + link;
   }
 
@@ -340,14 +379,16 @@ public static String getLinkId(int link) {
   }
 
   /** Returns an address in the /64 prefix of the pods of {@code host}. */
-public IpAddress getPodAddress(int host, int pod) { return new IpAddress(IPV6_POD_BASE | getAddressOffset(host), pod); }
+  public IpAddress getPodAddress(int host, int pod) {
+    return new IpAddress(IPV6_POD_BASE | getAddressOffset(host), pod);
+  }
 
-public List<Prefix> listHostPrefixes(int host) {
-  Prefix own = Prefix.ofAddress(getHostAddress(host));
-  return spec.podPrefixes() ? List.of(own, new Prefix(getPodAddress(host, 0), 64)) : List.of(own);
-}
+  public List<Prefix> listHostPrefixes(int host) {
+    Prefix own = Prefix.ofAddress(getHostAddress(host));
+    return spec.podPrefixes() ? List.of(own, new Prefix(getPodAddress(host, 0), 64)) : List.of(own);
+  }
 
-/** Returns an address in 198.18.0.0/15 or 2001:db8::/32, which no device has. */
+  /** Returns an address in 198.18.0.0/15 or 2001:db8::/32, which no device has. */
   public IpAddress getOutsideAddress(long key) {
     return spec.ipv6()
         ? new IpAddress(0x20010db8L << 32, key)
@@ -364,10 +405,16 @@ public List<Prefix> listHostPrefixes(int host) {
   }
 
   /** Returns the prefixes of a rack, a pod or a region; the whole fabric has the default route. */
- Stream<Prefix> listPrefixes(RackRange racks) {
+  Stream<Prefix> listPrefixes(RackRange racks) {
     int size = racks.size();
     int bitCount = size == 1 ? hostBits : size == spec.racksPerPod() ? podShift : regionShift;
-    return listHostPrefixes(racks.first() * hostsPerRack).stream().map(Prefix::address).map(address -> Prefix.containing(address, size == rackCount ? 0 : (address.isIpv4() ? 32 : 64) - bitCount)).distinct();
+    return listHostPrefixes(racks.first() * hostsPerRack).stream()
+        .map(Prefix::address)
+        .map(
+            address ->
+                Prefix.containing(
+                    address, size == rackCount ? 0 : (address.isIpv4() ? 32 : 64) - bitCount))
+        .distinct();
   }
 
   private int getAddressOffset(int host) {

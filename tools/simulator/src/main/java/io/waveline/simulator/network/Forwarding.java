@@ -19,7 +19,8 @@ public final class Forwarding {
   private static final int[] INITIAL = {};
 
   private final ClosNetwork network;
-  private final CableChoice cables; private final List<RouteUpdate> reportedUpdates = new ArrayList<>();
+  private final CableChoice cables;
+  private final List<RouteUpdate> reportedUpdates = new ArrayList<>();
 
   /** For each switch, the entries that ever change, most specific first. */
   private final EntryHistory[][] histories;
@@ -28,12 +29,16 @@ public final class Forwarding {
 
   public Forwarding(
       ClosNetwork network, List<RouteChange> changes, double convergenceMs, long seed) {
-    this.network = network; cables = new CableChoice(network, seed);
+    this.network = network;
+    cables = new CableChoice(network, seed);
     histories = new EntryHistory[network.getSwitches().size()][0];
     RoutePlanner planner = new RoutePlanner(network);
     for (RouteChange change :
         changes.stream().sorted(Comparator.comparingLong(RouteChange::timeMs)).toList()) {
-      if (change instanceof RouteChange.MemberState state) { cables.addState(state); } long changeSeed = SeededRandom.deriveSeed(seed, change.timeMs());
+      if (change instanceof RouteChange.MemberState state) {
+        cables.addState(state);
+      }
+      long changeSeed = SeededRandom.deriveSeed(seed, change.timeMs());
       for (RoutePlanner.Entry entry : planner.applyChange(change)) {
         double error = 2 * SeededRandom.deriveFraction(changeSeed, entry.device().index) - 1;
         addVersion(entry, 1000 * change.timeMs() + Math.round(1000 * convergenceMs * error));
@@ -68,18 +73,21 @@ public final class Forwarding {
   }
 
   /** Like {@link #traceRoute}, but stops after {@code maxLinkCount} links. */
-public void traceLinks(Route route, long timeUs, int maxLinkCount) {
+  public void traceLinks(Route route, long timeUs, int maxLinkCount) {
     int destinationRack = network.getRack(route.destination);
     route.clear();
-int link = cables.selectUplink(route, timeUs);
-route.addLink(link);
-while (route.getLinkCount() < maxLinkCount && network.getSourceSwitch(link ^ 1) != ClosNetwork.HOST) {
-  Switch device = network.getSwitch(network.getSourceSwitch(link ^ 1));
-  link = device.isRackSwitch() && device.racks.contains(destinationRack)
-     ? cables.selectDownlink(device, route, timeUs)
-     : cables.selectMember(selectLink(device, destinationRack, timeUs, route), route, timeUs);
-  route.addLink(link);
-}
+    int link = cables.selectUplink(route, timeUs);
+    route.addLink(link);
+    while (route.getLinkCount() < maxLinkCount
+        && network.getSourceSwitch(link ^ 1) != ClosNetwork.HOST) {
+      Switch device = network.getSwitch(network.getSourceSwitch(link ^ 1));
+      link =
+          device.isRackSwitch() && device.racks.contains(destinationRack)
+              ? cables.selectDownlink(device, route, timeUs)
+              : cables.selectMember(
+                  selectLink(device, destinationRack, timeUs, route), route, timeUs);
+      route.addLink(link);
+    }
   }
 
   private int selectLink(Switch device, int rack, long timeUs, Route route) {
@@ -139,7 +147,14 @@ while (route.getLinkCount() < maxLinkCount && network.getSourceSwitch(link ^ 1) 
   }
 
   private List<RouteUpdate> createUpdates(long timeMs, RoutePlanner.Entry entry) {
-int[] ifindexes = Arrays.stream(entry.ports()).map(entry.device()::getEgressLink).map(network::getLogicalIfindex).toArray();
-return network.listPrefixes(entry.destination()).map(prefix -> new RouteUpdate(timeMs, entry.device().name, prefix, ifindexes)).toList();
+    int[] ifindexes =
+        Arrays.stream(entry.ports())
+            .map(entry.device()::getEgressLink)
+            .map(network::getLogicalIfindex)
+            .toArray();
+    return network
+        .listPrefixes(entry.destination())
+        .map(prefix -> new RouteUpdate(timeMs, entry.device().name, prefix, ifindexes))
+        .toList();
   }
 }

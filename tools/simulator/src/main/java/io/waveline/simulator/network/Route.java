@@ -47,13 +47,18 @@ public final class Route {
   }
 
   /** With pod prefixes, half of the TCP connections within the fabric are between pods. */
-private IpAddress getAddress(ClosNetwork network, int host) {
-  int portSum = sourcePort + destinationPort;
-  return network.spec.podPrefixes() && protocol == TCP && portSum % 2 == 0 && outsideSource == null && outsideDestination == null
-    ? network.getPodAddress(host, 1 + portSum % 61) : network.getHostAddress(host);
-}
+  private IpAddress getAddress(ClosNetwork network, int host) {
+    int portSum = sourcePort + destinationPort;
+    return network.spec.podPrefixes()
+            && protocol == TCP
+            && portSum % 2 == 0
+            && outsideSource == null
+            && outsideDestination == null
+        ? network.getPodAddress(host, 1 + portSum % 61)
+        : network.getHostAddress(host);
+  }
 
-public int getLinkCount() {
+  public int getLinkCount() {
     return linkCount;
   }
 

@@ -72,7 +72,10 @@ final class RoutePlanner {
         drainCounts.addTo(drain.link(), drain.isDrained() ? 1 : -1);
         reachability.clear();
       }
-      case RouteChange.MemberState _ -> { return List.of(); } case RouteChange.Reweight reweight -> {
+      case RouteChange.MemberState _ -> {
+        return List.of();
+      }
+      case RouteChange.Reweight reweight -> {
         uplinkWeights.put(reweight.switchIndex(), reweight.uplinks());
         devices = List.of(network.getSwitch(reweight.switchIndex()));
       }

@@ -1,12 +1,13 @@
 package io.waveline.simulator.network;
 
-import java.util.stream.IntStream;
 import io.waveline.fabric.EcmpHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.stream.IntStream;
 
 /**
  * One switch. Its ports are ordered: those towards the hosts, child by child, and then those away
- * from the hosts. The ifindex of a port is its index plus one. A bundle is one port, whose link is its first member.
+ * from the hosts. The ifindex of a port is its index plus one. A bundle is one port, whose link is
+ * its first member.
  */
 public final class Switch {
   public final int index;
@@ -23,9 +24,9 @@ public final class Switch {
   final IntArrayList egressLinks = new IntArrayList(0);
 
   /** The directed links of the further members of its bundles. */
-final IntArrayList memberLinks = new IntArrayList(0);
+  final IntArrayList memberLinks = new IntArrayList(0);
 
-int racksPerChild = 1;
+  int racksPerChild = 1;
   int cablesPerChild = 1;
   int downPortCount;
 
@@ -50,11 +51,15 @@ int racksPerChild = 1;
   }
 
   /** Returns the directed link of every cable, in the order of their ifindexes. */
-public IntStream listCables() { return IntStream.concat(egressLinks.intStream(), memberLinks.intStream()); }
+  public IntStream listCables() {
+    return IntStream.concat(egressLinks.intStream(), memberLinks.intStream());
+  }
 
-public boolean isRackSwitch() { return racks.size() == 1; }
+  public boolean isRackSwitch() {
+    return racks.size() == 1;
+  }
 
-public int getUpPortCount() {
+  public int getUpPortCount() {
     return getPortCount() - downPortCount;
   }
 

@@ -15,11 +15,14 @@ public record HostShaper(Effect.Direction direction, double rateFactor) implemen
 
   @Override
   public void applyTo(Site site) {
-    for (int cable : site.network().listCables(2 * site.getHost()).toArray()) { site.disturbances()
-        .addFault(
-            ~site.eventIndex(),
-            cable / 2, site.interval(),
-            new Effect.Fault(direction, 0, rateFactor, 0, 1, 0, 1, 1, false),
-            true); }
+    for (int cable : site.network().listCables(2 * site.getHost()).toArray()) {
+      site.disturbances()
+          .addFault(
+              ~site.eventIndex(),
+              cable / 2,
+              site.interval(),
+              new Effect.Fault(direction, 0, rateFactor, 0, 1, 0, 1, 1, false),
+              true);
+    }
   }
 }

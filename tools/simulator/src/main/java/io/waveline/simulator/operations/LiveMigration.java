@@ -23,7 +23,13 @@ public record LiveMigration(double loadShare, double factor, double blackoutS)
   @Override
   public void applyTo(Site site) {
     int host = site.getHost();
-    int cable = site.selectCable(2 * host); site.disturbances().addLoad(site.eventIndex(), cable, site.interval(), loadShare * site.traffic().getLoads().getSpareCapacity(cable));
+    int cable = site.selectCable(2 * host);
+    site.disturbances()
+        .addLoad(
+            site.eventIndex(),
+            cable,
+            site.interval(),
+            loadShare * site.traffic().getLoads().getSpareCapacity(cable));
     site.addRule(host, new HostRule.Delay(site.interval(), ServiceMasks.ALL, true, factor, 0));
     site.silenceHost(
         host, site.getSpan(site.getDurationS(), site.getDurationS() + blackoutS), false);

@@ -34,7 +34,15 @@ public record Maintenance(boolean wholeSwitch) implements Operation {
     site.routeChanges().add(new RouteChange.Drain(interval.endUs() / 1000, link, false));
     Switch lower = site.network().getLowerSwitch(link);
     for (int direction = 0; direction < 2; direction++) {
-      site.network().listCables(2 * link + direction).forEach(cable -> site.disturbances().addPortEffect(cable, interval, PortEffect.Type.LOAD_FACTOR, 0)); double load = site.network().getBundleSize(link) * site.traffic().getLoads().getLoad(2 * link + direction);
+      site.network()
+          .listCables(2 * link + direction)
+          .forEach(
+              cable ->
+                  site.disturbances()
+                      .addPortEffect(cable, interval, PortEffect.Type.LOAD_FACTOR, 0));
+      double load =
+          site.network().getBundleSize(link)
+              * site.traffic().getLoads().getLoad(2 * link + direction);
       for (int index = 0; index < lower.getUpPortCount(); index++) {
         if (lower.getUplink(index) != 2 * link) {
           site.addLoad(

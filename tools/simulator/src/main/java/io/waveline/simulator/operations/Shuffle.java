@@ -1,9 +1,9 @@
 package io.waveline.simulator.operations;
 
-import io.waveline.simulator.network.Switch;
 import static io.waveline.simulator.scenario.Ranges.requireRange;
 
 import io.waveline.simulator.network.ClosNetwork;
+import io.waveline.simulator.network.Switch;
 import io.waveline.simulator.scenario.Effect;
 import io.waveline.simulator.traffic.Flow;
 import io.waveline.simulator.traffic.Workload;
@@ -38,8 +38,14 @@ public record Shuffle(int workers, double blockBytes, double loadShare) implemen
               / (members.size() - 1);
       for (int direction = 0; direction < 2; direction++) {
         weights.put(2 * host + direction, 1.0);
-        for (Switch tor : network.listRackSwitches(rack)) { for (int plane = 0; plane < network.spec.planes(); plane++) {
-weights.merge(tor.getUplink(plane) + direction, remoteShare / network.spec.planes() / network.spec.cabling().rackSwitches(), Double::sum); } }
+        for (Switch tor : network.listRackSwitches(rack)) {
+          for (int plane = 0; plane < network.spec.planes(); plane++) {
+            weights.merge(
+                tor.getUplink(plane) + direction,
+                remoteShare / network.spec.planes() / network.spec.cabling().rackSwitches(),
+                Double::sum);
+          }
+        }
       }
     }
     double rate =

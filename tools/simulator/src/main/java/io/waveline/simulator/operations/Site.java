@@ -118,7 +118,8 @@ public record Site(
   /** Makes {@code host} send and answer nothing, so that its peers retransmit. */
   void silenceHost(int host, Interval span, boolean isPortDown) {
     addRule(host, new HostRule.Halt(span));
-    for (int directedLink : IntStream.of(2 * host, 2 * host + 1).flatMap(network::listCables).toArray()) {
+    for (int directedLink :
+        IntStream.of(2 * host, 2 * host + 1).flatMap(network::listCables).toArray()) {
       disturbances.addCondition(
           directedLink,
           new Condition(span, ~eventIndex, 1, 0, Double.POSITIVE_INFINITY, 1, 1, ServiceMasks.ALL));
@@ -129,7 +130,11 @@ public record Site(
 
   /** Returns the bytes per microsecond that the background load leaves of a logical link. */
   double getSpareRate(int directedLink) {
-    return network.listCables(directedLink).mapToDouble(cable -> traffic.getLoads().getSpareCapacity(cable) / network.getShare(cable)).min().orElseThrow();
+    return network
+        .listCables(directedLink)
+        .mapToDouble(cable -> traffic.getLoads().getSpareCapacity(cable) / network.getShare(cable))
+        .min()
+        .orElseThrow();
   }
 
   /** Returns the spare rate of the busier direction of the link of {@code host}. */
@@ -138,19 +143,27 @@ public record Site(
   }
 
   /**
-   * Adds {@code rate} bytes per microsecond to a logical link, with the queue and the drops that follow.
+   * Adds {@code rate} bytes per microsecond to a logical link, with the queue and the drops that
+   * follow.
    */
   void addLoad(int directedLink, Interval span, double rate) {
-    network.listCables(directedLink).forEach(cable -> disturbances.addLoad(eventIndex, cable, span, network.getShare(cable) * rate)); }
+    network
+        .listCables(directedLink)
+        .forEach(
+            cable -> disturbances.addLoad(eventIndex, cable, span, network.getShare(cable) * rate));
+  }
 
-/** Adds {@code condition} to all cables of a logical link. */
-void addCondition(int directedLink, Condition condition) { network.listCables(directedLink).forEach(cable -> disturbances.addCondition(cable, condition)); }
+  /** Adds {@code condition} to all cables of a logical link. */
+  void addCondition(int directedLink, Condition condition) {
+    network.listCables(directedLink).forEach(cable -> disturbances.addCondition(cable, condition));
+  }
 
-/** Returns one of the directed cables that carry the traffic of a logical link. */
-int selectCable(int directedLink) {
-  int[] cables = network.listCables(directedLink).filter(cable -> network.getShare(cable) > 0).toArray();
-  return cables[eventIndex % cables.length];
-}
+  /** Returns one of the directed cables that carry the traffic of a logical link. */
+  int selectCable(int directedLink) {
+    int[] cables =
+        network.listCables(directedLink).filter(cable -> network.getShare(cable) > 0).toArray();
+    return cables[eventIndex % cables.length];
+  }
 
   /** Adds the workload's flows, and their load on its host's link. */
   void addWorkload(Workload workload) {

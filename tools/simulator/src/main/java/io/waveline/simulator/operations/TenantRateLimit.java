@@ -24,15 +24,15 @@ public record TenantRateLimit(
   @Override
   public void applyTo(Site site) {
     site.addCondition(
-            2 * site.getHost() + (inbound ? 1 : 0),
-            new Condition(
-                site.interval(),
-                ~site.eventIndex(),
-                lossRate,
-                1000 * queueDelayMs,
-                flowMbps / 8,
-                1,
-                1,
-                site.drawServices(services)));
+        2 * site.getHost() + (inbound ? 1 : 0),
+        new Condition(
+            site.interval(),
+            ~site.eventIndex(),
+            lossRate,
+            1000 * queueDelayMs,
+            flowMbps / 8,
+            1,
+            1,
+            site.drawServices(services)));
   }
 }

@@ -28,7 +28,9 @@ public record CablingSpec(
     requireFraction("standby_fraction", standbyFraction);
   }
 
-  /** Returns the cables in a logical link of {@code tier}; for a host, those to all its switches. */
+  /**
+   * Returns the cables in a logical link of {@code tier}; for a host, those to all its switches.
+   */
   public int countCables(Event.Tier tier) {
     return switch (tier) {
       case HOST -> rackSwitches * hostBundle;

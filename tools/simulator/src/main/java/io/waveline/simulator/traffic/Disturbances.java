@@ -218,15 +218,24 @@ public final class Disturbances {
   }
 
   /** Takes the ports of a bundle's member down, and moves its load to the other members. */
-public void addMemberShutdown(int eventIndex, int link, Interval interval) {
-  for (int member : getDirectedLinks(link, Direction.BOTH)) {
-    addPortEffect(member, interval, PortEffect.Type.DOWN, 0);
-    int[] others = network.listCables(member).filter(cable -> cable != member && network.getSourceSwitch(cable) == network.getSourceSwitch(member)).toArray();
-    for (int other : others) { addLoad(eventIndex, other, interval, loads.getLoad(member) / others.length); }
+  public void addMemberShutdown(int eventIndex, int link, Interval interval) {
+    for (int member : getDirectedLinks(link, Direction.BOTH)) {
+      addPortEffect(member, interval, PortEffect.Type.DOWN, 0);
+      int[] others =
+          network
+              .listCables(member)
+              .filter(
+                  cable ->
+                      cable != member
+                          && network.getSourceSwitch(cable) == network.getSourceSwitch(member))
+              .toArray();
+      for (int other : others) {
+        addLoad(eventIndex, other, interval, loads.getLoad(member) / others.length);
+      }
+    }
   }
-}
 
-/** Adds senders that together fill the victim's link, or the narrowest links into its rack. */
+  /** Adds senders that together fill the victim's link, or the narrowest links into its rack. */
   public void addIncast(
       int eventIndex,
       int victim,
@@ -239,9 +248,13 @@ public void addMemberShutdown(int eventIndex, int link, Interval interval) {
     int firstVictim = incast.wholeRack() ? rack * network.hostsPerRack : victim;
     int victimCount = incast.wholeRack() ? network.hostsPerRack : 1;
     int[] hostLinks =
-        IntStream.range(firstVictim, firstVictim + victimCount).flatMap(host -> network.listCables(2 * host + 1)).toArray();
+        IntStream.range(firstVictim, firstVictim + victimCount)
+            .flatMap(host -> network.listCables(2 * host + 1))
+            .toArray();
     int[] rackLinks =
-        network.listRackSwitches(rack).stream().flatMapToInt(tor -> IntStream.range(0, tor.getUpPortCount()).map(tor::getUplink)).flatMap(uplink -> network.listCables(uplink + 1))
+        network.listRackSwitches(rack).stream()
+            .flatMapToInt(tor -> IntStream.range(0, tor.getUpPortCount()).map(tor::getUplink))
+            .flatMap(uplink -> network.listCables(uplink + 1))
             .toArray();
     int[] bottleneck =
         getEvenFillRate(hostLinks) <= getEvenFillRate(rackLinks) ? hostLinks : rackLinks;
@@ -290,7 +303,15 @@ public void addMemberShutdown(int eventIndex, int link, Interval interval) {
       }
     }
     for (int sender : senders) {
-      network.listCables(2 * sender).forEach(cable -> addPortEffect(cable, interval, PortEffect.Type.ADDED_LOAD, network.getShare(cable) * totalRate / senderCount));
+      network
+          .listCables(2 * sender)
+          .forEach(
+              cable ->
+                  addPortEffect(
+                      cable,
+                      interval,
+                      PortEffect.Type.ADDED_LOAD,
+                      network.getShare(cable) * totalRate / senderCount));
     }
     double bottleneckRate = totalRate / bottleneck.length;
     for (int link : bottleneck) {
@@ -397,7 +418,8 @@ public void addMemberShutdown(int eventIndex, int link, Interval interval) {
         network.getRacks(
             near.size() < network.racksPerRegion ? Scope.REGION : Scope.FABRIC, near.first());
     for (int attempt = 0; attempt < MAX_PLACEMENT_ATTEMPTS; attempt++) {
-      int nearHost = network.isHostLink(link) ? network.getLogicalLink(link) : drawHost(near, random);
+      int nearHost =
+          network.isHostLink(link) ? network.getLogicalLink(link) : drawHost(near, random);
       int farHost = drawHost(far, random);
       if (hostRules.hasRule(nearHost, interval) || hostRules.hasRule(farHost, interval)) {
         continue;

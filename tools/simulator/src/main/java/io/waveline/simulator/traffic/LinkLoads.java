@@ -1,6 +1,5 @@
 package io.waveline.simulator.traffic;
 
-import java.util.stream.IntStream;
 import static io.waveline.simulator.traffic.PeerSelector.RINGS;
 import static io.waveline.simulator.traffic.TrafficModel.BYTES_PER_US_PER_GBPS;
 
@@ -11,6 +10,7 @@ import io.waveline.simulator.network.Switch;
 import io.waveline.simulator.scenario.Event.Tier;
 import io.waveline.simulator.scenario.TrafficSpec;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The expected background load of each directed link, and the speeds that an operator would have
@@ -126,16 +126,24 @@ public final class LinkLoads {
   }
 
   private void installCables(int logicalLink, double minGbps) {
-  for (int direction = 0; direction < 2; direction++) {
-    double total = loads[2 * logicalLink + direction];
-    network.listCables(2 * logicalLink + direction).forEach(cable -> loads[cable] = total * network.getShare(cable));
+    for (int direction = 0; direction < 2; direction++) {
+      double total = loads[2 * logicalLink + direction];
+      network
+          .listCables(2 * logicalLink + direction)
+          .forEach(cable -> loads[cable] = total * network.getShare(cable));
+    }
+    int[] cables = network.listCables(2 * logicalLink).toArray();
+    double peakLoad =
+        IntStream.of(cables)
+            .mapToDouble(cable -> Math.max(loads[cable], loads[cable + 1]))
+            .max()
+            .orElseThrow();
+    for (int cable : cables) {
+      speedsGbps[cable / 2] = selectSpeedGbps(peakLoad / BYTES_PER_US_PER_GBPS, minGbps);
+    }
   }
-  int[] cables = network.listCables(2 * logicalLink).toArray();
-  double peakLoad = IntStream.of(cables).mapToDouble(cable -> Math.max(loads[cable], loads[cable + 1])).max().orElseThrow();
-  for (int cable : cables) { speedsGbps[cable / 2] = selectSpeedGbps(peakLoad / BYTES_PER_US_PER_GBPS, minGbps); }
-}
 
-private float selectSpeedGbps(double peakGbps, double minGbps) {
+  private float selectSpeedGbps(double peakGbps, double minGbps) {
     double requiredGbps = Math.max(minGbps, peakGbps / network.spec.maxLinkUtilization());
     double gbps = STANDARD_GBPS[0];
     for (int step = 1; gbps < requiredGbps; step++) {

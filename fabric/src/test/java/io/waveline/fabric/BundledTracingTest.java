@@ -1,0 +1,232 @@
+package io.waveline.fabric;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.derivation.ShortestPathRoutes;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.RouteValidator;
+import io.waveline.fabric.tracing.FlowBatch;
+import io.waveline.fabric.tracing.LinkBundle;
+import io.waveline.fabric.tracing.PathColumns;
+import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.Tracer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class BundledTracingTest {
+  private static final int SWITCH_COUNT = 7;
+  private static final int HOST_COUNT = 8;
+
+  private final Topology small =
+      BundledTopologyTest.parseTopology(BundledTopologyTest.DEVICES, BundledTopologyTest.LINKS);
+
+  @Test
+  void givesEachCableItsProbabilityOverDerivedRoutes() {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      Topology topology = createTopology(random);
+      Tracer tracer = createTracer(topology);
+      for (int count = 0; count < 20; count++) {
+        boolean isIpv4 = random.nextBoolean();
+        FlowKey key =
+            new FlowKey(drawAddress(random, isIpv4), drawAddress(random, isIpv4), 1, 2, 6);
+        FlowBatch batch = new FlowBatch();
+        batch.add(key, 0, 0);
+        tracer.trace(batch);
+        assertProbabilities(topology, key, tracer.traceFlow(key, 0, 0).hops());
+        assertProbabilities(topology, key, listHops(topology, tracer, batch.getDataPaths()));
+        assertProbabilities(
+            topology, key.reverse(), listHops(topology, tracer, batch.getAckPaths()));
+      }
+    }
+  }
+
+  @Test
+  void reportedCablesReplaceTheirBundles() {
+    Tracer tracer = createTracer(small);
+    FlowKey key = new FlowKey(IpAddress.parse("fd00::1"), IpAddress.parse("fd00:1::9"), 1, 2, 6);
+    int ingress = 2 * small.findLink("D1");
+    int egress = 2 * small.findLink("U2");
+    FlowBatch batch = new FlowBatch();
+    batch.add(key, 0, 0);
+    batch.pinLink(0, small.getBundles().getLeader(egress));
+    batch.reportCables(0, small.findDevice("t1"), ingress, egress);
+    tracer.trace(batch);
+    Map<String, Double> expected = Map.of("D1", 1.0, "U2", 1.0, "U3", 0.5, "U4", 0.5, "S1", 1.0);
+    assertThat(sumByLink(small, listHops(small, tracer, batch.getDataPaths()))).isEqualTo(expected);
+    assertThat(sumByLink(small, tracer.traceFlow(key, 0, 0, ingress, egress).hops()))
+        .isEqualTo(expected);
+    assertThat(batch.isContradicted(0)).isFalse();
+  }
+
+  @Test
+  void aBundleKeepsItsRoutesUntilItsLastMemberIsDown() {
+    Topology topology =
+        BundledTopologyTest.parseTopology(
+            BundledTopologyTest.DEVICES, BundledTopologyTest.LINKS + "U5,t1,51,s1,5,100,,");
+    ShortestPathRoutes routes = new ShortestPathRoutes(topology);
+    assertThat(listNextHops(routes.deriveUpdates(0), "t1")).containsOnly(51, 500);
+    routes.setLinkState(topology.findLink("U1"), false);
+    assertThat(routes.deriveUpdates(1)).isEmpty();
+    routes.setLinkState(topology.findLink("U2"), false);
+    assertThat(listNextHops(routes.deriveUpdates(2), "t1")).containsOnly(51);
+  }
+
+  @Test
+  void tracesARouteToAPartOfAHostsPrefix() {
+    Tracer tracer =
+        createTracer(small, new RouteUpdate(0, "s1", Prefix.parse("fd00:1::9/128"), new int[] {4}));
+    FlowKey key = new FlowKey(IpAddress.parse("fd00::1"), IpAddress.parse("fd00:1::9"), 1, 2, 6);
+    assertThat(tracer.traceFlow(key, 0, 0, 2 * small.findLink("U1")).status())
+        .isEqualTo(TraceStatus.EXACT);
+  }
+
+  @Test
+  void aMultiChassisLagMayLeadToEachNeighborDespiteAStatedHash() {
+    Topology topology =
+        BundledTopologyTest.parseTopology(
+            BundledTopologyTest.DEVICES + "s2,spine,east,,,,,",
+            BundledTopologyTest.LINKS.replace("U2,s1", "U2,s2").replace("50,s1", "50,s2"));
+    FlowKey key = new FlowKey(IpAddress.parse("fd00::1"), IpAddress.parse("fd00:1::9"), 1, 2, 6);
+    assertThat(
+            sumByLink(
+                topology,
+                createTracer(topology).traceFlow(key, 0, 0, 2 * topology.findLink("D1")).hops()))
+        .containsEntry("U1", 0.5)
+        .containsEntry("U2", 0.5);
+  }
+
+  private static int[] listNextHops(List<RouteUpdate> updates, String deviceName) {
+    return updates.stream()
+        .filter(update -> update.deviceName().equals(deviceName))
+        .flatMapToInt(update -> IntStream.of(update.nextHops()))
+        .toArray();
+  }
+
+  private static Tracer createTracer(Topology topology, RouteUpdate... furtherUpdates) {
+    List<RouteUpdate> updates = new ArrayList<>(new ShortestPathRoutes(topology).deriveUpdates(0));
+    updates.addAll(List.of(furtherUpdates));
+    RouteValidator validator = new RouteValidator(topology);
+    assertThat(updates).allSatisfy(update -> assertThat(validator.findMismatch(update)).isEmpty());
+    RoutingHistory history = new RoutingHistory();
+    history.apply(RouteBatch.of(updates, 0));
+    return new Tracer(history.getView(topology, 0, 0));
+  }
+
+  private static void assertProbabilities(Topology topology, FlowKey key, List<LinkBundle> hops) {
+    int destination = topology.findHost(key.destination());
+    int[] switchLinks =
+        IntStream.range(0, topology.getDirectedLinkCount())
+            .filter(link -> !topology.isHost(topology.getSourceDevice(link)))
+            .toArray();
+    Map<String, Double> expected = new TreeMap<>();
+    spreadTraffic(
+        topology,
+        RandomFabric.computeDistances(topology, switchLinks, destination),
+        topology.findHost(key.source()),
+        1,
+        expected);
+    Map<String, Double> actual = sumByLink(topology, hops);
+    assertThat(actual.keySet()).isEqualTo(expected.keySet());
+    expected.forEach((link, share) -> assertThat(actual.get(link)).isCloseTo(share, within(1e-5)));
+  }
+
+  /** All cables between two devices are one bundle, so each neighbor gets an equal share. */
+  private static void spreadTraffic(
+      Topology topology, int[] distances, int device, double share, Map<String, Double> sums) {
+    Map<Integer, List<Integer>> linksByNeighbor =
+        topology
+            .listEgressLinks(device)
+            .filter(
+                link ->
+                    topology.isHost(device)
+                        || (distances[topology.getTargetDevice(link)] < distances[device]))
+            .boxed()
+            .collect(Collectors.groupingBy(topology::getTargetDevice));
+    linksByNeighbor.forEach(
+        (neighbor, links) -> {
+          double neighborShare = share / linksByNeighbor.size();
+          links.forEach(
+              link ->
+                  sums.merge(
+                      topology.getLinkId(link >> 1), neighborShare / links.size(), Double::sum));
+          if (!topology.isHost(neighbor)) {
+            spreadTraffic(topology, distances, neighbor, neighborShare, sums);
+          }
+        });
+  }
+
+  private static Map<String, Double> sumByLink(Topology topology, List<LinkBundle> hops) {
+    Map<String, Double> sums = new TreeMap<>();
+    for (LinkBundle hop : hops) {
+      for (int member = 0; member < hop.directedLinks().length; member++) {
+        sums.merge(
+            topology.getLinkId(hop.directedLinks()[member] >> 1),
+            (double) hop.probabilities()[member],
+            Double::sum);
+      }
+    }
+    return sums;
+  }
+
+  private static List<LinkBundle> listHops(Topology topology, Tracer tracer, PathColumns paths) {
+    return IntStream.range(0, paths.getHopCount(0))
+        .map(index -> paths.getHop(0, index))
+        .mapToObj(
+            hop ->
+                hop < topology.getDirectedLinkCount()
+                    ? new LinkBundle(new int[] {hop}, new float[] {1})
+                    : tracer.getBundle(hop))
+        .toList();
+  }
+
+  private static IpAddress drawAddress(Random random, boolean isIpv4) {
+    int host = random.nextInt(HOST_COUNT);
+    return IpAddress.parse(isIpv4 ? "10.0.0." + host : "fd00:" + host + "::" + random.nextInt(99));
+  }
+
+  private static Topology createTopology(Random random) {
+    List<Device> devices = new ArrayList<>();
+    List<Link> links = new ArrayList<>();
+    for (int index = 0; index < SWITCH_COUNT + HOST_COUNT; index++) {
+      int host = index - SWITCH_COUNT;
+      devices.add(
+          host < 0
+              ? new Device(
+                  "d" + index, "tor", "east", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0)
+              : Device.ofHost(
+                  "d" + index,
+                  "east",
+                  List.of(
+                      Prefix.parse("10.0.0." + host + "/32"),
+                      Prefix.parse("fd00:" + host + "::/32"))));
+      int[] neighbors =
+          index == 0
+              ? new int[0]
+              : random
+                  .ints(random.nextInt(1, 4), 0, Math.min(index, SWITCH_COUNT))
+                  .distinct()
+                  .toArray();
+      for (int neighbor : neighbors) {
+        for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
+          int ifindex = links.size() + 1;
+          links.add(
+              new Link("L" + ifindex, "d" + index, ifindex, "d" + neighbor, ifindex, 100)
+                  .withBundles(1000 + neighbor, 1000 + index));
+        }
+      }
+    }
+    return RandomFabric.buildTopology(devices, links);
+  }
+}
