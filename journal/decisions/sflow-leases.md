@@ -46,7 +46,9 @@ Ending a lease of one datagram after a minute, with a substitute for each lost a
 - Copies were assumed to reach both relays within 3 s. An independent model delayed one relay's network path, so that its tokens were fresh, and stopped the other: up to 410 datagrams counted twice.
   A token therefore needs a boot time that agrees with it.
 
-## Still open
+## Left open by this design
+
+[sFlow double counts](../bugs/sflow-double-counts.md) closes both, and replaces the rules for a handover.
 
 In each row, the two histories differ only in payload hashes that a checkpoint of bounded size no longer has. Refusing is possible, at the stated cost, and was not chosen.
 

@@ -195,31 +195,37 @@ class AcknowledgementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1, ACKED, 1", "0, 0, EXPIRED, 0", "1, 1, EXPIRED, 0"})
+  @CsvSource({"0, 121, ACKED, 1", "0, 120, EXPIRED, 0", "1, 121, EXPIRED, 0"})
   void countsAUsedSflowNumberOnlyWithALaterTokenOfThisHistory(
       int historyOffset, int committedWindow, Frame.Outcome expected, int expectedCount) {
-    deliverWindow(0, createSflowMessages(0, 17_000, 1));
+    deliverSflowRestart();
     long historyId = cluster.getAnalyzer(0).getControlLog().getHistoryId() + historyOffset;
     long token = LeaseToken.encode(historyId, getWindowStartMs(committedWindow));
 
-    assertThat(deliverWindow(1, List.of(createSflowMessage(1, 101, token))))
+    assertThat(deliverWindow(121, List.of(createSflowMessage(121, 101, token))))
         .isEqualTo(Map.of(expected, 1));
-    assertThat(cluster.getWindowLine(1).recordCount()).isEqualTo(expectedCount);
-    assertThat(cluster.verifyWindow(0, 1).status()).isEqualTo(Verification.Status.MATCH);
+    assertThat(cluster.getWindowLine(121).recordCount()).isEqualTo(expectedCount);
+    assertThat(cluster.verifyWindow(0, 121).status()).isEqualTo(Verification.Status.MATCH);
   }
 
   @Test
   void acknowledgesANewSflowDatagramWithTheNumberOfARefusedCopy() {
-    deliverWindow(0, createSflowMessages(0, 17_000, 1));
+    deliverSflowRestart();
     long historyId = cluster.getAnalyzer(0).getControlLog().getHistoryId();
     List<FlowMessage> messages =
         List.of(
-            createSflowMessages(1, 101, 1).getLast(),
-            createSflowMessage(1, 101, LeaseToken.encode(historyId, getWindowStartMs(1))));
+            createSflowMessages(121, 101, 1).getLast(),
+            createSflowMessage(121, 101, LeaseToken.encode(historyId, getWindowStartMs(121))));
 
-    assertThat(deliverWindow(1, messages)).isEqualTo(Map.of(ACKED, 1, EXPIRED, 1));
-    assertThat(deliverWindow(1, messages)).isEqualTo(Map.of(ACKED, 1, EXPIRED, 1));
-    assertThat(cluster.getWindowLine(1).recordCount()).isEqualTo(1);
+    assertThat(deliverWindow(121, messages)).isEqualTo(Map.of(ACKED, 1, EXPIRED, 1));
+    assertThat(deliverWindow(121, messages)).isEqualTo(Map.of(ACKED, 1, EXPIRED, 1));
+    assertThat(cluster.getWindowLine(121).recordCount()).isEqualTo(1);
+  }
+
+  private void deliverSflowRestart() {
+    cluster.commitRoutes(getWindowStartMs(10_000));
+    deliverWindow(0, createSflowMessages(0, 17_000, 1));
+    deliverWindow(1, createSflowMessages(1, 1, 2));
   }
 
   @Test

@@ -6,20 +6,17 @@ import io.waveline.common.Windows;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.LeaseToken;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which datagrams of one sFlow sub-agent count. A datagram outside every {@link CountedSet}
- * is new. One inside a set counts only under a lease that was shown to be distinct from that set's:
- * by another hash for one of its numbers, or by a token from after its last window. All others are
- * refused. See docs/internals/message-format.md.
+ * is new. One inside a set counts only if the agent is known to reuse that set's numbers, and its
+ * token shows that it arrived after every copy had left the network. All others are refused. See
+ * docs/internals/message-format.md.
  */
 final class AgentLeases {
   /** Outside a cluster, tokens are ignored. */
@@ -30,8 +27,8 @@ final class AgentLeases {
   /** Leases that were renewed within this time of the latest one share the retained hashes. */
   private static final long ACTIVE_MS = 10_000;
 
-  /** Concurrent series may follow each other too closely for a token to separate them. */
-  private static final int MIN_CONCURRENT_RECENT_COUNT = 256;
+  /** The longest time that a datagram spends in the network: five times TCP's assumption. */
+  static final long MAX_NETWORK_DELAY_MS = 600_000;
 
   /** How a datagram relates to those of earlier windows. */
   enum Novelty {
@@ -49,6 +46,9 @@ final class AgentLeases {
   /** The end of that window. A restored history shares the windows up to it. */
   private long historyEndMs;
 
+  /** Whether the latest window refused a datagram. It is not stored. */
+  private boolean hasRefusal;
+
   /** Converts a message of the window that the history {@code historyId} is computing. */
   SflowDatagram readMessage(FlowMessage message, long historyId) {
     long token = message.getLeaseToken();
@@ -60,9 +60,7 @@ final class AgentLeases {
       historyEndMs = Windows.getEndMs(message.getExportTimeMs());
     }
     long sharedEndMs = LeaseToken.getHistoryTag(token) == historyTag ? historyEndMs : 0;
-    // A token that proves nothing still does not get the weaker rule for senders without one.
-    return SflowDatagram.of(
-        message, Math.max(1, Math.min(LeaseToken.getCommittedMs(token), sharedEndMs)));
+    return SflowDatagram.of(message, Math.min(LeaseToken.getCommittedMs(token), sharedEndMs));
   }
 
   /**
@@ -71,68 +69,47 @@ final class AgentLeases {
    */
   Novelty[] admitWindow(List<SflowDatagram> datagrams) {
     Novelty[] novelties = new Novelty[datagrams.size()];
-    boolean areTokensValid = true;
-    for (int index = 0; index < novelties.length; index++) {
-      SflowDatagram datagram = datagrams.get(index);
-      for (SflowLease lease : leases) {
-        if (lease.counted.hasFingerprint(datagram.fingerprint())) {
-          novelties[index] = Novelty.COPY;
-          // The copy was delayed before it reached its receiver, which a token cannot show.
-          if (datagram.tokenMs() >= lease.getEndMs()) {
-            areTokensValid = false;
-            lease.recordDelayedCopy(datagram);
-          }
-        }
-      }
-    }
-    List<Integer> captureOrder =
-        IntStream.range(0, novelties.length)
-            .filter(index -> novelties[index] == null)
-            .boxed()
-            .sorted(Comparator.comparingLong(index -> datagrams.get(index).captureMs()))
-            .toList();
-    leases.forEach(lease -> lease.revokeRefutedRights(datagrams));
-    Map<SflowLease, Boolean> contests = new HashMap<>();
-    Predicate<SflowLease> isContested =
-        lease -> contests.computeIfAbsent(lease, _ -> lease.isContestedBy(datagrams));
-    for (int index : captureOrder) {
-      novelties[index] =
-          admitDatagram(datagrams.get(index), areTokensValid, isContested)
-              ? Novelty.NEW
-              : Novelty.UNKNOWN;
-    }
+    IntStream.range(0, novelties.length)
+        .boxed()
+        .sorted(Comparator.comparingLong(index -> datagrams.get(index).captureMs()))
+        .forEachOrdered(index -> novelties[index] = admitDatagram(datagrams.get(index)));
+    hasRefusal = Arrays.asList(novelties).contains(Novelty.UNKNOWN);
     return novelties;
   }
 
-  private boolean admitDatagram(
-      SflowDatagram datagram, boolean isTokenValid, Predicate<SflowLease> isContested) {
-    SflowLease lease = findRenewedLease(datagram);
-    long handoverMs = isTokenValid ? datagram.tokenMs() : SflowDatagram.NO_TOKEN;
-    for (SflowLease other : leases) {
-      long countMs = other.counted.findPossibleCountMs(datagram);
-      boolean isLeased =
-          lease != null
-              && lease.distinctLeases.contains(other)
-              && (datagram.hasToken()
-                  ? datagram.tokenMs() >= countMs
-                  : !isContested.test(lease) && lease.isAdvancedBy(datagram));
-      boolean isHandedOver = handoverMs >= other.getEndMs() && other.endsBeforeBootOf(datagram);
-      if (countMs != CountedSet.NOT_COUNTED && !isLeased && !isHandedOver) {
-        return false;
-      }
+  private Novelty admitDatagram(SflowDatagram datagram) {
+    if (leases.stream().anyMatch(lease -> lease.counted.hasFingerprint(datagram.fingerprint()))) {
+      return Novelty.COPY;
     }
+    if (leases.stream().anyMatch(lease -> mayHaveCounted(lease, datagram))) {
+      return Novelty.UNKNOWN;
+    }
+    SflowLease lease = findRenewedLease(datagram);
     if (lease == null) {
       lease = addLease(new SflowLease(datagram, new CountedSet(), datagram.getWindowEndMs()));
     }
-    for (SflowLease other : leases) {
-      if (!other.equals(lease)
-          && !lease.distinctLeases.contains(other)
-          && other.counted.hasHashOf(datagram.getSequence())) {
-        lease.distinctLeases.add(other);
+    recordReuse(lease, datagram.getSequence());
+    lease.addDatagram(datagram);
+    return Novelty.NEW;
+  }
+
+  private static boolean mayHaveCounted(SflowLease lease, SflowDatagram datagram) {
+    long countMs = lease.counted.findPossibleCountMs(datagram);
+    return countMs != CountedSet.NOT_COUNTED
+        && !(lease.isReused && datagram.tokenMs() >= countMs + MAX_NETWORK_DELAY_MS);
+  }
+
+  /**
+   * Marks the leases that have another hash for {@code sequence}. That shows a new numbering, which
+   * also reuses the numbers of all leases that ended before {@code successor} began.
+   */
+  private void recordReuse(SflowLease successor, long sequence) {
+    for (SflowLease lease : leases) {
+      if (!lease.equals(successor) && !lease.isReused && lease.counted.hasHashOf(sequence)) {
+        lease.isReused = true;
+        leases.forEach(other -> other.isReused |= other.getEndMs() <= successor.getStartMs());
       }
     }
-    lease.addDatagram(datagram);
-    return true;
   }
 
   private @Nullable SflowLease findRenewedLease(SflowDatagram datagram) {
@@ -158,49 +135,37 @@ final class AgentLeases {
       SflowLease removed = leases.removeFirst();
       SflowLease merged = leases.getFirst();
       merged.counted.addAll(removed.counted);
-      for (SflowLease other : leases) {
-        if (!other.distinctLeases.remove(removed)) {
-          other.distinctLeases.remove(merged);
-        }
-      }
+      merged.isReused |= removed.isReused;
     }
     leases.add(lease);
     return lease;
   }
 
-  /** Adds {@code lease} as distinct from all present ones. */
-  void addDistinctLease(SflowLease lease) {
-    addLease(lease).distinctLeases.addAll(leases.subList(0, leases.size() - 1));
+  /**
+   * Returns whether the numbers of an active lease are likely to recur too soon for a token to tell
+   * them from copies: the agent has just booted, or a second series follows the first.
+   */
+  boolean needsMoreHashes() {
+    long activeFromMs = getEndMs() - ACTIVE_MS;
+    return hasRefusal
+        || leases.stream()
+            .anyMatch(
+                lease -> lease.getEndMs() >= activeFromMs && (lease.isReused || lease.isNewBoot()));
   }
 
   /** Retains the hashes of about {@code recentCount} datagrams, of the latest leases first. */
   void limitSize(int recentCount) {
     leases.sort(Comparator.comparingLong(SflowLease::getEndMs));
     long activeFromMs = getEndMs() - ACTIVE_MS;
-    List<SflowLease> activeLeases =
-        leases.stream().filter(lease -> lease.getEndMs() >= activeFromMs).toList();
-    boolean hasConcurrentSeries =
-        activeLeases.size() > 1
-            && activeLeases.stream()
-                .anyMatch(
-                    lease ->
-                        lease.getStartMs() >= activeFromMs
-                            || !Collections.disjoint(lease.distinctLeases, activeLeases));
-    int activeRecentCount =
-        hasConcurrentSeries ? Math.max(recentCount, MIN_CONCURRENT_RECENT_COUNT) : recentCount;
     int remainingCount = recentCount;
     for (SflowLease lease : leases.reversed()) {
-      lease.counted.limitSize(
-          lease.getEndMs() >= activeFromMs ? activeRecentCount : remainingCount);
+      lease.counted.limitSize(lease.getEndMs() >= activeFromMs ? recentCount : remainingCount);
       remainingCount = Math.max(0, remainingCount - lease.counted.getRecentCount());
     }
   }
 
   byte[] encode() {
     BinaryWriter writer = new BinaryWriter().writeList(leases, SflowLease::writeTo);
-    for (SflowLease lease : leases) {
-      writer.writeList(lease.distinctLeases, (other, _) -> writer.writeByte(leases.indexOf(other)));
-    }
     return writer.writeInt(historyTag).writeVarLong(historyEndMs).toByteArray();
   }
 
@@ -208,9 +173,6 @@ final class AgentLeases {
     BinaryReader reader = new BinaryReader(encoded);
     AgentLeases agent = new AgentLeases();
     agent.leases.addAll(reader.readList(SflowLease::readFrom));
-    for (SflowLease lease : agent.leases) {
-      lease.distinctLeases.addAll(reader.readList(_ -> agent.leases.get(reader.readByte())));
-    }
     agent.historyTag = reader.readInt();
     agent.historyEndMs = reader.readVarLong();
     return agent;

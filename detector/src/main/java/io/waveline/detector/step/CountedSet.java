@@ -92,6 +92,10 @@ final class CountedSet {
     hasAllAnchors &= other.hasAllAnchors;
   }
 
+  boolean hasSpans() {
+    return !spans.isEmpty();
+  }
+
   int getRecentCount() {
     return recentDatagrams.size();
   }

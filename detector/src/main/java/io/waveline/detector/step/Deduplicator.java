@@ -150,7 +150,7 @@ final class Deduplicator {
           rejected.exemptDatagram(getMessage(indexes[position]));
         }
       }
-      agent.limitSize(history.getRecentCount());
+      agent.limitSize(history.getRecentCount(agent));
       changedAgents.putAgent(domain.key, agent);
       tallies.addAll(domain.computeTallies(countedIndexes::contains));
       sampleRecords(domain, countedIndexes::contains, remoteRecords);

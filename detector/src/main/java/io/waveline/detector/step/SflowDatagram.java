@@ -23,10 +23,6 @@ record SflowDatagram(Fingerprint fingerprint, long captureMs, long uptimeMs, lon
         Fingerprint.of(message), message.getExportTimeMs(), message.getUptimeMs(), tokenMs);
   }
 
-  boolean hasToken() {
-    return tokenMs != NO_TOKEN;
-  }
-
   long getSequence() {
     return fingerprint.sequence();
   }

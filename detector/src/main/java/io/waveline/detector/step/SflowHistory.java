@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded {@link AgentLeases} of sFlow sub-agents. sFlow has no export time, so two relays may
@@ -23,19 +24,25 @@ final class SflowHistory {
   /** Shared by all agents, at about 8 bytes each. */
   private static final int RECENT_HASH_BUDGET = 1 << 16;
 
-  private static final int MIN_RECENT_COUNT = 16;
-  private static final int MAX_RECENT_COUNT = 1 << 14;
+  /** Shared by the agents that {@link AgentLeases#needsMoreHashes need more}. */
+  private static final int EXTRA_HASH_BUDGET = 1 << 17;
+
+  static final int MIN_RECENT_COUNT = 16;
+  static final int MAX_RECENT_COUNT = 1 << 14;
 
   /** Bounds the checkpoint if a faulty switch keeps changing its sub-agent id. */
   private static final int MAX_AGENT_COUNT = 1 << 19;
 
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  private record Entry(long endMs, byte[] encoded) {}
+  private record Entry(long endMs, boolean needsMoreHashes, byte[] encoded) {}
 
   private final NavigableMap<StreamKey, Entry> agents = new TreeMap<>();
 
-  /** The number of agents that {@link #readFrom} left out. */
-  private int skippedCount;
+  /** The number of agents, with those that {@link #readFrom} left out. */
+  private int agentCount;
+
+  /** How many of those share {@link #EXTRA_HASH_BUDGET}. */
+  private int extraAgentCount;
 
   /** {@code coverage} supplies the counted numbers if {@code checkpoint} predates this section. */
   static SflowHistory readCheckpoint(Checkpoint checkpoint, CoverageEstimator coverage) {
@@ -55,12 +62,11 @@ final class SflowHistory {
     SflowHistory history = new SflowHistory();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       StreamKey key = StreamKey.readFrom(reader);
-      Entry entry = new Entry(reader.readVarLong(), reader.readBytes());
+      Entry entry = new Entry(reader.readVarLong(), reader.readBoolean(), reader.readBytes());
       if (isNeeded.test(key)) {
         history.agents.put(key, entry);
-      } else {
-        history.skippedCount++;
       }
+      history.countEntry(entry, 1);
     }
     return history;
   }
@@ -71,19 +77,32 @@ final class SflowHistory {
   }
 
   void putAgent(StreamKey key, AgentLeases agent) {
-    agents.put(key, new Entry(agent.getEndMs(), agent.encode()));
+    putEntry(key, new Entry(agent.getEndMs(), agent.needsMoreHashes(), agent.encode()));
   }
 
-  /** Returns how many hashes of recent datagrams each agent may retain. */
-  int getRecentCount() {
+  /** Returns how many hashes of recent datagrams {@code agent} may retain. */
+  int getRecentCount(AgentLeases agent) {
+    int extraCount = agent.needsMoreHashes() ? EXTRA_HASH_BUDGET / (extraAgentCount + 1) : 0;
     return Math.clamp(
-        RECENT_HASH_BUDGET / Math.max(1, agents.size() + skippedCount),
+        Math.max(extraCount, RECENT_HASH_BUDGET / Math.max(1, agentCount)),
         MIN_RECENT_COUNT,
         MAX_RECENT_COUNT);
   }
 
   void putAll(SflowHistory changes) {
-    agents.putAll(changes.agents);
+    changes.agents.forEach(this::putEntry);
+  }
+
+  private void putEntry(StreamKey key, Entry entry) {
+    countEntry(agents.put(key, entry), -1);
+    countEntry(entry, 1);
+  }
+
+  private void countEntry(@Nullable Entry entry, int sign) {
+    if (entry != null) {
+      agentCount += sign;
+      extraAgentCount += entry.needsMoreHashes ? sign : 0;
+    }
   }
 
   /** Applies a window's changes, and removes the longest silent agents beyond the limit. */
@@ -95,7 +114,7 @@ final class SflowHistory {
           .limit(agents.size() - MAX_AGENT_COUNT)
           .map(Map.Entry::getKey)
           .toList()
-          .forEach(agents::remove);
+          .forEach(key -> countEntry(agents.remove(key), -1));
     }
   }
 
@@ -110,7 +129,10 @@ final class SflowHistory {
         agents.entrySet(),
         (entry, _) -> {
           entry.getKey().writeTo(writer);
-          writer.writeVarLong(entry.getValue().endMs).writeBytes(entry.getValue().encoded);
+          writer
+              .writeVarLong(entry.getValue().endMs)
+              .writeBoolean(entry.getValue().needsMoreHashes)
+              .writeBytes(entry.getValue().encoded);
         });
   }
 }

@@ -2,13 +2,12 @@ package io.waveline.detector.step;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An unbroken series of one agent's datagrams as one clock dates them, and its right to reuse the
- * numbers of earlier series. A restart of the agent, another agent at its address, and a receiver
- * with another clock or delay each need a lease of their own.
+ * An unbroken series of one agent's datagrams as one clock dates them. A restart of the agent,
+ * another agent at its address, and a receiver with another clock or delay each get a lease of
+ * their own. That keeps each {@link CountedSet} narrow; a wrong assignment only causes refusals.
  */
 final class SflowLease {
   /** Of the numbers of consecutive datagrams, through loss and reordering. */
@@ -20,15 +19,13 @@ final class SflowLease {
   /** During a silence, the numbers may advance this many times faster than on average. */
   private static final int MAX_RATE_FACTOR = 4;
 
-  private static final long MAX_REORDER_MS = 100;
-
   /** An agent sends at least its counters this often. */
   private static final long MAX_FIRST_INTERVAL_MS = 60_000;
 
   final CountedSet counted;
 
-  /** The other leases that have another hash for one of the numbers of this series. */
-  final List<SflowLease> distinctLeases = new ArrayList<>();
+  /** Whether another series is known to repeat the numbers of this one. */
+  boolean isReused;
 
   private final SflowDatagram first;
 
@@ -37,9 +34,6 @@ final class SflowLease {
 
   /** The end of the latest window that counted a datagram. */
   private long endMs;
-
-  /** Whether a copy has met all conditions of a handover since the latest datagram. */
-  private boolean hasLateCopy;
 
   SflowLease(SflowDatagram first, CountedSet counted, long endMs) {
     this.first = first;
@@ -63,58 +57,9 @@ final class SflowLease {
         && counted.findPossibleCountMs(datagram) == CountedSet.NOT_COUNTED;
   }
 
-  /**
-   * Returns whether a second series fits this one, so that numbers and times do not show which of a
-   * window's {@code datagrams}, in sequence order, continue it.
-   */
-  boolean isContestedBy(List<SflowDatagram> datagrams) {
-    SflowDatagram previous = head;
-    for (SflowDatagram datagram : datagrams) {
-      if (!fitsSeries(datagram) || counted.hasFingerprint(datagram.fingerprint())) {
-        continue;
-      }
-      boolean isAhead = datagram.getSequence() > head.getSequence();
-      if (counted.hasHashOf(datagram.getSequence())
-          || datagram.getSequence() == previous.getSequence()
-          || distinctLeases.stream()
-              .anyMatch(other -> other.counted.hasFingerprint(datagram.fingerprint()))) {
-        return true;
-      }
-      previous = isAhead ? datagram : previous;
-    }
-    return false;
-  }
-
-  /** A series that a copy from another lease fits is not distinct from that lease. */
-  void revokeRefutedRights(List<SflowDatagram> datagrams) {
-    distinctLeases.removeIf(
-        other ->
-            datagrams.stream()
-                .anyMatch(
-                    datagram ->
-                        !datagram.hasToken()
-                            && fitsSeries(datagram)
-                            && other.counted.hasFingerprint(datagram.fingerprint())));
-  }
-
-  /** Returns whether {@code datagram} follows the highest number, apart from a brief reordering. */
-  boolean isAdvancedBy(SflowDatagram datagram) {
-    return datagram.getSequence() > head.getSequence()
-        || datagram.captureMs() <= head.captureMs() + MAX_REORDER_MS;
-  }
-
-  /**
-   * Returns whether the agent of {@code datagram} may have booted after this series. Only then can
-   * it repeat the series' uptimes; a copy that the network has delayed can have a later token too.
-   */
-  boolean endsBeforeBootOf(SflowDatagram datagram) {
-    return !hasLateCopy
-        && head.captureMs() <= datagram.captureMs() - datagram.uptimeMs() + MAX_DELAY_JITTER_MS;
-  }
-
-  /** Notes a recognized {@code copy} whose token follows this series. */
-  void recordDelayedCopy(SflowDatagram copy) {
-    hasLateCopy |= endsBeforeBootOf(copy);
+  /** Returns whether the numbers are low, and all their hashes are still retained. */
+  boolean isNewBoot() {
+    return head.getSequence() <= SflowHistory.MAX_RECENT_COUNT && !counted.hasSpans();
   }
 
   private boolean fitsSeries(SflowDatagram datagram) {
@@ -153,7 +98,6 @@ final class SflowLease {
     counted.addDatagram(datagram);
     head = datagram.getSequence() >= head.getSequence() ? datagram : head;
     endMs = datagram.getWindowEndMs();
-    hasLateCopy = false;
   }
 
   private boolean hasConstantSequence(SflowDatagram datagram) {
@@ -161,11 +105,10 @@ final class SflowLease {
         && datagram.getSequence() == head.getSequence();
   }
 
-  /** Leaves out {@link #distinctLeases}. */
   void writeTo(BinaryWriter writer) {
     SflowDatagram.writeAll(List.of(first, head), writer);
     counted.writeTo(writer);
-    writer.writeVarLong(endMs).writeBoolean(hasLateCopy);
+    writer.writeVarLong(endMs).writeBoolean(isReused);
   }
 
   static SflowLease readFrom(BinaryReader reader) {
@@ -173,7 +116,7 @@ final class SflowLease {
     SflowLease lease =
         new SflowLease(ends.getFirst(), CountedSet.readFrom(reader), reader.readVarLong());
     lease.head = ends.getLast();
-    lease.hasLateCopy = reader.readBoolean();
+    lease.isReused = reader.readBoolean();
     return lease;
   }
 }

@@ -22,7 +22,8 @@ final class SflowMigration {
       return new Epoch(sequences, headSequence, idleMs, Fingerprint.readAll(reader));
     }
 
-    SflowLease toLease(long headCaptureMs, long headUptimeMs, long endMs) {
+    SflowLease toLease(long headCaptureMs, long headUptimeMs, long checkpointEndMs) {
+      long endMs = Math.min(checkpointEndMs, checkpointEndMs - idleMs);
       CountedSet counted = new CountedSet();
       for (Fingerprint fingerprint : hashes) {
         counted.addDatagram(new SflowDatagram(fingerprint, endMs - 1, 0, SflowDatagram.NO_TOKEN));
@@ -46,14 +47,17 @@ final class SflowMigration {
       StreamKey key = StreamKey.readFrom(reader);
       BinaryReader stream = new BinaryReader(reader.readBytes());
       AgentLeases agent = new AgentLeases();
-      for (Epoch epoch : stream.readList(Epoch::readFrom)) {
+      List<Epoch> epochs = stream.readList(Epoch::readFrom);
+      for (Epoch epoch : epochs) {
         // Version 2 appends a flag and the times of each epoch's latest datagram.
         boolean hasTimes = stream.getRemaining() > 0;
         var _ = stream.skipBytes(hasTimes ? 1 : 0);
-        agent.addDistinctLease(
-            hasTimes
-                ? epoch.toLease(stream.readSignedVarLong(), stream.readSignedVarLong(), endMs)
-                : epoch.toLease(endMs - epoch.idleMs, 0, endMs));
+        SflowLease lease =
+            agent.addLease(
+                hasTimes
+                    ? epoch.toLease(stream.readSignedVarLong(), stream.readSignedVarLong(), endMs)
+                    : epoch.toLease(endMs - epoch.idleMs, 0, endMs));
+        lease.isReused = epochs.stream().anyMatch(other -> other.idleMs < epoch.idleMs);
       }
       history.putAgent(key, agent);
     }
@@ -70,7 +74,7 @@ final class SflowMigration {
     streams.forEach(
         (key, sequences) -> {
           AgentLeases agent = new AgentLeases();
-          agent.addDistinctLease(
+          agent.addLease(
               new Epoch(sequences, sequences.getMaximum(), 0, List.of()).toLease(endMs, 0, endMs));
           history.putAgent(key, agent);
         });

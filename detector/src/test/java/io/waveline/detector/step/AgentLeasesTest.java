@@ -3,7 +3,6 @@ package io.waveline.detector.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.detector.step.AgentLeases.Novelty;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
@@ -61,7 +60,13 @@ class AgentLeasesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"RELAY, 16", "WITHOUT_TOKEN, 16384", "WITHOUT_UPTIME, 16384"})
+  @CsvSource({
+    "RELAY, 16",
+    "WITHOUT_TOKEN, 16",
+    "WITHOUT_UPTIME, 16",
+    "WITHOUT_TOKEN, 16384",
+    "WITHOUT_UPTIME, 16384"
+  })
   void countsAnAgentThatRebootsWithinAMinuteAndIsNextHeardAtAUsedNumber(Sender kind, int count) {
     sender = kind;
     recentCount = count;
@@ -69,15 +74,6 @@ class AgentLeasesTest {
     captureDatagrams(new Numbering(55_000, 0, 5), 1_030, 12_000, 0);
 
     assertThat(listRefusedTimes()).isEmpty();
-  }
-
-  @Test
-  void refusesARestartWithoutATokenUntilItReachesARetainedHash() {
-    sender = Sender.WITHOUT_UPTIME;
-    captureDatagrams(new Numbering(0, 0, 5), 1, 10_000, 0);
-    captureDatagrams(new Numbering(55_000, 0, 5), 1_030, 12_000, 0);
-
-    assertThat(listRefusedTimes()).hasSize(1_280 - 1_030);
   }
 
   @ParameterizedTest
@@ -183,14 +179,11 @@ class AgentLeasesTest {
     assertThat(listRefusedTimes()).isEmpty();
   }
 
-  /**
-   * Each of three restarts is first heard below 2,000, and loses up to a quarter of that number.
-   */
   @Property(seed = "1", tries = 300)
   void countsNoCopyWithoutTokensAcrossRestartsInOutagesWithADelayedPartner(@ForAll long seed) {
     captureRestartsInOutages(Sender.WITHOUT_TOKEN, seed);
 
-    assertThat(listRefusedTimes().size()).isLessThan(3 * 2_000 / 4);
+    assertThat(listRefusedTimes()).isEmpty();
   }
 
   private void captureRestartsInOutages(Sender kind, long seed) {
@@ -219,7 +212,6 @@ class AgentLeasesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "tokenless-sflow-pair", message = "misclassified datagrams")
   void countsNoCopyWithoutTokensIfAPartnerIsDelayedByAboutABoot() {
     for (long seed = 0; seed < 100; seed++) {
       captureFrequentRestarts(Sender.WITHOUT_TOKEN, seed);
@@ -320,7 +312,6 @@ class AgentLeasesTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "network-delayed-sflow-copy", message = "misclassified datagrams")
   void countsNoIsolatedCopyThatTheNetworkDelaysByMoreThanTheUptime() {
     hasNetworkDelay = true;
     captureDatagrams(new Numbering(0, 0, 200), 1, 3_000, 0);
@@ -365,6 +356,55 @@ class AgentLeasesTest {
     assertThat(maxEncodedLength).isLessThan(2_000);
   }
 
+  /** The first boot lasts 100 minutes, and is too long for its hashes to be retained. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20_000, 3_600_000})
+  void countsARepeatOfALongBootAcrossAHandover(long clockOffsetMs) {
+    captureDatagrams(new Numbering(0, 0, 200), 1, 30_000, 0);
+    captureDatagrams(new Numbering(6_000_000, 0, 200), 1, 9_000, 0);
+    captureDatagrams(new Numbering(6_000_000, 0, 200), 8_000, 31_000, clockOffsetMs);
+
+    assertThat(listRefusedTimes(recentCount)).isEmpty();
+  }
+
+  @Test
+  void refusesARepeatOfALongBootUntilAHashShowsTheRestart() {
+    captureDatagrams(new Numbering(0, 0, 200), 1, 30_000, 0);
+    captureDatagrams(new Numbering(6_000_000, 0, 200), 1_030, 2_000, 0);
+
+    assertThat(listRefusedTimes(recentCount)).hasSize(1_280 - 1_030);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_UPTIME", "WITHOUT_TOKEN"})
+  void refusesARepeatOfALongBootWithoutTokensUntilItHasNewNumbers(Sender kind) {
+    sender = kind;
+    captureDatagrams(new Numbering(0, 0, 200), 1, 30_000, 0);
+    captureDatagrams(new Numbering(6_000_000, 0, 200), 1, 31_000, 0);
+
+    assertThat(listRefusedTimes(recentCount))
+        .hasSizeGreaterThan(29_000)
+        .allMatch(timeMs -> timeMs > 6_000_000 && timeMs <= 12_000_000);
+  }
+
+  /** The copies have the numbers and times that the second boot would have next. */
+  @ParameterizedTest
+  @CsvSource({
+    "RELAY, 6000000, false",
+    "WITHOUT_TOKEN, 6000000, false",
+    "RELAY, 100000, true",
+    "RELAY, 595000, true"
+  })
+  void countsNoCopyThatContinuesTheNextBoot(Sender kind, long bootMs, boolean isNetworkDelay) {
+    sender = kind;
+    hasNetworkDelay = isNetworkDelay;
+    captureDatagrams(new Numbering(0, 0, 200), 1, bootMs / 200, 0);
+    captureDatagrams(new Numbering(bootMs, 0, 200), 1, 289, 0);
+    captureDatagrams(new Numbering(0, 0, 200), 290, 310, bootMs);
+
+    assertThat(listRefusedTimes()).allMatch(timeMs -> timeMs > bootMs);
+  }
+
   @Test
   void limitsATokenOfALostHistoryToTheWindowsThatTheRestoredOneShares() {
     AgentLeases agent = new AgentLeases();
@@ -374,7 +414,8 @@ class AgentLeasesTest {
 
     assertThat(restored.readMessage(createMessage(7, 60_000), 8).tokenMs())
         .isEqualTo(START_MS + 15_000);
-    assertThat(restored.readMessage(createMessage(9, 60_000), 8).tokenMs()).isEqualTo(1);
+    assertThat(restored.readMessage(createMessage(9, 60_000), 8).tokenMs())
+        .isEqualTo(SflowDatagram.NO_TOKEN);
   }
 
   private static FlowMessage createMessage(long historyId, long captureMs) {
@@ -419,14 +460,25 @@ class AgentLeasesTest {
         .putIfAbsent(fingerprint, datagram);
   }
 
-  /** Asserts that no datagram counts twice, and returns when those that never count were sent. */
+  /**
+   * Asserts that no datagram counts twice, with or without extra hashes. Returns when those that
+   * never count with extra hashes were sent, and sets {@link #maxEncodedLength} without them.
+   */
   private List<Long> listRefusedTimes() {
-    byte[] encoded = new AgentLeases().encode();
+    List<Long> refusedTimes = listRefusedTimes(SflowHistory.MAX_RECENT_COUNT);
+    var _ = listRefusedTimes(recentCount);
+    return refusedTimes;
+  }
+
+  /** An agent that needs more hashes retains {@code extraCount}. */
+  private List<Long> listRefusedTimes(int extraCount) {
+    maxEncodedLength = 0;
+    AgentLeases agent = new AgentLeases();
+    int windowCount = 0;
     Set<Fingerprint> counted = new HashSet<>();
     List<SflowDatagram> misclassified = new ArrayList<>();
     for (SortedMap<Fingerprint, SflowDatagram> window : windows.values()) {
       List<SflowDatagram> datagrams = List.copyOf(window.values());
-      AgentLeases agent = AgentLeases.decode(encoded);
       Novelty[] novelties = agent.admitWindow(datagrams);
       for (int index = 0; index < datagrams.size(); index++) {
         Fingerprint fingerprint = datagrams.get(index).fingerprint();
@@ -435,9 +487,13 @@ class AgentLeasesTest {
           misclassified.add(datagrams.get(index));
         }
       }
-      agent.limitSize(recentCount);
-      encoded = agent.encode();
-      maxEncodedLength = Math.max(maxEncodedLength, encoded.length);
+      agent.limitSize(agent.needsMoreHashes() ? extraCount : recentCount);
+      // Encoding thousands of hashes in every window would take minutes.
+      if (extraCount == recentCount || ++windowCount % 100 == 0) {
+        byte[] encoded = agent.encode();
+        maxEncodedLength = Math.max(maxEncodedLength, encoded.length);
+        agent = AgentLeases.decode(encoded);
+      }
     }
     assertThat(misclassified.stream().limit(3))
         .as("misclassified datagrams of %s", sender)

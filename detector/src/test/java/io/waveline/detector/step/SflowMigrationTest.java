@@ -28,10 +28,20 @@ class SflowMigrationTest {
                   createDatagram(1, 2_100),
                   createDatagram(1, 3_000),
                   createDatagram(1, 3_001),
+                  new SflowDatagram(
+                      new Fingerprint(3_002, 1),
+                      END_MS,
+                      50 * 3_002,
+                      END_MS - 150_000 + AgentLeases.MAX_NETWORK_DELAY_MS),
                   createDatagram(0, 9_000),
                   createDatagram(0, 10_000)))
           .containsExactly(
-              Novelty.UNKNOWN, Novelty.COPY, Novelty.NEW, Novelty.UNKNOWN, Novelty.COPY);
+              Novelty.UNKNOWN,
+              Novelty.COPY,
+              Novelty.UNKNOWN,
+              Novelty.NEW,
+              Novelty.UNKNOWN,
+              Novelty.COPY);
     }
   }
 
