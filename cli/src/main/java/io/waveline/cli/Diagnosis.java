@@ -14,6 +14,7 @@ import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -28,7 +29,8 @@ final class Diagnosis {
     /** A note states a limit of a correct configuration. */
     @JsonProperty("note")
     boolean isNote() {
-      return check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
+      return check.equals(UNVERIFIED_LOAD)
+          || check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
           || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())
           || check.equals(GapCause.MUTED_LINKS.getLabel())
@@ -39,6 +41,7 @@ final class Diagnosis {
 
   private static final long RELAY_STATUS_TIMEOUT_MS = 10_000;
   private static final long RELAY_PROGRESS_TIMEOUT_MS = 60_000;
+  private static final String UNVERIFIED_LOAD = "unverified_load";
   private static final int MAX_LATE_PERCENT = 5;
   private static final long MAX_RELAY_CLOCK_ERROR_MS = 1_000;
 
@@ -255,6 +258,20 @@ final class Diagnosis {
         .forEach(problem -> problems.add(InputAdvice.describeProblem(problem)));
     if (diagnostics.warmingUp()) {
       return;
+    }
+    Diagnostics.LinkLoad load = diagnostics.unverifiedLoad();
+    if (load != null) {
+      problems.add(
+          new Problem(
+              UNVERIFIED_LOAD,
+              "the inventory does not mark all speeds and sampling intervals as verified",
+              "If all of them are wrong by one factor, congestion of a link that is usually almost full can raise an alarm. Compare this link's utilization with your monitoring, and then set speed_verified in links.csv and sampling_verified in devices.csv.",
+              List.of(
+                  String.format(
+                      Locale.ROOT,
+                      "%s is usually %.3g%% full",
+                      load.link(),
+                      100 * load.utilization()))));
     }
     if (counts.scored() / total < MIN_SCORED_SHARE) {
       addProblem(

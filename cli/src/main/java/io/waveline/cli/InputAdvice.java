@@ -62,9 +62,9 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "Refresh templates and options every 60 s or less, and send the same datagrams to all relays. Until then congestion cannot be ruled out on their links.");
       case UNDECODED_COUNTERS ->
           new InputAdvice(
-              "%,d switches export traffic in unsupported counters or in none, so their load is unknown",
+              "%,d switches may export traffic in unsupported counters or in none, so their load is unknown",
               "%s",
-              "'waveline decode' names the counter. Export octetDeltaCount (1) in every flow template, for each direction of a biflow. Until then congestion cannot be ruled out on the paths of their flows.");
+              "'waveline decode' names the counter. Export octetDeltaCount (1) in every flow template, for each direction of a biflow. If it marks records with vendor_value instead, check that no vendor-specific element counts further traffic, and set counters_verified to true in devices.csv. Until then congestion cannot be ruled out on the paths of their flows.");
       case UNKNOWN_SAMPLING ->
           new InputAdvice(
               "%,d switches have an unknown sampling interval, so their load is unknown",

@@ -111,8 +111,7 @@ public final class CoverageEstimator {
     }
     idleRacks.correctForecasts(sourcesByAddress, remoteRecords.volumes);
     FabricTrend trend = FabricTrend.estimate(exporters, observations, windowSecond);
-    ShortHistory shortHistory =
-        new ShortHistory(context.topology(), observations, remoteRecords, forecast, trend);
+    ShortHistory shortHistory = new ShortHistory(exporters, observations, trend);
     List<TailEstimate> tails = createTails(exporters, observations, windowSecond, trend);
     TailEstimate.fitAll(tails);
     HiddenLoss.estimateAll(exporters, observations, windowSecond);

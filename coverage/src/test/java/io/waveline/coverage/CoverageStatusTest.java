@@ -167,9 +167,24 @@ class CoverageStatusTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void keepsCompleteWindowsAfterRacksSendForOneWindow(int burstSecond) {
+  void errsLowOnlyUntilTheNextTemplateAfterRacksSendForOneWindow(int burstSecond) {
     ExportGenerator generator = createFabricWithBurst(burstSecond);
-    generator.assertStatusIsRight(220, second -> second % 10 == 5);
+    generator.assertStatusIsRight(
+        220, second -> second <= burstSecond || second >= burstSecond + 65);
+    assertThat(generator.results).allMatch(result -> result.coverage() > 0.85);
+  }
+
+  /** Until the next template, racks that have become idle deliver the same messages. */
+  @ParameterizedTest
+  @CsvSource({"0, 3", "0, 5", "20, 1", "20, 2", "20, 5", "23, 4"})
+  void countsTheLossOfNewRacksWhoseFlowsNoOtherSwitchReports(int startSecond, int historySeconds) {
+    ExportGenerator generator = createFabric(32, 0, 100);
+    generator.maxPeerCount = 16;
+    for (ExportStream stream : generator.streams.subList(28, 32)) {
+      stream.scaleRate(0, startSecond, 0);
+      stream.addLoss(startSecond + historySeconds, 1e9, 1);
+    }
+    generator.assertStatusIsRight(120);
   }
 
   @Test

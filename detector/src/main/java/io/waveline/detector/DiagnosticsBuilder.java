@@ -73,13 +73,14 @@ final class DiagnosticsBuilder {
             device ->
                 problems.addSubject(
                     InputProblem.Kind.UNKNOWN_ROUTES, topology.getDeviceName(device), 0));
-    new Capacities(
+    Capacities capacities =
+        new Capacities(
             topology,
             state.baselines(),
             new BitSet(),
             new BitSet(),
-            state.watchlist().switches.ports.findOverstatedLinks(topology))
-        .addProblems(problems);
+            state.watchlist().switches.ports.findOverstatedLinks(topology));
+    capacities.addProblems(problems);
     Positions positions =
         new Positions(context.routing(), state.watchlist().ports, state.attachments(), statistics);
     if (observation != null) {
@@ -126,6 +127,7 @@ final class DiagnosticsBuilder {
         slowHostLinks.cardinality(),
         slowHosts,
         problems.listProblems(),
+        capacities.findUnverifiedLoad(),
         LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions));
   }
 }

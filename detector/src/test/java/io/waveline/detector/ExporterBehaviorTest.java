@@ -334,11 +334,29 @@ class ExporterBehaviorTest {
     assertCongestionRaisesNoAlarm();
   }
 
-  @Test
-  @ExpectedFailure(bug = "detector E1", message = "alarms of a congested link")
-  void congestionRaisesNoAlarmIfTheLoadIsMisstatedAlmostAsMuchAsInAnIdleFabric() {
-    fabric.speedFactor = 190;
+  @ParameterizedTest
+  @ValueSource(doubles = {100, 190})
+  void congestionRaisesNoAlarmIfTheLoadIsMisstatedAlmostAsMuchAsInAnIdleFabric(double factor) {
+    fabric.speedFactor = factor;
     assertCongestionRaisesNoAlarm();
+  }
+
+  /** The uplink is usually 50% full, and then 88% full. */
+  @ParameterizedTest
+  @ValueSource(doubles = {4, 10, 190})
+  void congestionOfABusyLinkRaisesNoAlarmIfAllSpeedsAreOverstated(double factor) {
+    fabric.speedFactor = factor;
+    for (int window = 0; window < 2 * WARM_UP_WINDOWS + USUAL_ALARM_WINDOWS + 8; window += 2) {
+      boolean isCongested = window >= 2 * WARM_UP_WINDOWS;
+      for (int index = 0; index < (isCongested ? 14 : 8); index++) {
+        Flow flow = createUplinkFlow();
+        flow.octets = 3_125_000_000L;
+        flow.durationMs = 10_000;
+        fabric.extraFlows.add(flow);
+      }
+      fabric.runWindows(2, isCongested ? SLOW_UPLINK : HEALTHY);
+    }
+    assertThat(fabric.listAlarmChanges()).as("alarms of a congested link").isEmpty();
   }
 
   @Test

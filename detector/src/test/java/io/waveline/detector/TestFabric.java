@@ -483,6 +483,7 @@ final class TestFabric {
               rack == unexportedRack ? SamplingMode.NONE : samplingMode,
               rack == unexportedRack ? 0 : samplingInterval,
               isEcmpVerified,
+              isVerified,
               isVerified));
       for (int spine = 0; spine < SPINE_COUNT; spine++) {
         if (!getUplinkId(rack, spine).equals(removedLink)) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +39,7 @@ class UnknownLoadTest {
         Arguments.of(Kind.MISSING_FLOW_KEYS, removeAddresses, UPLINK),
         Arguments.of(Kind.UNDECODED_COUNTERS, removeOctets, DOWNLINK),
         Arguments.of(Kind.UNDECODED_COUNTERS, hideOctets(FlowRecord.UNDECODED_COUNTERS), UPLINK),
+        Arguments.of(Kind.UNDECODED_COUNTERS, hideOctets(FlowRecord.VENDOR_VALUE), DOWNLINK),
         Arguments.of(Kind.UNKNOWN_SAMPLING, hideOctets(FlowRecord.UNKNOWN_SAMPLING), DOWNLINK));
   }
 
@@ -68,6 +68,23 @@ class UnknownLoadTest {
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertSuspectedFault(link);
     assertThat(fabric.listProblemSubjects(kind)).containsExactly("rack" + SOURCE_RACK);
+  }
+
+  @Test
+  void vendorValuesOfASwitchWithVerifiedCountersDoNotWithholdAnAlarm() {
+    fabric.isVerified = true;
+    fabric.rackExport =
+        (_, record, writer) -> {
+          record.flags = FlowRecord.VENDOR_VALUE;
+          writer.addRecord(record);
+        };
+    fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
+    runSlowLink(UPLINK, 8, () -> {});
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    assertThat(fabric.listProblemSubjects(Kind.UNDECODED_COUNTERS)).isEmpty();
+    // The inventory verifies the speeds of the core links only.
+    assertThat(fabric.verdicts.getLast().details().diagnostics().unverifiedLoad().link())
+        .startsWith("host");
   }
 
   @Test
@@ -126,14 +143,16 @@ class UnknownLoadTest {
   }
 
   /**
-   * The elephant fills the link at ten times the stated interval, which no other rack contradicts.
+   * The elephant fills the link at a multiple of the stated interval, which no other rack
+   * contradicts.
    */
   @ParameterizedTest
-  @EnumSource(names = {"FLOW", "PACKET"})
-  void riseOfTheOwnLoadWithholdsTheAlarmIfTheIntervalIsNotVerified(SamplingMode mode) {
+  @CsvSource({"FLOW, 10", "PACKET, 10", "FLOW, 100", "FLOW, 200"})
+  void riseOfTheOwnLoadWithholdsTheAlarmIfTheIntervalIsNotVerified(SamplingMode mode, int factor) {
     fabric.samplingMode = mode;
     fabric.runWindows(WARM_UP_WINDOWS, HEALTHY);
-    runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS / 10));
+    runSlowLink(UPLINK, 8, () -> addElephant(ELEPHANT_OCTETS / factor));
+    assertThat(fabric.verdicts.getLast().details().diagnostics().unverifiedLoad()).isNotNull();
     assertThat(fabric.listAlarmChanges()).isEmpty();
     assertSuspectedFault(UPLINK);
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param isEcmpVerified whether the operator has verified the hash and the order of next hops
  * @param isSamplingVerified whether the operator has verified the sampling interval. A {@code
  *     samplingInterval} above 0 then overrides that of records and options.
+ * @param isCountersVerified whether the operator has verified that no vendor-specific element of
+ *     the switch's records counts traffic that the standard counters omit
  * @param prefixes all addresses and prefixes of a host, sorted; empty for a switch
  */
 public record Device(
@@ -27,6 +29,7 @@ public record Device(
     int samplingInterval,
     boolean isEcmpVerified,
     boolean isSamplingVerified,
+    boolean isCountersVerified,
     List<Prefix> prefixes) {
   public static final String HOST_ROLE = "host";
 
@@ -44,7 +47,8 @@ public record Device(
       SamplingMode samplingMode,
       int samplingInterval,
       boolean isEcmpVerified,
-      boolean isSamplingVerified) {
+      boolean isSamplingVerified,
+      boolean isCountersVerified) {
     this(
         name,
         role,
@@ -56,6 +60,7 @@ public record Device(
         samplingInterval,
         isEcmpVerified,
         isSamplingVerified,
+        isCountersVerified,
         address != null && role.equals(HOST_ROLE) ? List.of(Prefix.ofAddress(address)) : List.of());
   }
 
@@ -77,6 +82,7 @@ public record Device(
         ecmpSeed,
         samplingMode,
         samplingInterval,
+        false,
         false,
         false);
   }
@@ -106,7 +112,12 @@ public record Device(
         0,
         false,
         false,
+        false,
         sorted);
+  }
+
+  boolean hasVerifiedValues() {
+    return isEcmpVerified || isSamplingVerified || isCountersVerified;
   }
 
   public boolean isHost() {

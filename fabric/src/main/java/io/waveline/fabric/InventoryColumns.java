@@ -15,7 +15,8 @@ public final class InventoryColumns {
           "sampling_mode",
           "sampling_interval",
           "ecmp_verified",
-          "sampling_verified");
+          "sampling_verified",
+          "counters_verified");
   public static final List<String> LINKS =
       List.of(
           "id",

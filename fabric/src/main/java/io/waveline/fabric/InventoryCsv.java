@@ -44,6 +44,7 @@ final class InventoryCsv {
 
   private static final String ECMP_VERIFIED = "ecmp_verified";
   private static final String SAMPLING_VERIFIED = "sampling_verified";
+  private static final String COUNTERS_VERIFIED = "counters_verified";
   private static final String SPEED_VERIFIED = "speed_verified";
 
   private InventoryCsv() {}
@@ -76,9 +77,8 @@ final class InventoryCsv {
 
   static void writeDevices(Path file, List<Device> devices) throws IOException {
     List<String> header = new ArrayList<>(DEVICE_COLUMNS);
-    if (devices.stream()
-        .anyMatch(device -> device.isEcmpVerified() || device.isSamplingVerified())) {
-      header.addAll(List.of(ECMP_VERIFIED, SAMPLING_VERIFIED));
+    if (devices.stream().anyMatch(Device::hasVerifiedValues)) {
+      header.addAll(List.of(ECMP_VERIFIED, SAMPLING_VERIFIED, COUNTERS_VERIFIED));
     }
     writeRows(file, header, devices, InventoryCsv::formatDevice);
   }
@@ -149,7 +149,8 @@ final class InventoryCsv {
         samplingMode,
         hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0,
         row.getOptionalBoolean(ECMP_VERIFIED),
-        row.getOptionalBoolean(SAMPLING_VERIFIED));
+        row.getOptionalBoolean(SAMPLING_VERIFIED),
+        row.getOptionalBoolean(COUNTERS_VERIFIED));
   }
 
   private static @Nullable IpAddress parseAddress(CsvTable row) {
@@ -222,7 +223,8 @@ final class InventoryCsv {
         exports ? device.samplingMode().name().toLowerCase(Locale.ROOT) : "",
         device.samplingInterval() == 0 ? "" : Integer.toString(device.samplingInterval()),
         formatBoolean(device.isEcmpVerified()),
-        formatBoolean(device.isSamplingVerified()));
+        formatBoolean(device.isSamplingVerified()),
+        formatBoolean(device.isCountersVerified()));
   }
 
   private static List<String> formatLink(Link link) {

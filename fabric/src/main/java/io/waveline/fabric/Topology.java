@@ -267,9 +267,7 @@ public final class Topology {
   }
 
   boolean hasVerifiedValues() {
-    return !verifiedSpeeds.isEmpty()
-        || Arrays.stream(switches)
-            .anyMatch(device -> device.isEcmpVerified() || device.isSamplingVerified());
+    return !verifiedSpeeds.isEmpty() || Arrays.stream(switches).anyMatch(Device::hasVerifiedValues);
   }
 
   public boolean isHost(int device) {

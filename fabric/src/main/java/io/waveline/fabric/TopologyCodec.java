@@ -52,6 +52,7 @@ final class TopologyCodec {
       writer.writeVarLong(device.samplingInterval());
       if (version >= VERIFIED_VERSION) {
         writer.writeBoolean(device.isEcmpVerified()).writeBoolean(device.isSamplingVerified());
+        writer.writeBoolean(device.isCountersVerified());
       }
       if (version >= BUNDLES_VERSION) {
         writer.writeVarLong(device.prefixes().size());
@@ -139,6 +140,7 @@ final class TopologyCodec {
             (int) reader.readSignedVarLong(),
             SAMPLING_CODES.get(reader.readByte()),
             reader.readVarInt(),
+            version >= VERIFIED_VERSION && reader.readBoolean(),
             version >= VERIFIED_VERSION && reader.readBoolean(),
             version >= VERIFIED_VERSION && reader.readBoolean());
     List<Prefix> prefixes =

@@ -263,8 +263,9 @@ final class TopologyTest {
     Topology topology =
         parse(
             DEVICES
-                .replace("interval\n", "interval,ecmp_verified,sampling_verified\n")
-                .replace(",64\n", ",64," + ecmp + "," + sampling + "\n"),
+                .replace(
+                    "interval\n", "interval,ecmp_verified,sampling_verified,counters_verified\n")
+                .replace(",64\n", ",64," + ecmp + "," + sampling + "," + speed + "\n"),
             LINKS
                 .replace("gbps\n", "gbps,speed_verified\n")
                 .replace(",400\n", ",400," + speed + "\n"));
@@ -276,6 +277,7 @@ final class TopologyTest {
       assertThat(copy.isEcmpVerified(rack)).isEqualTo(ecmp.equals("TRUE"));
       assertThat(copy.getDevice(rack).isSamplingVerified()).isEqualTo(sampling.equals("yes"));
       assertThat(copy.isSpeedVerified(copy.findLink("L3"))).isEqualTo(speed.equals("1"));
+      assertThat(copy.getDevice(rack).isCountersVerified()).isEqualTo(speed.equals("1"));
       assertThat(copy.isSpeedVerified(copy.findLink("L1"))).isFalse();
       assertThat(copy.isEcmpVerified(copy.findDevice("h1"))).isFalse();
       assertThat(copy.encode()).isEqualTo(topology.encode());

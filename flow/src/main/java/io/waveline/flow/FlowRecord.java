@@ -40,6 +40,9 @@ public final class FlowRecord {
    */
   public static final int UNKNOWN_SAMPLING = 512;
 
+  /** A vendor-specific element has a value that could be the octets of further traffic. */
+  public static final int VENDOR_VALUE = 1024;
+
   /** A bit of {@link #tcpFlags}. */
   public static final int TCP_ACK = 0x10;
 

@@ -130,7 +130,8 @@ public final class RecordColumns {
       ingressIfindex[row],
       egressIfindex[row],
       samplingInterval[row],
-      flags[row]
+      // Senders of earlier releases do not set this flag.
+      flags[row] & ~FlowRecord.VENDOR_VALUE
     };
   }
 

@@ -33,6 +33,7 @@ public final class RecordJsonWriter {
           Map.entry(FlowRecord.EGRESS, "egress"),
           Map.entry(FlowRecord.ESTIMATED_TIME, "estimated_time"),
           Map.entry(FlowRecord.UNDECODED_COUNTERS, "undecoded_counters"),
+          Map.entry(FlowRecord.VENDOR_VALUE, "vendor_value"),
           Map.entry(FlowRecord.NOT_FORWARDED, "not_forwarded"),
           Map.entry(FlowRecord.UNKNOWN_SAMPLING, "unknown_sampling"));
 

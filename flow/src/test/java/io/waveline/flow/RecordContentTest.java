@@ -89,6 +89,22 @@ class RecordContentTest {
 
   @ParameterizedTest
   @CsvSource({
+    "v1=90000, true",
+    "v7=3 v8=44000000000 v9=0, true",
+    "20000=90000, true",
+    "v1=65535, false",
+    "v1=1799000000000000, false",
+    "148=90000, false"
+  })
+  void marksVendorValuesThatCouldCountOctets(String fields, boolean isMarked) {
+    sendSets(buildRecord(256, FLOW + " " + fields));
+    assertThat(sink.records)
+        .extracting("octets", "flags")
+        .containsExactly(tuple(1000L, isMarked ? FlowRecord.VENDOR_VALUE : 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "8=1 12=2 2=10, no known octet counter",
     "8=1 12=2 401=7, (401)",
     "44=1 45=2 1=7, lacks IP addresses"
@@ -184,7 +200,7 @@ class RecordContentTest {
             : encode(2, templateId, pairs.length, 1);
     byte[] record = {};
     for (String pair : pairs) {
-      int element = Integer.parseInt(pair.substring(0, pair.indexOf('=')).replace("r", ""));
+      int element = Integer.parseInt(pair.substring(0, pair.indexOf('=')).replaceAll("[rv]", ""));
       long value = Long.decode(pair.substring(pair.indexOf('=') + 1));
       int width = value >>> Integer.SIZE == 0 ? 4 : 8;
       template =
@@ -192,7 +208,9 @@ class RecordContentTest {
               template,
               pair.startsWith("r")
                   ? encode(2, 0x8000 | element, width, 0, 29305)
-                  : encode(2, element, width));
+                  : pair.startsWith("v")
+                      ? encode(2, 0x8000 | element, width, 0, 32473)
+                      : encode(2, element, width));
       record = concat(record, encode(width, value));
     }
     return concat(buildSet(templateId < 300 ? 2 : 3, template), buildSet(templateId, record));

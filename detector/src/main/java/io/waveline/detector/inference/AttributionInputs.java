@@ -7,7 +7,6 @@ import io.waveline.detector.inference.SiblingEvidence.Vote;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
-import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
 import java.util.ArrayList;
@@ -19,11 +18,19 @@ final class AttributionInputs {
   /** With fewer parallel links between two regions, independent faults can be the majority. */
   private static final int MIN_REGION_SIBLING_COUNT = 4;
 
-  /** A link that is usually at most 40% full needs this multiple of its usual load to be full. */
-  private static final double MIN_LOAD_FACTOR = 2.5;
+  /**
+   * A link or a fabric that is usually at most 40% full needs this multiple of its load to fill.
+   */
+  private static final double ORDINARY_LOAD_FACTOR = 2.5;
 
-  /** Ignores the noise of idle links, and so also a full link at an error of about 100 times. */
-  private static final double MIN_UTILIZATION_RISE = 0.005;
+  /** The same for a link that is busier than the fabric, and usually up to two thirds full. */
+  private static final double BUSY_LOAD_FACTOR = 1.5;
+
+  /**
+   * Ignores the noise of idle links. It is a share of the fabric's mean utilization, so that an
+   * error in all speeds or intervals cancels.
+   */
+  private static final double MIN_RELATIVE_RISE = 0.1;
 
   private final Candidate candidate;
   private final Episode episode;
@@ -135,7 +142,7 @@ final class AttributionInputs {
     Topology topology = observation.getTopology();
     int link = candidate.link;
     return (hasRisenLoad(candidate, 0, observation) || hasRisenLoad(candidate, 1, observation))
-        && !(topology.isSpeedVerified(link) && FabricLayout.of(topology).isAllSamplingVerified())
+        && !observation.capacities().isScaleVerified(link)
         && watchlist.switches.describePorts(link, topology).equals(LinkPorts.UNKNOWN);
   }
 
@@ -156,14 +163,24 @@ final class AttributionInputs {
       return false;
     }
     double usual = observation.capacities().getUsualUtilization(directedLink);
+
     double rise = loads.computeMeanRise(candidate.episode.windowCount);
     double arrivalRatio =
         (observation.counts().getArrivalCount(directedLink) + 1.0)
             / (observation.baselines().getMeanArrivalCount(directedLink) + 1.0);
+    double fabric = observation.capacities().getFabricUtilization(candidate.link);
+    // In a surge of arrivals, the ratio of load to arrivals is too noisy for the lower factor.
+    double minCapacity =
+        arrivalRatio > BUSY_LOAD_FACTOR
+            ? ORDINARY_LOAD_FACTOR * usual
+            : Math.clamp(
+                ORDINARY_LOAD_FACTOR * fabric,
+                BUSY_LOAD_FACTOR * usual,
+                ORDINARY_LOAD_FACTOR * usual);
     // A link that is busy at its stated capacity has no hidden load.
-    return rise > MIN_UTILIZATION_RISE
+    return rise > MIN_RELATIVE_RISE * fabric
         && usual + rise < SwitchEvidence.BUSY_UTILIZATION
-        && usual + rise > MIN_LOAD_FACTOR * usual * Math.max(1, arrivalRatio);
+        && usual + rise > minCapacity * Math.max(1, arrivalRatio);
   }
 
   private AttributionInput.Direction describeDirection(int direction) {

@@ -1,16 +1,21 @@
 package io.waveline.detector.observation;
 
 import io.waveline.detector.baseline.LinkBaselines;
+import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
+import io.waveline.window.verdict.Diagnostics.LinkLoad;
 import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.InputProblem.Kind;
+import io.waveline.window.verdict.Rounding;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The capacity against which a link's load is judged. No link is more than full for long, and no
@@ -137,6 +142,27 @@ public final class Capacities {
     }
   }
 
+  /**
+   * Returns whether the inventory confirms the speed of {@code link} and all sampling intervals.
+   */
+  public boolean isScaleVerified(int link) {
+    return topology.isSpeedVerified(link) && FabricLayout.of(topology).isAllSamplingVerified();
+  }
+
+  /** Returns the busiest of a sample of the links without {@link #isScaleVerified}. */
+  public @Nullable LinkLoad findUnverifiedLoad() {
+    int step = topology.getLinkCount() / MAX_SAMPLE_SIZE + 1;
+    return IntStream.iterate(0, link -> link < topology.getLinkCount(), link -> link + step)
+        .filter(link -> !isScaleVerified(link) && getStatedUtilization(link) > 0)
+        .boxed()
+        .max(Comparator.comparingDouble(this::getStatedUtilization))
+        .map(
+            link ->
+                new LinkLoad(
+                    topology.getLinkId(link), Rounding.roundFigure(getStatedUtilization(link))))
+        .orElse(null);
+  }
+
   private double getStatedUtilization(int link) {
     return Math.max(
         baselines.getMeanUtilization(2 * link), baselines.getMeanUtilization(2 * link + 1));
@@ -158,6 +184,11 @@ public final class Capacities {
     // In a misstated fabric, a full baseline is no sign of a full link either.
     double limit = scale > 1 ? scale * ORDINARY_LINK_UTILIZATION : MAX_LINK_UTILIZATION;
     return utilization > limit ? utilization / ORDINARY_LINK_UTILIZATION : scale;
+  }
+
+  /** Returns the mean usual utilization of the class of {@code link}: host links or core links. */
+  public double getFabricUtilization(int link) {
+    return getMean(link) / getScale(link);
   }
 
   private double getMean(int link) {

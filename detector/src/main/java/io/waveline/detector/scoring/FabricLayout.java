@@ -21,7 +21,8 @@ public final class FabricLayout {
   private static final int EXPORTING = 2;
   private static final int HAS_INTERVAL = 4;
   private static final int VERIFIED = 8;
-  private static final int INTERVAL_SHIFT = 4;
+  private static final int COUNTERS_VERIFIED = 16;
+  private static final int INTERVAL_SHIFT = 5;
 
   /** A load below this share of a link's capacity does not decide whether the link is full. */
   private static final double MIN_SIGNIFICANT_UTILIZATION = 0.1;
@@ -55,7 +56,8 @@ public final class FabricLayout {
               | (mode == SamplingMode.NONE ? 0 : EXPORTING)
               | (mode == SamplingMode.PACKET ? PACKET_SAMPLING : 0)
               | (topology.getDevice(device).samplingInterval() > 0 ? HAS_INTERVAL : 0)
-              | (topology.getDevice(device).isSamplingVerified() ? VERIFIED : 0);
+              | (topology.getDevice(device).isSamplingVerified() ? VERIFIED : 0)
+              | (topology.getDevice(device).isCountersVerified() ? COUNTERS_VERIFIED : 0);
       minSpeedsGbps[device + 1] = findMinSpeedGbps(topology, device);
     }
     upperSwitches =
@@ -133,6 +135,11 @@ public final class FabricLayout {
   /** Returns whether the inventory states the switch's interval; true for {@link Topology#NONE}. */
   public boolean hasSamplingInterval(int device) {
     return (samplings[device + 1] & HAS_INTERVAL) != 0;
+  }
+
+  /** See {@link Device#isCountersVerified}. */
+  public boolean isCountersVerified(int device) {
+    return (samplings[device + 1] & COUNTERS_VERIFIED) != 0;
   }
 
   /** See {@link Device#isSamplingVerified}. */

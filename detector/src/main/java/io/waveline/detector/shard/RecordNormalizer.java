@@ -205,6 +205,13 @@ final class RecordNormalizer {
     columns.flags[row] |= FlowRecord.MISSING_COUNTERS;
   }
 
+  /** The inventory's speeds may be wrong instead, so the flow's size is unknown, and not zero. */
+  private void discardImpossibleCounters(RecordColumns columns, int row, int exporter) {
+    discardCounters(columns, row);
+    columns.flags[row] |= FlowRecord.UNDECODED_COUNTERS;
+    tally.addImpossibleRecord(exporter);
+  }
+
   /** A counter that is not 0 remains at least 1. */
   private static void scaleCounters(RecordColumns columns, int row, double factor) {
     long octets = columns.octets[row];
@@ -217,11 +224,9 @@ final class RecordNormalizer {
       RecordColumns columns, int firstRow, int row, long exportUs, int exporter) {
     if (Integer.toUnsignedLong(columns.samplingInterval[row]) > MAX_SAMPLING_INTERVAL) {
       columns.samplingInterval[row] = 0;
-      discardCounters(columns, row);
-      tally.addImpossibleRecord(exporter);
+      discardImpossibleCounters(columns, row, exporter);
     } else if (hasImpossibleCounters(columns, firstRow, row, exporter)) {
-      discardCounters(columns, row);
-      tally.addImpossibleRecord(exporter);
+      discardImpossibleCounters(columns, row, exporter);
     }
 
     long durationUs = columns.endUs[row] - columns.startUs[row];

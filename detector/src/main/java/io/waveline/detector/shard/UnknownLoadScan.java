@@ -26,7 +26,7 @@ final class UnknownLoadScan {
         layout.hasSamplingInterval(exporter) && !layout.isSamplingVerified(exporter);
     for (int row = firstRow; row < columns.size; row++) {
       if (!isOrdinary
-          || (columns.flags[row] & UNKNOWN_SIZE_FLAGS) != 0
+          || (columns.flags[row] & (UNKNOWN_SIZE_FLAGS | FlowRecord.VENDOR_VALUE)) != 0
           || columns.octets[row] == 0) {
         resolveSampling(columns, row, exporter);
         checkCounters(columns, row, exporter);
@@ -62,7 +62,10 @@ final class UnknownLoadScan {
 
   private void checkCounters(RecordColumns columns, int row, int exporter) {
     boolean hasOnlyPackets = columns.octets[row] == 0 && columns.packets[row] > 0;
-    int unboundedFlags = FlowRecord.UNDECODED_COUNTERS | FlowRecord.MISSING_COUNTERS;
+    int unboundedFlags =
+        FlowRecord.UNDECODED_COUNTERS
+            | FlowRecord.MISSING_COUNTERS
+            | (layout.isCountersVerified(exporter) ? 0 : FlowRecord.VENDOR_VALUE);
     if ((columns.flags[row] & unboundedFlags) != 0) {
       addUnknownOctets(
           columns, row, exporter, UnknownLoad.UNDECODED_COUNTERS, Double.POSITIVE_INFINITY);

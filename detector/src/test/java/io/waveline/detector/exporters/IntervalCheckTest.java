@@ -245,7 +245,8 @@ class IntervalCheckTest {
               racks.get(index).mode,
               racks.get(index).statedInterval,
               false,
-              isSamplingVerified));
+              isSamplingVerified,
+              false));
       builder.addDevice(Device.ofHost(host, "", IpAddress.ofIpv4((10 << 24) + index)));
       builder.addLink(new Link(host, host, 1, name, 1, 400));
       builder.addLink(new Link(name, name, 2, "spine", index + 1, 400));

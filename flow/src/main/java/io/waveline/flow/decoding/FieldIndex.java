@@ -1,8 +1,10 @@
 package io.waveline.flow.decoding;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -12,6 +14,9 @@ import java.util.Set;
  */
 final class FieldIndex {
   private static final long REVERSE_ENTERPRISE = 29305;
+
+  /** NetFlow v9 has no enterprise numbers. Vendors use types far above those that IANA assigns. */
+  private static final int MIN_VENDOR_KEY = 1024;
 
   private record Location(int offset, int length) {}
 
@@ -39,6 +44,18 @@ final class FieldIndex {
           }
         });
     return reverse;
+  }
+
+  /** Returns the integer fields of vendor-specific elements, in the order of the record. */
+  List<Field> listVendorFields() {
+    return locations.entrySet().stream()
+        .filter(
+            entry ->
+                entry.getKey() >= MIN_VENDOR_KEY && entry.getKey() >>> 16 != REVERSE_ENTERPRISE)
+        .map(entry -> Field.of(entry.getValue().offset(), entry.getValue().length()))
+        .filter(Field::isPresent)
+        .sorted(Comparator.comparingInt(Field::end))
+        .toList();
   }
 
   /** Returns the integer field of an IANA element. */

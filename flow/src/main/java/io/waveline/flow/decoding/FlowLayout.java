@@ -26,6 +26,7 @@ record FlowLayout(
     Field sectionLength,
     ForwardingFields forwarding,
     ReverseFields reverse,
+    VendorFields vendor,
     List<String> warnings)
     implements RecordLayout {
 
@@ -58,6 +59,7 @@ record FlowLayout(
         fields.get(InformationElement.SECTION_EXPORTED_OCTETS),
         ForwardingFields.select(fields, counters),
         ReverseFields.select(fields),
+        VendorFields.select(fields),
         hasPacketSection ? List.of() : List.copyOf(warnings));
   }
 

@@ -48,6 +48,7 @@ final class FlowSetReader implements BiConsumer<DataSet, FlowMessageWriter> {
       layout.readSampling(data, offset, set, record);
       layout.forwarding().readInto(data, offset, record);
       layout.reverse().markUndecodedCounters(data, offset, record);
+      layout.vendor().markPossibleCounters(data, offset, record);
       record.flags |= set.flags;
       writer.addRecord(record);
       if (layout.reverse().hasTraffic(data, offset)) {

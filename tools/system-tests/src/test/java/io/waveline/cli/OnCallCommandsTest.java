@@ -158,6 +158,7 @@ class OnCallCommandsTest {
     runCommand(0, "simulate", "tiny", "--output", dataset);
     assertThat(runCommand(0, "doctor", dataset))
         .contains("No problems found.")
+        .containsPattern("unverified_load \\(note\\).*\\R +\\S+ is usually [0-9.]+% full")
         .containsPattern("unconfirmed_ecmp_order.*\\R +agg0");
     Path devices = dataset.resolve("devices.csv");
     replaceText(devices, "(?m)^(tor0,[^,]*,[^,]*),[^,]*,", "$1,192.0.2.1,");

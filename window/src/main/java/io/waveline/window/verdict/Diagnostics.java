@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param uncoveredLinks routed links with too few scorable records to name a fault in time
  * @param slowHosts hosts whose flows have been slow since their baseline began
  * @param inputProblems exporters and links whose figures are misstated or impossible
+ * @param unverifiedLoad a busy link whose load rests on a speed or on sampling intervals that the
+ *     inventory does not mark as verified; absent if there is none
  * @param unmonitored absent if the detector did not run, and in verdicts of analysis version 2
  */
 public record Diagnostics(
@@ -30,6 +32,7 @@ public record Diagnostics(
     int slowHostCount,
     List<String> slowHosts,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<InputProblem> inputProblems,
+    @Nullable LinkLoad unverifiedLoad,
     @Nullable UnmonitoredLinks unmonitored) {
   public static final Diagnostics NONE =
       new Diagnostics(
@@ -45,6 +48,7 @@ public record Diagnostics(
           0,
           List.of(),
           List.of(),
+          null,
           null);
 
   /**
@@ -67,6 +71,9 @@ public record Diagnostics(
 
   /** {@code share} is the recent fraction of the switch's records that contradict the trace. */
   public record Contradiction(String device, double share) {}
+
+  /** {@code utilization} is the usual share of the speed in the busier direction. */
+  public record LinkLoad(String link, double utilization) {}
 
   public record LongTimeout(String device, int longestRecordSeconds) {}
 
