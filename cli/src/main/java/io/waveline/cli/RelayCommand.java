@@ -2,11 +2,13 @@ package io.waveline.cli;
 
 import io.waveline.relay.Relay;
 import io.waveline.relay.RelayFile;
-import io.waveline.server.http.RelayHttpServer;
+import io.waveline.server.http.MetricsServer;
+import io.waveline.server.metrics.RelayMetrics;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,10 +30,12 @@ final class RelayCommand implements Callable<Integer> {
     Relay relay = config.startRelay(configFile);
     closeOnShutdown(relay);
     try (var _ =
-        config.httpListen() == null
-            ? null
-            : new RelayHttpServer(
-                config.httpListen(), relay::getStatus, config.resolveDataDirectory(configFile))) {
+        new MetricsServer(
+            config.httpListen(),
+            metrics ->
+                RelayMetrics.collectStandalone(
+                    metrics, relay.getStatus(), config.resolveDataDirectory(configFile)),
+            Optional::empty)) {
       Thread.currentThread().join();
     }
     return ExitCode.OK;

@@ -5,18 +5,30 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.waveline.common.Metrics;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
-/** The samples of one scrape. {@code labels} alternate between names and values. */
-public final class MetricSet {
+/** The samples of one scrape. */
+public final class MetricSet implements Metrics {
   private final Map<String, GaugeSnapshot.Builder> gauges = new TreeMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new TreeMap<>();
 
   MetricSet() {}
 
+  /** Writes the metrics of this process, and those that {@code collector} adds. */
+  public static void writeProcessMetrics(OutputStream output, Consumer<? super MetricSet> collector)
+      throws IOException {
+    MetricSet metrics = new MetricSet();
+    ProcessMetrics.collect(metrics);
+    collector.accept(metrics);
+    metrics.writeTo(output);
+  }
+
+  @Override
   public void addGauge(String name, String help, double value, String... labels) {
     gauges
         .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(name).help(help))
@@ -27,15 +39,7 @@ public final class MetricSet {
                 .build());
   }
 
-  public void addGauge(String name, String help, long value, String... labels) {
-    addGauge(name, help, (double) value, labels);
-  }
-
-  public void addGauge(String name, String help, boolean value) {
-    addGauge(name, help, value ? 1 : 0);
-  }
-
-  /** The exposition appends {@code _total} to {@code name}. */
+  @Override
   public void addCounter(String name, String help, double value, String... labels) {
     counters
         .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(name).help(help))
@@ -44,10 +48,6 @@ public final class MetricSet {
                 .value(value)
                 .labels(Labels.of(labels))
                 .build());
-  }
-
-  public void addCounter(String name, String help, long value, String... labels) {
-    addCounter(name, help, (double) value, labels);
   }
 
   void writeTo(OutputStream output) throws IOException {

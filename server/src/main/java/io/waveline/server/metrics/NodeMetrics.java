@@ -52,7 +52,8 @@ public final class NodeMetrics {
   public void writeTo(OutputStream output) throws IOException {
     MetricSet metrics = node.query(this::collect);
     MonitoringMetrics.collect(metrics, ClusterMonitoring.assess(node));
-    ProcessMetrics.collect(metrics, dataDirectory);
+    ProcessMetrics.collect(metrics);
+    ProcessMetrics.collectFreeSpace(metrics, dataDirectory);
     if (relay != null) {
       RelayMetrics.collect(metrics, relay.getStatus());
     }

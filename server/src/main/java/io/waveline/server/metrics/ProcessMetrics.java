@@ -15,7 +15,7 @@ final class ProcessMetrics {
 
   private ProcessMetrics() {}
 
-  static void collect(MetricSet metrics, Path dataDirectory) throws IOException {
+  static void collect(MetricSet metrics) throws IOException {
     ProcessHandle.current()
         .info()
         .totalCpuDuration()
@@ -50,6 +50,9 @@ final class ProcessMetrics {
         .ifPresent(
             bytes ->
                 metrics.addCounter("waveline_disk_read_bytes", "Bytes read from storage.", bytes));
+  }
+
+  static void collectFreeSpace(MetricSet metrics, Path dataDirectory) {
     metrics.addGauge(
         "waveline_disk_free_bytes",
         "Free space of the data directory's file system.",

@@ -2,8 +2,6 @@ package io.waveline.server.metrics;
 
 import io.waveline.protocol.sender.OutcomeCounts.Count;
 import io.waveline.relay.RelayStatus;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,13 +10,10 @@ import java.util.TreeMap;
 public final class RelayMetrics {
   private RelayMetrics() {}
 
-  /** Writes the metrics of a standalone relay's process. */
-  public static void writeTo(OutputStream output, RelayStatus status, Path dataDirectory)
-      throws IOException {
-    MetricSet metrics = new MetricSet();
-    ProcessMetrics.collect(metrics, dataDirectory);
+  /** Adds the metrics of a relay that has a process of its own. */
+  public static void collectStandalone(MetricSet metrics, RelayStatus status, Path dataDirectory) {
+    ProcessMetrics.collectFreeSpace(metrics, dataDirectory);
     collect(metrics, status);
-    metrics.writeTo(output);
   }
 
   static void collect(MetricSet metrics, RelayStatus status) {
