@@ -10,4 +10,4 @@ Found by an independent model testing the clients.
 
 **Cost.** Not measured.
 
-**Tests.** `RelayHttpServerTest`, `OnCallCommandsTest.doctorNamesARelayWithManyLateMessages`.
+**Tests.** `MetricsServerTest`, `OnCallCommandsTest.doctorNamesARelayWithManyLateMessages`.

@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "connect",
     description = "Feeds a cluster from the systems that already describe your network.",
-    subcommands = {ConnectInventoryCommand.class})
+    subcommands = {ConnectInventoryCommand.class, ConnectRoutesCommand.class})
 final class ConnectCommand {}

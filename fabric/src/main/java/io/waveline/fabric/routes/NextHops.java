@@ -14,7 +14,7 @@ public final class NextHops {
   public final int[] ifindexes;
   public final long contentHash;
 
-  NextHops(int[] ifindexes) {
+  public NextHops(int[] ifindexes) {
     this.ifindexes = ifindexes;
     this.contentHash = Hashing.xxh3_64().hashToLong(ifindexes, (data, sink) -> sink.putInts(data));
   }

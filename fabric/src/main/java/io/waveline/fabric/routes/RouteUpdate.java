@@ -62,7 +62,7 @@ public record RouteUpdate(
         timeMs, deviceName, MARK_PREFIX, NextHops.WITHDRAWN.ifindexes, timeMs, kind);
   }
 
-  RouteUpdate withTimes(long newTimeMs, long newStatedTimeMs) {
+  public RouteUpdate withTimes(long newTimeMs, long newStatedTimeMs) {
     return new RouteUpdate(newTimeMs, deviceName, prefix, nextHops, newStatedTimeMs, kind);
   }
 

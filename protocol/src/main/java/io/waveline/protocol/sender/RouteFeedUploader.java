@@ -14,21 +14,42 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Streams a route feed through a {@link Sender}, which fails over between all members. */
 public final class RouteFeedUploader implements SenderListener {
   private static final long DISCOVERY_DELAY_MS = 10_000;
+  private static final long PROGRESS_INTERVAL_MS = 100;
   private static final Logger LOGGER = LoggerFactory.getLogger(RouteFeedUploader.class);
 
   private final CompletableFuture<Long> result = new CompletableFuture<>();
+
+  /** The batches of a feed, in order. */
+  public interface BatchSource {
+    /** Blocks until there is a batch, and returns null at the end of the feed. */
+    @Nullable RouteBatch readBatch() throws IOException, InterruptedException;
+  }
 
   private RouteFeedUploader() {}
 
   /** Commits the feed up to its end or its first invalid line, and returns the update count. */
   public static long uploadFeed(
       ClusterClient cluster, RouteFeedReader reader, RouteFeedOptions options)
+      throws IOException, InterruptedException {
+    return uploadBatches(cluster, () -> readBatch(reader, options), options, _ -> {});
+  }
+
+  /**
+   * Like {@link #uploadFeed}. {@code onProgress} runs several times a second, on another thread.
+   */
+  public static long uploadBatches(
+      ClusterClient cluster,
+      BatchSource batches,
+      RouteFeedOptions options,
+      Consumer<RouteProgress> onProgress)
       throws IOException, InterruptedException {
     List<Endpoint> seeds = cluster.discoverSeeds().endpoints();
     RouteFeedUploader uploader = new RouteFeedUploader();
@@ -37,7 +58,12 @@ public final class RouteFeedUploader implements SenderListener {
       Sender sender =
           runtime.call(
               () -> new Sender(loop, runtime.getNetwork(), seeds, Long.MAX_VALUE, uploader));
-      loop.execute(() -> sender.setRouteOptions(options));
+      loop.execute(
+          () -> {
+            sender.setRouteOptions(options);
+            loop.scheduleRepeating(
+                PROGRESS_INTERVAL_MS, () -> onProgress.accept(sender.getRouteProgress()));
+          });
       // A refusal ends the call even while the input is silent.
       Thread thread =
           Thread.ofPlatform()
@@ -45,7 +71,7 @@ public final class RouteFeedUploader implements SenderListener {
               .name("route-reader")
               .uncaughtExceptionHandler(
                   (_, failure) -> uploader.result.completeExceptionally(failure))
-              .start(() -> uploader.readFeed(reader, options, loop, sender));
+              .start(() -> uploader.readFeed(batches, loop, sender));
       Thread discoveryThread =
           Thread.ofPlatform()
               .daemon()
@@ -84,7 +110,7 @@ public final class RouteFeedUploader implements SenderListener {
             loop.scheduleRepeating(
                 DISCOVERY_DELAY_MS / 2,
                 () -> {
-                  if (sender.getRouteWaitMs() >= DISCOVERY_DELAY_MS) {
+                  if (sender.getRouteProgress().waitMs() >= DISCOVERY_DELAY_MS) {
                     stalls.release();
                   }
                 }));
@@ -102,10 +128,9 @@ public final class RouteFeedUploader implements SenderListener {
     }
   }
 
-  private void readFeed(
-      RouteFeedReader reader, RouteFeedOptions options, EventLoop loop, Sender sender) {
+  private void readFeed(BatchSource batches, EventLoop loop, Sender sender) {
     try {
-      long updateCount = queueBatches(reader, options, loop, sender);
+      long updateCount = queueBatches(batches, loop, sender);
       loop.execute(() -> sender.finish(() -> result.complete(updateCount)));
     } catch (IOException | InvalidInputException failure) {
       loop.execute(() -> sender.finish(() -> result.completeExceptionally(failure)));
@@ -114,20 +139,25 @@ public final class RouteFeedUploader implements SenderListener {
     }
   }
 
-  private static long queueBatches(
-      RouteFeedReader reader, RouteFeedOptions options, EventLoop loop, Sender sender)
+  private static @Nullable RouteBatch readBatch(RouteFeedReader reader, RouteFeedOptions options)
+      throws IOException {
+    RouteBatch batch = reader.readBatch();
+    if (batch != null && !options.isRecorded() && !reader.isLastBatchTerminated()) {
+      throw new InvalidInputException(
+          "the stream ended with %d updates after its last watermark; they were not sent, because more may follow at the same time_ms"
+              .formatted(batch.getUpdateCount()));
+    }
+    return batch;
+  }
+
+  private static long queueBatches(BatchSource batches, EventLoop loop, Sender sender)
       throws IOException, InterruptedException {
     Semaphore capacity = new Semaphore(0);
     long updateCount = 0;
     while (true) {
-      RouteBatch batch = reader.readBatch();
+      RouteBatch batch = batches.readBatch();
       if (batch == null) {
         return updateCount;
-      }
-      if (!options.isRecorded() && !reader.isLastBatchTerminated()) {
-        throw new InvalidInputException(
-            "the stream ended with %d updates after its last watermark; they were not sent, because more may follow at the same time_ms"
-                .formatted(batch.getUpdateCount()));
       }
       updateCount += batch.countRoutes();
       loop.execute(

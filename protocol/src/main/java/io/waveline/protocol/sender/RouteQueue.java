@@ -83,8 +83,8 @@ final class RouteQueue {
     return !busy;
   }
 
-  long getWaitMs() {
-    return request == null ? 0 : loop.getMonotonicMs() - requestStartMs;
+  RouteProgress getProgress() {
+    return getWriter().getProgress(request == null ? 0 : loop.getMonotonicMs() - requestStartMs);
   }
 
   boolean isFull() {

@@ -47,6 +47,10 @@ final class RouteWriter {
     feed = new CompactedFeed(replacesTables);
   }
 
+  RouteProgress getProgress(long waitMs) {
+    return new RouteProgress(sequence > 0 && status == null, committedMs, waitMs);
+  }
+
   /** Returns whether a standby has input that the cluster may lack. */
   boolean hasUncommittedInput() {
     return hasUncommittedUpdates || inputWatermarkMs > committedMs;

@@ -426,9 +426,8 @@ public final class Sender {
         : sessions.acquire(placement.getNodes().get(placement.getLocalizerIndex()));
   }
 
-  /** Returns how long the present route request has been unanswered, or 0 if there is none. */
-  long getRouteWaitMs() {
-    return routes.getWaitMs();
+  RouteProgress getRouteProgress() {
+    return routes.getProgress();
   }
 
   private long getAttempt() {

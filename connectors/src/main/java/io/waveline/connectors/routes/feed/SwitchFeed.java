@@ -1,0 +1,146 @@
+package io.waveline.connectors.routes.feed;
+
+import io.waveline.common.IpAddress;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.routes.NextHops;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.fabric.routes.RouteUpdate.Kind;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table of one switch, and its updates that the watermark has not reached. A loss discards
+ * those updates, so the routes are unknown from the watermark on, however late it is noticed.
+ */
+public final class SwitchFeed {
+  /** With this many pending updates beyond twice the table, a snapshot replaces them. */
+  private static final int MAX_EXCESS_UPDATE_COUNT = 1_000;
+
+  private final String name;
+  private final @Nullable IpAddress address;
+  private final Predicate<Prefix> isSelected;
+  private final Consumer<String> onLoss;
+  private Deque<RouteUpdate> pendingUpdates = new ArrayDeque<>(0);
+  private SwitchPorts ports;
+  private ForwardingTable table;
+  private SwitchState state = SwitchState.DISCONNECTED;
+  private boolean needsUnknownMark = true;
+  private boolean isPublishedAsKnown;
+  private long latestTimeMs = Long.MIN_VALUE;
+  private int maxRouteCount;
+
+  SwitchFeed(
+      String name,
+      @Nullable IpAddress address,
+      SwitchPorts ports,
+      Predicate<Prefix> isSelected,
+      Consumer<String> onLoss) {
+    this.name = name;
+    this.address = address;
+    this.ports = ports;
+    this.isSelected = isSelected;
+    this.onLoss = onLoss;
+    table = new ForwardingTable(isSelected);
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public @Nullable IpAddress getAddress() {
+    return address;
+  }
+
+  public SwitchState getState() {
+    return state;
+  }
+
+  /** Returns the empty table of a new connection. */
+  public ForwardingTable openTable() {
+    markUnknown(SwitchState.SYNCHRONIZING);
+    table = new ForwardingTable(isSelected);
+    return table;
+  }
+
+  /** Sends the table as a snapshot, unless the routes are known already. */
+  public void markKnown(long timeMs) {
+    if (state != SwitchState.KNOWN) {
+      state = SwitchState.KNOWN;
+      latestTimeMs = Math.max(latestTimeMs, timeMs);
+      pendingUpdates.add(RouteUpdate.createMark(Kind.SNAPSHOT, latestTimeMs, name));
+      table.drainRoutes(ports, this::addRoute);
+      maxRouteCount = table.getRouteCount();
+    }
+  }
+
+  /** Makes the routes unknown until {@link #markKnown}, and reports {@code reason}. */
+  public void reportLoss(SwitchState newState, String reason) {
+    markUnknown(newState);
+    onLoss.accept(name + ": " + reason);
+  }
+
+  public void reportMissingAddress() {
+    reportLoss(SwitchState.DISCONNECTED, "it has no address in devices.csv or under addresses");
+  }
+
+  /** Sends the table's changes since the previous call, as one step at {@code timeMs}. */
+  public void commitChanges(long timeMs) {
+    if (state != SwitchState.KNOWN) {
+      table.discardChanges();
+      return;
+    }
+    table.drainChanges(
+        ports,
+        (prefix, nextHops) -> {
+          latestTimeMs = Math.max(latestTimeMs, timeMs);
+          addRoute(prefix, nextHops);
+        });
+    maxRouteCount = Math.max(maxRouteCount, table.getRouteCount());
+    if (pendingUpdates.size() > 2L * maxRouteCount + MAX_EXCESS_UPDATE_COUNT) {
+      markUnknown(SwitchState.SYNCHRONIZING);
+      markKnown(timeMs);
+    }
+  }
+
+  ForwardingTable getTable() {
+    return table;
+  }
+
+  void setPorts(SwitchPorts newPorts, long timeMs) {
+    ports = newPorts;
+    table.invalidateGroups();
+    commitChanges(timeMs);
+  }
+
+  void markUnknown(SwitchState newState) {
+    state = newState;
+    pendingUpdates.clear();
+    needsUnknownMark |= isPublishedAsKnown;
+  }
+
+  /** Passes the updates up to {@code watermarkMs}, dated no earlier than {@code fromMs}. */
+  void drainUpdates(long fromMs, long watermarkMs, Consumer<RouteUpdate> output) {
+    if (needsUnknownMark) {
+      needsUnknownMark = false;
+      isPublishedAsKnown = false;
+      output.accept(RouteUpdate.createMark(Kind.UNKNOWN, fromMs, name));
+    }
+    while (!pendingUpdates.isEmpty() && pendingUpdates.getFirst().timeMs() <= watermarkMs) {
+      RouteUpdate update = pendingUpdates.removeFirst();
+      long timeMs = Math.max(fromMs, update.timeMs());
+      output.accept(update.withTimes(timeMs, timeMs));
+      isPublishedAsKnown = true;
+      if (pendingUpdates.isEmpty()) {
+        // Frees the capacity that a snapshot needed.
+        pendingUpdates = new ArrayDeque<>(0);
+      }
+    }
+  }
+
+  private void addRoute(Prefix prefix, NextHops nextHops) {
+    pendingUpdates.add(new RouteUpdate(latestTimeMs, name, prefix, nextHops.ifindexes));
+  }
+}

@@ -1,0 +1,2 @@
+/** Receives routes from FRR's Forwarding Plane Manager, as netlink messages over TCP. */
+package io.waveline.connectors.routes.fpm;

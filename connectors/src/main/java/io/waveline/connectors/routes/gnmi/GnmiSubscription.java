@@ -1,0 +1,194 @@
+package io.waveline.connectors.routes.gnmi;
+
+import com.google.common.base.Throwables;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.waveline.common.InvalidInputException;
+import io.waveline.connectors.routes.feed.SourceLoop;
+import io.waveline.connectors.routes.feed.SwitchFeed;
+import io.waveline.connectors.routes.feed.SwitchState;
+import io.waveline.runtime.Endpoint;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Subscribes to one switch, and does so again after any failure. Its routes are known from the
+ * {@code sync_response} on, while the timestamps of its notifications stay ahead of the watermark.
+ * A sampled leaf serves as a heartbeat, so a stalled agent and a backlog are both noticed.
+ */
+final class GnmiSubscription {
+  private static final long MIN_RETRY_DELAY_MS = 500;
+  private static final long MAX_RETRY_DELAY_MS = 30_000;
+  private static final long MAX_IDLE_MS = 60_000;
+
+  private final SwitchFeed feed;
+  private final GnmiConfig config;
+  private final GnmiChannels channels;
+  private final GnmiChannels.SharedChannel channel;
+  private final SourceLoop loop;
+  private @Nullable ActiveCall activeCall;
+  private long retryDelayMs = MIN_RETRY_DELAY_MS;
+  private boolean isClosed;
+
+  GnmiSubscription(
+      SwitchFeed feed,
+      Endpoint endpoint,
+      GnmiConfig config,
+      GnmiChannels channels,
+      SourceLoop loop) {
+    this.feed = feed;
+    this.config = config;
+    this.channels = channels;
+    this.loop = loop;
+    channel = channels.acquireChannel(endpoint, config.formatServerName(feed.getName()));
+  }
+
+  void scheduleCall(long delayMs) {
+    var _ = loop.getEventLoop().schedule(this::startCall, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  void checkProgress(long watermarkMs) {
+    if (activeCall != null) {
+      activeCall.checkProgress(watermarkMs);
+    }
+  }
+
+  void close() {
+    isClosed = true;
+    cancelCall();
+    channel.releaseChannel();
+  }
+
+  private void startCall() {
+    if (isClosed) {
+      return;
+    }
+    Metadata headers;
+    try {
+      headers = channels.createHeaders();
+    } catch (IOException | InvalidInputException failure) {
+      retryCall("cannot read password_file: " + failure.getMessage());
+      return;
+    }
+    var call = channel.getChannel().newCall(GnmiMethods.SUBSCRIBE, CallOptions.DEFAULT);
+    activeCall = new ActiveCall(call);
+    call.start(activeCall, headers);
+    call.sendMessage(config.createRequest(feed.getName(), Math.max(1, loop.getTimeoutS() / 3)));
+    call.request(1);
+  }
+
+  private void cancelCall() {
+    ActiveCall cancelled = activeCall;
+    activeCall = null;
+    if (cancelled != null) {
+      cancelled.call.cancel("the subscription has ended", null);
+    }
+  }
+
+  private void retryCall(String reason) {
+    cancelCall();
+    feed.reportLoss(SwitchState.DISCONNECTED, reason);
+    scheduleCall(ThreadLocalRandom.current().nextLong(retryDelayMs / 2, retryDelayMs));
+    retryDelayMs = Math.min(MAX_RETRY_DELAY_MS, 2 * retryDelayMs);
+  }
+
+  private final class ActiveCall extends ClientCall.Listener<Gnmi.SubscribeResponse> {
+    final ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call;
+    private final long startMs = System.currentTimeMillis();
+
+    /** Null until the first response. */
+    private @Nullable AftTree tree;
+
+    private boolean hasSyncResponse;
+    private long receivedMs = startMs;
+    private long latestTimestampMs = Long.MIN_VALUE;
+
+    ActiveCall(ClientCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call) {
+      this.call = call;
+    }
+
+    @Override
+    public void onMessage(Gnmi.SubscribeResponse response) {
+      if (!equals(activeCall)) {
+        return;
+      }
+      receivedMs = System.currentTimeMillis();
+      if (tree == null) {
+        tree = new AftTree(feed.openTable(), config.getNetworkInstance());
+      }
+      hasSyncResponse |= response.getSyncResponse();
+      call.request(1);
+      if (response.hasError()) {
+        retryCall(
+            "error " + response.getError().getCode() + ": " + response.getError().getMessage());
+      } else if (response.hasUpdate()) {
+        applyNotification(response.getUpdate(), tree);
+      }
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      if (equals(activeCall)) {
+        Throwable cause = status.getCause();
+        retryCall(
+            Stream.of(
+                    "the subscription ended with status " + status.getCode(),
+                    status.getDescription(),
+                    cause == null ? null : Throwables.getRootCause(cause).getMessage())
+                .filter(Objects::nonNull)
+                .flatMap(text -> text.lines().limit(1))
+                .collect(Collectors.joining(": ")));
+      }
+    }
+
+    void checkProgress(long watermarkMs) {
+      if ((config.hasHeartbeat() || !hasSyncResponse)
+          && loop.getPolledMs() - receivedMs > MAX_IDLE_MS) {
+        retryCall("no response for " + MAX_IDLE_MS + " ms");
+      } else if (tree != null && hasSyncResponse) {
+        updateState(tree, watermarkMs);
+      }
+    }
+
+    private void updateState(AftTree aft, long watermarkMs) {
+      if (config.hasHeartbeat() && latestTimestampMs < watermarkMs) {
+        reportLossOnce(
+            SwitchState.SILENT,
+            "its latest notification is older than timeout_s; check its clock, and that it samples heartbeat_path");
+      } else if (!aft.isSynchronized()) {
+        reportLossOnce(SwitchState.SYNCHRONIZING, "a leaf of afts/state-synced is false");
+      } else {
+        feed.markKnown(receivedMs);
+        // A switch that fails soon after each table keeps its longer delay.
+        retryDelayMs = receivedMs - startMs > retryDelayMs ? MIN_RETRY_DELAY_MS : retryDelayMs;
+      }
+    }
+
+    private void reportLossOnce(SwitchState state, String reason) {
+      if (feed.getState() != state) {
+        feed.reportLoss(state, reason);
+      }
+    }
+
+    private void applyNotification(Gnmi.Notification notification, AftTree aft) {
+      try {
+        NotificationReader.applyNotification(notification, aft);
+      } catch (IllegalArgumentException | JacksonException failure) {
+        retryCall("invalid notification: " + failure.getMessage());
+        return;
+      }
+      long timeMs =
+          Math.min(receivedMs, TimeUnit.NANOSECONDS.toMillis(notification.getTimestamp()));
+      latestTimestampMs = Math.max(latestTimestampMs, timeMs);
+      feed.commitChanges(timeMs);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Streams the forwarding tables of switches to a cluster. See docs/internals/route-feed.md. */
+package io.waveline.connectors.routes;
