@@ -19,6 +19,7 @@ import java.util.List;
  * <em>leader</em>, which stands for it in forwarding tables. Callers do not modify the arrays.
  */
 public final class Bundles {
+  private final Topology topology;
   private final List<int[]> members = new ArrayList<>();
 
   /** By directed link; empty without bundles. */
@@ -28,9 +29,10 @@ public final class Bundles {
   private final BitSet multiChassisSwitches = new BitSet();
 
   Bundles(Topology topology) {
+    this.topology = topology;
     boolean mayHaveBundles = topology.hasBundleIfindexes() || topology.hasMultihomedHosts();
     for (int device = 0; mayHaveBundles && device < topology.getDeviceCount(); device++) {
-      addBundles(topology, device);
+      addBundles(device);
     }
     bundleIndexes = new int[members.isEmpty() ? 0 : topology.getDirectedLinkCount()];
     Arrays.fill(bundleIndexes, Topology.NONE);
@@ -79,6 +81,34 @@ public final class Bundles {
     return linksByInterface.getOrDefault(packInterface(device, ifindex), IntArrays.EMPTY_ARRAY);
   }
 
+  /**
+   * Returns the one directed link that leaves {@code device} by a port or LAG {@code ifindex}, or
+   * NONE.
+   */
+  public int findReportedCable(int device, int ifindex) {
+    int link = topology.findEgressLink(device, ifindex);
+    if (link != Topology.NONE || linksByInterface.isEmpty()) {
+      return link;
+    }
+    int[] links = findEgressLinks(device, ifindex);
+    return links.length == 1 ? links[0] : Topology.NONE;
+  }
+
+  /**
+   * Returns the leader for a port or LAG {@code ifindex}; NONE if it is unknown or has several
+   * neighbors.
+   */
+  public int findReportedLeader(int device, int ifindex) {
+    int link = topology.findEgressLink(device, ifindex);
+    if (link != Topology.NONE) {
+      return getLeader(link);
+    }
+    int[] links = findEgressLinks(device, ifindex);
+    return links.length > 0 && expandLink(links[0]).length >= links.length
+        ? getLeader(links[0])
+        : Topology.NONE;
+  }
+
   /** Returns whether a LAG of switch {@code device} leads to several switches. */
   public boolean hasMultiChassisLag(int device) {
     return multiChassisSwitches.get(device);
@@ -88,7 +118,7 @@ public final class Bundles {
     return (long) device << 32 | Integer.toUnsignedLong(ifindex);
   }
 
-  private void addBundles(Topology topology, int device) {
+  private void addBundles(int device) {
     Long2ObjectMap<IntArrayList> byNeighbor = new Long2ObjectLinkedOpenHashMap<>();
     Long2ObjectMap<IntArrayList> byInterface = new Long2ObjectLinkedOpenHashMap<>();
     for (int link : topology.listEgressLinks(device).sorted().toArray()) {

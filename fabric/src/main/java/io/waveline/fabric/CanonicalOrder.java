@@ -189,15 +189,20 @@ final class CanonicalOrder {
       int a = ends[end];
       int b = ends[end + 1];
       if (Math.min(tiers[a], tiers[b]) > 0 && Math.max(tiers[a], tiers[b]) <= maxTier) {
-        int aRoot = findRoot(parents, ranks[a]);
-        int bRoot = findRoot(parents, ranks[b]);
-        parents[Math.max(aRoot, bRoot)] = Math.min(aRoot, bRoot);
+        joinSets(parents, ranks[a], ranks[b]);
       }
     }
     return Arrays.stream(ranks).map(rank -> findRoot(parents, rank)).toArray();
   }
 
-  private static int findRoot(int[] parents, int element) {
+  /** Joins two sets of a disjoint-set forest, in which a root is the lowest element of its set. */
+  static void joinSets(int[] parents, int first, int second) {
+    int firstRoot = findRoot(parents, first);
+    int secondRoot = findRoot(parents, second);
+    parents[Math.max(firstRoot, secondRoot)] = Math.min(firstRoot, secondRoot);
+  }
+
+  static int findRoot(int[] parents, int element) {
     while (parents[element] != element) {
       parents[element] = parents[parents[element]];
       element = parents[element];

@@ -293,6 +293,37 @@ public final class Topology {
     return hasMultihomedHosts() && isHostLink(link) && getPortCount(getSourceDevice(2 * link)) > 1;
   }
 
+  /** Returns whether a host or a LAG selects among cables, which no route states. */
+  public boolean hasCableChoices() {
+    return hasMultihomedHosts() || !bundles.isEmpty();
+  }
+
+  /**
+   * Returns the links among which one hash selects, in ascending order: all links of the host of
+   * {@code link}, or the members of its bundle. The result contains {@code link}.
+   */
+  public int[] listRedundantLinks(int link) {
+    if (isMultihomedLink(link)) {
+      return listLinks(getSourceDevice(2 * link)).sorted().toArray();
+    }
+    if (!isRedundantLink(link)) {
+      return new int[] {link};
+    }
+    return IntStream.of(2 * link, 2 * link + 1)
+        .flatMap(end -> Arrays.stream(bundles.expandLink(end)))
+        .map(member -> member >> 1)
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
+  /** Returns whether {@link #listRedundantLinks} has other links than {@code link}. */
+  public boolean isRedundantLink(int link) {
+    return isMultihomedLink(link)
+        || bundles.findBundle(2 * link) != NONE
+        || bundles.findBundle(2 * link + 1) != NONE;
+  }
+
   public Bundles getBundles() {
     return bundles;
   }
@@ -357,6 +388,18 @@ public final class Topology {
     return attachmentGroups.length == 0
         ? getAttachedSwitch(host)
         : attachmentGroups[host - switchCount];
+  }
+
+  /** Returns, by switch, the lowest switch that multihomed hosts connect it with. */
+  public int[] findRackLeaders() {
+    int[] parents = IntStream.range(0, switchCount).toArray();
+    for (int link = getHostCount(); link < hostLinkCount; link++) {
+      CanonicalOrder.joinSets(
+          parents, getAttachedSwitch(getSourceDevice(2 * link)), getTargetDevice(2 * link));
+    }
+    return IntStream.range(0, switchCount)
+        .map(device -> CanonicalOrder.findRoot(parents, device))
+        .toArray();
   }
 
   /** Returns the lowest directed link from {@code host} to switch {@code device}. */

@@ -98,11 +98,12 @@ public final class CountScan {
     counters = new HopCounters(context.topology(), query.hostOffsets(), fullyTracedHosts, pool);
     encoder = new HopEncoder(context.topology(), counters, traced.tracer);
     retained = new RetainedRecords(context.topology(), traced.tracer, groups, pool);
-    masked = new MaskedFlows(context.topology(), query.maskedLinks(), traits, scorer, traced);
+    masked = new MaskedFlows(context.topology(), query.maskedLinks(), scorer, traced);
     outliers =
         new OutlierRecorder(context, masked, columns, traits, scorer, traced, retained.outliers);
     interfaces =
-        new InterfaceScan(context.topology(), chunks, traits, scorer, traced, retained.hopReports);
+        new InterfaceScan(
+            context.topology(), chunks, traits, scorer, points, traced, retained.hopReports);
   }
 
   /** The routes must reach {@code AnalysisSettings.getTracedToMs} of the export time. */
@@ -184,8 +185,8 @@ public final class CountScan {
     excluded.clearCounts(flowIncrements);
     recordIncrements.packLoads(rowCount);
     flowIncrements.packLoads(batch.size());
-    counters.addRecords(traits.senderLinks, rowCount, recordIncrements);
-    counters.addRecords(traits.receiverLinks, rowCount, recordIncrements);
+    counters.addRecords(traced.senderHops, rowCount, recordIncrements);
+    counters.addRecords(traced.receiverHops, rowCount, recordIncrements);
     counters.addCoreHops(batch.getDataPaths(), 0, ackOnlyCounts, flowIncrements);
     counters.addCoreHops(batch.getAckPaths(), 1, ackOnlyCounts, flowIncrements);
   }

@@ -43,8 +43,8 @@ final class ExcludedFlows {
       return;
     }
     for (int row = 0; row < rowCount; row++) {
-      if (isMaintained(traits.senderLinks[row], row)
-          || isMaintained(traits.receiverLinks[row], row)) {
+      if (isMaintained(traced.senderHops[row], row)
+          || isMaintained(traced.receiverHops[row], row)) {
         rows.set(row);
       }
     }
@@ -124,8 +124,8 @@ final class ExcludedFlows {
   private void countUntracedRecords(int flow, HopCounters counters) {
     int row = traced.rows[flow];
     int count = (traced.weights[flow] - 1) * scorer.scoredCounts[row];
-    counters.addUntracedAmbiguous(traits.senderLinks[row], count);
-    counters.addUntracedAmbiguous(traits.receiverLinks[row], count);
+    counters.addUntracedAmbiguous(traced.senderHops[row], count);
+    counters.addUntracedAmbiguous(traced.receiverHops[row], count);
     untracedCount += count;
   }
 }

@@ -56,7 +56,7 @@ final class HopCounters {
     firstCoreLink = 2 * topology.getHostLinkCount();
     // A record with an unknown host adds zero to hop 0, which must therefore exist.
     words = pool.borrowWords((directedLinkCount + 1) * WORD_COUNT);
-    writeHostProfiles(FabricLayout.of(topology), hostOffsets, hostsNearMasks);
+    writeHostProfiles(topology, hostOffsets, hostsNearMasks);
   }
 
   void ensureBundleCapacity(int bundleCount) {
@@ -163,11 +163,16 @@ final class HopCounters {
     return rowMask;
   }
 
-  private void writeHostProfiles(FabricLayout layout, byte[] hostOffsets, BitSet hostsNearMasks) {
+  private void writeHostProfiles(Topology topology, byte[] hostOffsets, BitSet hostsNearMasks) {
+    FabricLayout layout = FabricLayout.of(topology);
     for (int hop = 0; hop < firstCoreLink; hop++) {
-      words[hop * WORD_COUNT + ACK_WORD] =
-          layout.getHostProfile(hop, hostOffsets)
-              | (hostsNearMasks.get(hop >> 1) ? 1L << HostProfile.NEAR_MASK_SHIFT : 0);
+      words[hop * WORD_COUNT + ACK_WORD] = layout.getHostProfile(hop, hostOffsets);
+    }
+    for (int link : hostsNearMasks.get(0, topology.getHostLinkCount()).stream().toArray()) {
+      // Records read the profiles of a host's first link.
+      int uplink = topology.getUplink(topology.getSourceDevice(2 * link));
+      words[uplink * WORD_COUNT + ACK_WORD] |= 1L << HostProfile.NEAR_MASK_SHIFT;
+      words[(uplink ^ 1) * WORD_COUNT + ACK_WORD] |= 1L << HostProfile.NEAR_MASK_SHIFT;
     }
   }
 

@@ -17,28 +17,28 @@ final class HopEncoder {
   private final HopCounters counters;
   private final Tracer tracer;
   private final int directedLinkCount;
-  private final int firstCoreLink;
+  private final int firstUncertainLink;
   private final long[][] columns = new long[COLUMN_COUNT][BLOCK_ROWS];
 
   HopEncoder(Topology topology, HopCounters counters, Tracer tracer) {
     this.counters = counters;
     this.tracer = tracer;
     directedLinkCount = topology.getDirectedLinkCount();
-    firstCoreLink = 2 * topology.getHostLinkCount();
+    firstUncertainLink = topology.hasMultihomedHosts() ? 0 : 2 * topology.getHostLinkCount();
   }
 
   /** Moves the counts into a summary, so that a later one has only what was added since. */
   CountSummary createSummary(CounterMap statistics, GroupHistograms histograms) {
-    int coreRowCount = tracer.getBundleCount() == 0 ? 0 : directedLinkCount - firstCoreLink;
-    long[] weighted = new long[coreRowCount * LinkRows.STRIDE];
+    int rowCount = tracer.getBundleCount() == 0 ? 0 : directedLinkCount - firstUncertainLink;
+    long[] weighted = new long[rowCount * LinkRows.STRIDE];
     long[] squared = new long[weighted.length];
     spreadBundles(weighted, squared);
     return new CountSummary(
         statistics,
         histograms,
         encodeExactRows(),
-        encodeCoreRows(weighted),
-        encodeCoreRows(squared));
+        encodeUncertainRows(weighted),
+        encodeUncertainRows(squared));
   }
 
   static int getWeight(LinkBundle bundle, int member) {
@@ -68,17 +68,17 @@ final class HopEncoder {
     }
   }
 
-  private byte[] encodeCoreRows(long[] table) {
+  private byte[] encodeUncertainRows(long[] table) {
     LinkRows rows = new LinkRows();
     for (int row = 0; row < table.length / LinkRows.STRIDE; row++) {
-      rows.moveRow(firstCoreLink + row, table, row * LinkRows.STRIDE);
+      rows.moveRow(firstUncertainLink + row, table, row * LinkRows.STRIDE);
     }
     return rows.toByteArray();
   }
 
   private void spreadRow(long[] row, LinkBundle bundle, long[] weighted, long[] squared) {
     for (int member = 0; member < bundle.directedLinks().length; member++) {
-      int offset = (bundle.directedLinks()[member] - firstCoreLink) * LinkRows.STRIDE;
+      int offset = (bundle.directedLinks()[member] - firstUncertainLink) * LinkRows.STRIDE;
       int weight = getWeight(bundle, member);
       int squaredWeight = Math.ceilDiv(weight * weight, LinkRows.FULL_WEIGHT);
       squared[offset + LinkRows.SCORED] += squaredWeight * row[LinkRows.SCORED];

@@ -43,7 +43,7 @@ final class HopReports {
     Int2IntOpenHashMap hashLimits = new Int2IntOpenHashMap();
     for (int index = 0; index < query.links().length * BAND_COUNT; index++) {
       int link = query.links()[index / BAND_COUNT];
-      for (int direction = 0; direction < 2 && !topology.isHostLink(link); direction++) {
+      for (int direction = 0; direction < 2 && ParallelLinks.hasSet(topology, link); direction++) {
         hashLimits.mergeInt(
             parallel.getSet(2 * link + direction)[0] * BAND_COUNT + index % BAND_COUNT,
             query.hashLimits()[index],
@@ -53,7 +53,9 @@ final class HopReports {
     // By set of parallel links.
     Int2IntOpenHashMap sampleLimits = new Int2IntOpenHashMap();
     for (SampleRequest request : query.samples()) {
-      for (int direction = 0; direction < 2 && !topology.isHostLink(request.link()); direction++) {
+      for (int direction = 0;
+          direction < 2 && ParallelLinks.hasSet(topology, request.link());
+          direction++) {
         sampleLimits.mergeInt(
             parallel.getSet(2 * request.link() + direction)[0],
             request.normalHashLimit(),

@@ -5,6 +5,7 @@ import io.waveline.detector.rounds.PortCheck;
 import io.waveline.detector.rounds.ReportKeys;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.scoring.HostProfile;
+import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.FlowBatch;
 import io.waveline.fabric.tracing.PathColumns;
@@ -21,6 +22,7 @@ final class InterfaceScan {
   private final RecordChunks chunks;
   private final RecordTraits traits;
   private final RecordScorer scorer;
+  private final MeteringPoints points;
   private final TracedRecords traced;
   private final HopReports reports;
   private final AttachmentScan attachments;
@@ -35,17 +37,20 @@ final class InterfaceScan {
       RecordChunks chunks,
       RecordTraits traits,
       RecordScorer scorer,
+      MeteringPoints points,
       TracedRecords traced,
       HopReports reports) {
     this.topology = topology;
     this.chunks = chunks;
     this.traits = traits;
     this.scorer = scorer;
+    this.points = points;
     this.traced = traced;
     this.reports = reports;
     attachments = new AttachmentScan(topology);
     hasOpaqueSwitch =
-        IntStream.range(0, topology.getSwitchCount()).anyMatch(traced.tracer::isOpaque);
+        topology.hasCableChoices()
+            || IntStream.range(0, topology.getSwitchCount()).anyMatch(traced.tracer::isOpaque);
     checkCounts = new int[topology.getSwitchCount() * PortCheck.COUNTER_COUNT];
   }
 
@@ -62,8 +67,8 @@ final class InterfaceScan {
     for (int flow = 0; hasOpaqueSwitch && flow < traced.batch.size(); flow++) {
       int row = traced.rows[flow];
       if (chunks.exporters[row] != Topology.NONE) {
-        countRecord(flow, traced.pinnedLinks[flow]);
-        countRecord(flow, findIngressLink(row));
+        countRecord(flow, traced.findEgressCable(row));
+        countRecord(flow, traced.findIngressCable(row));
         if (scorer.levels[row] > 0 || traced.testReference(row) != 0) {
           reportHops(flow, row);
         }
@@ -94,14 +99,18 @@ final class InterfaceScan {
 
   private void reportHops(int flow, int row) {
     TraceStatus status = traced.batch.getDataPaths().getStatus(flow);
-    boolean isOpaque = status == TraceStatus.OPAQUE || status == TraceStatus.OPAQUE_CHANGED;
-    int egressLink = traced.pinnedLinks[flow];
-    if (egressLink != Topology.NONE
+    // With cable choices, the records of the opposite direction lack the hops of an exact path.
+    boolean isOpaque =
+        status == TraceStatus.OPAQUE
+            || status == TraceStatus.OPAQUE_CHANGED
+            || topology.hasCableChoices();
+    int egressLink = traced.findEgressCable(row);
+    if (hasAlternatives(egressLink)
         && (isOpaque || traced.tracer.isOpaque(chunks.exporters[row]))) {
       reportHop(row, egressLink);
     }
-    int ingressLink = findIngressLink(row);
-    if (isOpaque && ingressLink >= 2 * topology.getHostLinkCount()) {
+    int ingressLink = traced.findIngressCable(row);
+    if (isOpaque && hasAlternatives(ingressLink)) {
       reportHop(row, ingressLink);
     }
   }
@@ -114,44 +123,67 @@ final class InterfaceScan {
       return;
     }
     boolean isAckOnly = traits.hasTrait(row, RecordTraits.ACK_ONLY);
-    int sourceSwitch =
-        HostProfile.getSwitch((isAckOnly ? scorer.receiverProfiles : scorer.senderProfiles)[row]);
-    int destinationSwitch =
-        HostProfile.getSwitch((isAckOnly ? scorer.senderProfiles : scorer.receiverProfiles)[row]);
-    int ingressLink = findIngressLink(row);
+    boolean isSourceSwitch = points.isSourceSwitch(row);
+    boolean isDestinationSwitch =
+        topology.hasMultihomedHosts()
+            ? topology.isAttached(traits.destinationHosts[row], exporter)
+            : exporter
+                == HostProfile.getSwitch(
+                    (isAckOnly ? scorer.senderProfiles : scorer.receiverProfiles)[row]);
+    int ingressLink = findIngressLeader(row, exporter);
     int egressLink = traced.pinnedLinks[flow];
-    if (chunks.columns.egressIfindex[row] != 0 && exporter != destinationSwitch) {
-      checkCounts[PortCheck.CORE_EGRESS.getIndex(exporter, egressLink != Topology.NONE)]++;
+    if (chunks.columns.egressIfindex[row] != 0 && !isDestinationSwitch) {
+      checkCounts[
+          PortCheck.CORE_EGRESS.getIndex(
+              exporter,
+              egressLink != Topology.NONE || topology.getBundles().hasMultiChassisLag(exporter))]++;
     }
     int sourceLink = (isAckOnly ? traits.receiverLinks : traits.senderLinks)[row] >> 1;
-    if (exporter != sourceSwitch && exporter != destinationSwitch) {
+    boolean isFromSource =
+        ingressLink == 2 * sourceLink
+            || (ingressLink != Topology.NONE
+                && topology.getSourceDevice(ingressLink) == traits.sourceHosts[row]);
+    if (!isSourceSwitch && !isDestinationSwitch) {
       int destinationLink = (isAckOnly ? traits.senderLinks : traits.receiverLinks)[row] >> 1;
       attachments.addRemoteEnd(exporter, sourceLink, ingressLink);
       attachments.addRemoteEnd(exporter, destinationLink, egressLink);
-    } else if (exporter == sourceSwitch
-        && chunks.columns.ingressIfindex[row] != 0
-        && ingressLink != 2 * sourceLink) {
+    } else if (isSourceSwitch && chunks.columns.ingressIfindex[row] != 0 && !isFromSource) {
       attachments.addWrongIngress(sourceLink, ingressLink);
     }
     if (ingressLink == Topology.NONE) {
       return;
     }
-    if (exporter == sourceSwitch) {
-      checkCounts[
-          PortCheck.HOST_INGRESS.getIndex(exporter, ingressLink == paths.getHop(flow, 0))]++;
+    if (isSourceSwitch) {
+      checkCounts[PortCheck.HOST_INGRESS.getIndex(exporter, isFromSource)]++;
     } else if (status == TraceStatus.EXACT) {
       checkCounts[
-          PortCheck.CORE_INGRESS.getIndex(exporter, paths.containsHop(flow, ingressLink))]++;
+          PortCheck.CORE_INGRESS.getIndex(exporter, containsBundle(paths, flow, ingressLink))]++;
     }
   }
 
-  private int findIngressLink(int row) {
+  private boolean hasAlternatives(int directedLink) {
+    return directedLink != Topology.NONE && ParallelLinks.hasSet(topology, directedLink >> 1);
+  }
+
+  private int findIngressLeader(int row, int exporter) {
     int ifindex = chunks.columns.ingressIfindex[row];
-    return ifindex == 0 ? Topology.NONE : topology.findIngressLink(chunks.exporters[row], ifindex);
+    int leader =
+        ifindex == 0 ? Topology.NONE : topology.getBundles().findReportedLeader(exporter, ifindex);
+    return leader == Topology.NONE ? Topology.NONE : leader ^ 1;
+  }
+
+  /** Returns whether the path has {@code ingressLink}, or another link of the LAG at its target. */
+  private boolean containsBundle(PathColumns paths, int flow, int ingressLink) {
+    for (int member : topology.getBundles().expandLink(ingressLink ^ 1)) {
+      if (paths.containsHop(flow, member ^ 1)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void countRecord(int flow, int directedLink) {
-    if (directedLink >= 2 * topology.getHostLinkCount()) {
+    if (hasAlternatives(directedLink)) {
       reports.addRecords(
           topology,
           ReportKeys.encodeHop(

@@ -15,20 +15,16 @@ final class MaskedFlows {
   private final long[] maskedBits;
   private final int linkCount;
   private final boolean hasMaskedCoreLink;
-  private final RecordTraits traits;
+
   private final RecordScorer scorer;
   private final TracedRecords traced;
   private final boolean[] isMasked = new boolean[CAPACITY];
 
-  MaskedFlows(
-      Topology topology,
-      BitSet maskedLinks,
-      RecordTraits traits,
-      RecordScorer scorer,
-      TracedRecords traced) {
+  MaskedFlows(Topology topology, BitSet maskedLinks, RecordScorer scorer, TracedRecords traced) {
+
     linkCount = topology.getLinkCount();
     maskedBits = Arrays.copyOf(maskedLinks.toLongArray(), linkCount / Long.SIZE + 1);
-    this.traits = traits;
+
     this.scorer = scorer;
     this.traced = traced;
     hasMaskedCoreLink = maskedLinks.length() > topology.getHostLinkCount();
@@ -61,7 +57,7 @@ final class MaskedFlows {
     int flowCount = traced.batch.size();
     for (int flow = 0; flow < flowCount; flow++) {
       int row = traced.rows[flow];
-      isMasked[flow] = (testHop(traits.senderLinks[row]) | testHop(traits.receiverLinks[row])) != 0;
+      isMasked[flow] = (testHop(traced.senderHops[row]) | testHop(traced.receiverHops[row])) != 0;
     }
     if (hasMaskedCoreLink) {
       markCoreHops(traced.batch.getDataPaths());
@@ -101,8 +97,8 @@ final class MaskedFlows {
     int row = traced.rows[flow];
     int weight = traced.weights[flow];
     scorer.removeFromHistograms(row);
-    unscoreHop(traits.senderLinks[row], 0, 1, counters);
-    unscoreHop(traits.receiverLinks[row], 0, 1, counters);
+    unscoreHop(traced.senderHops[row], 0, 1, counters);
+    unscoreHop(traced.receiverHops[row], 0, 1, counters);
     for (int role = 0; role < 2; role++) {
       PathColumns paths = traced.getPaths(flow, role);
       for (int index = 1; index < paths.getHopCount(flow) - 1; index++) {

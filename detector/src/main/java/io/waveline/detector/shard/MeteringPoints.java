@@ -14,6 +14,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 
 /**
  * Where on its path each record of a chunk was metered, as far as that is known without a trace.
@@ -30,6 +31,7 @@ final class MeteringPoints {
 
   int laterRowCount;
 
+  private final Topology topology;
   private final FabricLayout layout;
   private final Int2ObjectMap<ExporterCorrection> corrections;
   private final RecordColumns columns;
@@ -52,6 +54,7 @@ final class MeteringPoints {
       RecordChunks chunks,
       RecordTraits traits,
       RecordScorer scorer) {
+    this.topology = topology;
     this.corrections = corrections;
     this.traits = traits;
     this.scorer = scorer;
@@ -68,6 +71,9 @@ final class MeteringPoints {
   void classifyChunk(ExportTally tally) {
     int rowCount = columns.size;
     findSourceSwitches(rowCount);
+    if (topology.hasMultihomedHosts()) {
+      selectAmongSourceSwitches(rowCount);
+    }
     selectLaterRows(rowCount);
     countLaterRows(tally);
     for (int firstRow = 0; firstRow < rowCount; ) {
@@ -87,7 +93,17 @@ final class MeteringPoints {
 
   /** Returns whether the switch of the record's source exports the flows that leave it. */
   boolean isExportedAtSource(int row) {
-    int device = sourceSwitches[row];
+    if (exportsOutboundFlows(sourceSwitches[row], row)) {
+      return true;
+    }
+    // A standby switch has no outbound flows, and so seems to omit them.
+    return topology.hasMultihomedHosts()
+        && traits.hasTrait(row, KNOWN_HOSTS)
+        && Arrays.stream(topology.listAttachedSwitches(traits.sourceHosts[row]))
+            .anyMatch(device -> exportsOutboundFlows(device, row));
+  }
+
+  private boolean exportsOutboundFlows(int device, int row) {
     int omissionFlags =
         ExporterCorrection.OMITS_OUTBOUND_FLOWS
             | (columns.isReverseRow(row) ? ExporterCorrection.OMITS_RESPONSES : 0);
@@ -118,6 +134,33 @@ final class MeteringPoints {
               & ~testZero(sender ^ receiver)
               & testZero((source + 1) ^ (exporters[row] + 1));
     }
+  }
+
+  /**
+   * The exporter is the first switch of a host that it has a link to, unless the flow came from a
+   * switch.
+   */
+  private void selectAmongSourceSwitches(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int exporter = exporters[row];
+      int host = traits.sourceHosts[row];
+      if (!traits.hasTrait(row, KNOWN_HOSTS) || !topology.isAttached(host, exporter)) {
+        continue;
+      }
+      boolean isTransit =
+          topology.getAttachmentGroup(host) != exporter
+              && columns.ingressIfindex[row] != 0
+              && topology.getBundles().findReportedLeader(exporter, columns.ingressIfindex[row])
+                  >= 2 * topology.getHostLinkCount();
+      sourceSwitches[row] = isTransit ? findOtherSwitch(host, exporter) : exporter;
+      outboundCounts[row] =
+          isTransit || topology.isAttached(traits.destinationHosts[row], exporter) ? 0 : 1;
+    }
+  }
+
+  private int findOtherSwitch(int host, int device) {
+    int[] switches = topology.listAttachedSwitches(host);
+    return switches[switches[0] == device ? 1 : 0];
   }
 
   private void selectLaterRows(int rowCount) {

@@ -108,8 +108,6 @@ final class SampleFilter {
         layout.testPacketSampling(exporter) != 0
             ? topology.findHost(records.sourceHigh[row], records.sourceLow[row])
             : Topology.NONE;
-    return sender != Topology.NONE && topology.getAttachedSwitch(sender) == exporter
-        ? sender
-        : exporter;
+    return sender != Topology.NONE && topology.isAttached(sender, exporter) ? sender : exporter;
   }
 }

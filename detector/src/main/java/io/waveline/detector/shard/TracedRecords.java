@@ -37,10 +37,20 @@ final class TracedRecords {
   /** The number of records that the flow stands for. */
   final int[] weights = new int[CAPACITY];
 
-  /** The core link by which the exporter says that the flow left, or {@link Topology#NONE}. */
+  /**
+   * The core link or leader by which the exporter says that the flow left, or {@link
+   * Topology#NONE}.
+   */
   final int[] pinnedLinks = new int[CAPACITY];
 
   // By row.
+  /**
+   * The hops between the hosts of the flow's data and their switches: a link, or a bundle of
+   * possible ones.
+   */
+  final int[] senderHops;
+
+  final int[] receiverHops;
 
   private final int[] rowWeights = new int[CAPACITY];
 
@@ -81,6 +91,8 @@ final class TracedRecords {
     layout = FabricLayout.of(topology);
     sample = query.traceSample();
 
+    senderHops = topology.hasMultihomedHosts() ? new int[CAPACITY] : traits.senderLinks;
+    receiverHops = topology.hasMultihomedHosts() ? new int[CAPACITY] : traits.receiverLinks;
     columns = chunks.columns;
     exporters = chunks.exporters;
     exportTimesMs = chunks.exportTimesMs;
@@ -105,7 +117,13 @@ final class TracedRecords {
         flowCount);
     setSpans(flowCount);
     pinEgressLinks(flowCount);
+    if (topology.hasCableChoices()) {
+      reportCables(flowCount);
+    }
     tracer.trace(batch);
+    if (topology.hasMultihomedHosts()) {
+      readHostHops(flowCount);
+    }
   }
 
   /** Returns the paths of a connection's data for role 0, and of its ACKs for role 1. */
@@ -152,6 +170,13 @@ final class TracedRecords {
       int profiles = (int) (scorer.senderProfiles[row] | scorer.receiverProfiles[row]);
       int reasons = scorer.levels[row] | (profiles & 1 << HostProfile.NEAR_MASK_SHIFT);
       rowWeights[row] = 1 + ((rowWeights[row] - 1) & -testZero(reasons));
+    }
+    // Only its trace tells which link of a multihomed host a record counts on.
+    for (int row = 0; topology.hasMultihomedHosts() && row < rowCount; row++) {
+      if (topology.isMultihomedLink(traits.senderLinks[row] >> 1)
+          || topology.isMultihomedLink(traits.receiverLinks[row] >> 1)) {
+        rowWeights[row] = 1;
+      }
     }
     for (int position = 0; position < points.laterRowCount; position++) {
       if (needsPathForExporter(points.laterRows[position])) {
@@ -229,6 +254,44 @@ final class TracedRecords {
     return startUs / 1000 - uncertaintyMs - backoffMs;
   }
 
+  /** Returns the directed link by which the record entered its exporter, or NONE. */
+  int findIngressCable(int row) {
+    int cable = findCable(row, columns.ingressIfindex[row]);
+    return cable == Topology.NONE ? Topology.NONE : cable ^ 1;
+  }
+
+  /** Returns the directed link by which the record left its exporter, or NONE. */
+  int findEgressCable(int row) {
+    return findCable(row, columns.egressIfindex[row]);
+  }
+
+  private int findCable(int row, int ifindex) {
+    return exporters[row] == Topology.NONE || ifindex == 0
+        ? Topology.NONE
+        : topology.getBundles().findReportedCable(exporters[row], ifindex);
+  }
+
+  private void reportCables(int flowCount) {
+    for (int flow = 0; flow < flowCount; flow++) {
+      int row = rows[flow];
+      batch.reportCables(
+          flow,
+          points.isSourceSwitch(row) ? exporters[row] : Topology.NONE,
+          findIngressCable(row),
+          findEgressCable(row));
+    }
+  }
+
+  private void readHostHops(int flowCount) {
+    System.arraycopy(traits.senderLinks, 0, senderHops, 0, columns.size);
+    System.arraycopy(traits.receiverLinks, 0, receiverHops, 0, columns.size);
+    for (int flow = 0; flow < flowCount; flow++) {
+      PathColumns paths = getPaths(flow, 0);
+      senderHops[rows[flow]] = paths.getHop(flow, 0);
+      receiverHops[rows[flow]] = paths.getHop(flow, paths.getHopCount(flow) - 1);
+    }
+  }
+
   private void pinEgressLinks(int flowCount) {
     int firstCoreLink = 2 * topology.getHostLinkCount();
     for (int flow = 0; flow < flowCount; flow++) {
@@ -237,7 +300,7 @@ final class TracedRecords {
       int link =
           exporter == Topology.NONE || ifindex == 0
               ? Topology.NONE
-              : topology.findEgressLink(exporter, ifindex);
+              : topology.getBundles().findReportedLeader(exporter, ifindex);
       pinnedLinks[flow] = link | ((link - firstCoreLink) >> 31);
       batch.pinLink(flow, pinnedLinks[flow]);
     }

@@ -27,11 +27,6 @@ final class CableSelector {
     hopsByHost = new int[topology.hasMultihomedHosts() ? 2 * topology.getHostCount() : 0];
   }
 
-  /** Returns false if every hop of a route is one cable, so that this class is not needed. */
-  boolean hasChoices() {
-    return topology.hasMultihomedHosts() || !lags.isEmpty();
-  }
-
   /** Returns {@code hop} unless it is the leader of a LAG. The reported cables may be NONE. */
   int selectMember(int hop, int ingressCable, int egressCable) {
     int lag = bundles.isBundle(hop) ? Topology.NONE : lags.findBundle(hop);

@@ -72,7 +72,7 @@ final class PathWalker {
       RoutingView view, FlatTables trustedTables, BundleTable bundles, CableSelector cables) {
     this.view = view;
     this.cables = cables;
-    hasCableChoices = cables.hasChoices();
+    hasCableChoices = view.getTopology().hasCableChoices();
     this.trustedTables = trustedTables;
     this.bundles = bundles;
     topology = view.getTopology();

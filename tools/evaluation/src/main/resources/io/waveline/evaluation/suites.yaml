@@ -9,6 +9,9 @@ event_lists:
     - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 4, start_s: {uniform: [180, 200]}}
     - {type: blackhole, start_s: {uniform: [180, 200]}, flow_fraction: {log_uniform: [0.01, 0.5]}}
     - {type: {choice: [incast, burst_incast, elephants, slow_service]}, repeat: 3, start_s: {uniform: [180, 260]}, duration_s: {uniform: [20, 90]}}
+  cable_faults:
+    - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 6, start_s: {uniform: [180, 200]}, target: {tier: {choice: [host, host, host, rack, rack, spine]}}}
+    - {type: {choice: [incast, burst_incast, elephants, slow_service]}, repeat: 3, start_s: {uniform: [180, 260]}, duration_s: {uniform: [20, 90]}}
 
 suites:
   faults:
@@ -142,6 +145,43 @@ suites:
       fabric: {opaque_fraction: 1}
       export: {every_hop: true, interfaces: true, records_per_host_second: {log_uniform: [6, 20]}}
       events: mixed_faults
+
+  redundancy:
+    # Routes and the exporter tell the cables of a host with two switches apart.
+    dual-homed:
+      fabric: {cabling: {rack_switches: 2, standby_fraction: {choice: [0, 0, 0.3, 1]}}, pod_prefixes: {choice: [false, true]}}
+      events: cable_faults
+    # Each member is reported by both of its switches.
+    bundles:
+      fabric: {cabling: {host_bundle: {choice: [1, 2, 2]}, rack_bundle: {choice: [2, 2, 4]}, core_bundle: {choice: [2, 3, 4]}}, planes: {choice: [1, 2, 2, 4]}, spines_per_plane: {choice: [1, 2, 4]}}
+      export: {every_hop: true, interfaces: true, records_per_host_second: {log_uniform: [6, 20]}}
+      events: cable_faults
+    # Only the members that lead up from a rack are reported, so faults of others get a link_set.
+    bundles-first-hop:
+      fabric: {cabling: {host_bundle: {choice: [1, 2, 2]}, rack_bundle: {choice: [2, 2, 4]}, core_bundle: {choice: [1, 2, 4]}}, planes: {choice: [1, 2, 2, 4]}, spines_per_plane: {choice: [1, 2, 4]}}
+      export: {interfaces: true}
+      events: cable_faults
+    unreported-members:
+      fabric: {cabling: {host_bundle: 2, rack_bundle: {choice: [2, 4]}, core_bundle: {choice: [2, 4]}, reports_members: false}, planes: {choice: [2, 4]}, spines_per_plane: {choice: [1, 2, 4]}}
+      export: {interfaces: true, port_counters: {choice: [false, true]}}
+      events: cable_faults
+    member-shutdowns:
+      duration_s: 420
+      fabric: {cabling: {host_bundle: 2, rack_bundle: {choice: [2, 4]}, core_bundle: {choice: [2, 4]}}, planes: 2, spines_per_plane: 2, host_gbps: 10}
+      export: {interfaces: true, sampling_mode: {choice: [flow, packet]}, every_hop: {choice: [false, true]}, port_counters: {choice: [false, true]}, records_per_host_second: {log_uniform: [6, 20]}}
+      events:
+        - {type: drain, repeat: 40, every_s: 4.5, duration_s: {log_uniform: [20, 120]}, target: {tier: {choice: [host, rack, spine]}}}
+    redundant-cloud:
+      extends: cloud
+      fabric:
+        pods_per_region: 4
+        racks_per_pod: {integer: [5, 8]}
+        hosts_per_rack: {integer: [8, 12]}
+        planes: 2
+        cabling: {rack_switches: 2, rack_bundle: {choice: [1, 2]}, standby_fraction: {choice: [0, 0.3]}}
+      export: {interfaces: true, both_rack_switches: true}
+      duration_s: 400
+      events: faults_among_operations
 
   events:
     incasts:
