@@ -17,6 +17,7 @@ from lab.fabric import Device, Fabric
 from lab.network import CABLES, COLLECTOR_ADDRESS
 
 SFLOW_PORT = 6343
+COUNTER_SOURCE_PORT = 6344
 INTERVAL_S = 20
 
 
@@ -59,6 +60,7 @@ def send_counters(switch_name: str, duration_s: float) -> None:
     start_s = time.monotonic()
     time.sleep(random.Random(address).uniform(0, INTERVAL_S))
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sender:
+        sender.bind((address, COUNTER_SOURCE_PORT))
         for sequence in range(1, int(duration_s / INTERVAL_S) + 2):
             samples = read_samples(switch, sequence)
             uptime_ms = int(1000 * (time.monotonic() - start_s))

@@ -115,7 +115,16 @@ class Event:
             time.sleep(0.005)
 
     def close_port(self) -> None:
-        rule = f"tcp dport {SERVICE_PORTS[0]} reject with tcp reset"
+        self.filter_input(f"tcp dport {SERVICE_PORTS[0]} reject with tcp reset")
+
+    def police_input(self) -> None:
+        self.filter_input("limit rate over 400 kbytes/second burst 20 kbytes drop")
+
+    def overload_receive_queue(self) -> None:
+        flow_hash = "jhash ip saddr . tcp sport . tcp dport mod 4 seed 1"
+        self.filter_input(f"{flow_hash} 0 numgen random mod 100 < 10 drop")
+
+    def filter_input(self, rule: str) -> None:
         host = self.link.lower.device
         run_command(f"nft add rule lab services {rule}", host)
         time.sleep(DURATION_S)
@@ -140,4 +149,8 @@ OPERATIONS: dict[str, Callable[[Event], None]] = {
     "shaper": lambda event: event.limit_rate((event.link.lower,)),
     "incast": lambda event: event.run_behavior("incast"),
     "bulk_copy": lambda event: event.run_behavior("bulk_copy"),
+    "rack_incast": lambda event: event.run_behavior("rack_incast"),
+    "rack_bulk_copy": lambda event: event.run_behavior("rack_bulk_copy"),
+    "policer": Event.police_input,
+    "receive_queue": Event.overload_receive_queue,
 }

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from lab.counter_agent import SFLOW_PORT
 from lab.fabric import Device
 from lab.network import COLLECTOR_ADDRESS, run_command
 
@@ -42,6 +43,24 @@ def configure_uacctd(switch: Device, directory: Path) -> list[list[str]]:
     return [["uacctd", "-f", _write_pmacct_settings(switch, directory, settings)]]
 
 
+def configure_sflow(switch: Device, directory: Path, sampling_interval: int) -> list[list[str]]:
+    """Samples forwarded packets at random, independently of every other switch."""
+    run_command("nft add chain lab metering { type filter hook forward priority 0 ; }", switch)
+    run_command(
+        f"nft add rule lab metering numgen random mod {sampling_interval} 0 log group 1", switch
+    )
+    settings = {
+        "uacctd_group": "1",
+        "uacctd_ext_sampling_rate": str(sampling_interval),
+        "plugins": "sfprobe",
+        "snaplen": "128",
+        "sfprobe_receiver": f"{COLLECTOR_ADDRESS}:{SFLOW_PORT}",
+        "sfprobe_agentip": switch.address,
+        "sfprobe_agentsubid": "1",
+    }
+    return [["uacctd", "-f", _write_settings(switch, directory, settings)]]
+
+
 def _write_pmacct_settings(switch: Device, directory: Path, capture: dict[str, str]) -> str:
     settings = capture | {
         "plugins": "nfprobe",
@@ -55,6 +74,10 @@ def _write_pmacct_settings(switch: Device, directory: Path, capture: dict[str, s
         "nfprobe_maxflows": str(MAX_FLOW_COUNT),
         "nfprobe_timeouts": ":".join(TIMEOUTS),
     }
+    return _write_settings(switch, directory, settings)
+
+
+def _write_settings(switch: Device, directory: Path, settings: dict[str, str]) -> str:
     path = directory / f"{switch.name}.conf"
     path.write_text("".join(f"{key}: {value}\n" for key, value in settings.items()))
     return str(path)

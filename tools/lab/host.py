@@ -75,7 +75,10 @@ class Host:
         task.add_done_callback(self.tasks.discard)
 
     def has_behavior(self, kind: str) -> bool:
-        return self.behavior == Behavior(kind, self.address)
+        is_same_rack = self.behavior.address.rpartition(".")[0] == self.address.rpartition(".")[0]
+        return self.behavior == Behavior(kind, self.address) or (
+            is_same_rack and self.behavior.kind == f"rack_{kind}"
+        )
 
     def choose_endpoint(self) -> Endpoint:
         peer = self.generator.choices(self.peers, self.peer_weights)[0]

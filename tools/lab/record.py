@@ -13,9 +13,9 @@ import sys
 import time
 from pathlib import Path
 
-from lab.counter_agent import SFLOW_PORT
+from lab.counter_agent import COUNTER_SOURCE_PORT, SFLOW_PORT
 from lab.events import DURATION_S, FAULTS, OPERATIONS, Event
-from lab.exporters import EXPORTERS, IPFIX_PORT
+from lab.exporters import EXPORTERS, IPFIX_PORT, configure_sflow
 from lab.fabric import Device, Fabric
 from lab.host import WORKLOADS, Behavior
 from lab.network import MANAGEMENT_BRIDGE, build_network, start_process
@@ -33,6 +33,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--exporter", choices=EXPORTERS, default="uacctd")
     parser.add_argument("--export", choices=["racks", "every-hop"], default="racks")
+    parser.add_argument(
+        "--sflow", type=int, metavar="N", help="export 1 in N packets by sFlow, and no flow records"
+    )
     parser.add_argument("--workload", choices=WORKLOADS, default="mixed")
     parser.add_argument("--offloads", action="store_true", help="keep TCP segmentation offload")
     parser.add_argument(
@@ -48,6 +51,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("start the lab with bin/run-lab, which isolates it in namespaces")
     if options.exporter == "softflowd" and options.export != "racks":
         parser.error("softflowd meters host ports, so it needs --export racks")
+    if options.sflow is not None and (options.sflow < 2 or options.exporter != "uacctd"):
+        parser.error("--sflow needs an interval of at least 2, and --exporter uacctd")
     if options.output.exists():
         parser.error(f"--output {options.output} already exists")
     for program in "ip", "tc", "nft", "tcpdump", options.exporter:
@@ -83,12 +88,19 @@ class Recording:
         self.fabric.write_routes(self.dataset)
         build_network(self.fabric, self.generator, options.offloads)
         Behavior().publish(self.directory)
-        for name, port in ("export", IPFIX_PORT), ("counters", SFLOW_PORT):
+        is_counter_agent = f"src port {COUNTER_SOURCE_PORT}"
+        for name, condition in ("export", f"not {is_counter_agent}"), ("counters", is_counter_agent):
             path = self.dataset / "flows" / f"{name}.pcap"
             capture = ["tcpdump", "-Z", "root", "-U", "-i", MANAGEMENT_BRIDGE, "-w", str(path)]
-            self.start_program(capture + [f"udp dst port {port}"], None)
+            ports = f"udp dst port ({IPFIX_PORT} or {SFLOW_PORT})"
+            self.start_program(capture + [f"{ports} and {condition}"], None)
         for switch in exporters:
-            for command in EXPORTERS[options.exporter](switch, self.directory):
+            commands = (
+                configure_sflow(switch, self.directory, options.sflow)
+                if options.sflow
+                else EXPORTERS[options.exporter](switch, self.directory)
+            )
+            for command in commands:
                 self.start_program(command, switch)
         timeout_s = str(2 * self.duration_s)
         for switch in switches:
