@@ -53,6 +53,8 @@ def configure_sflow(switch: Device, directory: Path, sampling_interval: int) -> 
         "uacctd_group": "1",
         "uacctd_ext_sampling_rate": str(sampling_interval),
         "plugins": "sfprobe",
+        "plugin_buffer_size": "1024",
+        "plugin_pipe_size": "1024000",
         "snaplen": "128",
         "sfprobe_receiver": f"{COLLECTOR_ADDRESS}:{SFLOW_PORT}",
         "sfprobe_agentip": switch.address,

@@ -1,0 +1,37 @@
+package io.waveline.detector.sampling;
+
+import java.util.BitSet;
+import io.waveline.detector.rounds.CounterMap;
+import java.util.stream.IntStream;
+import io.waveline.fabric.tracing.LinkBundle;
+import java.util.List;
+import io.waveline.window.WindowContext;
+
+/** The lossy flows of one window between its two rounds. */
+public final class HeaderWindow {
+  private static final int MAX_QUERIED_FLOW_COUNT = 1 << 14;
+
+  final HeaderSummary summary;
+  private final HopQuery query;
+
+  /** Asks for the hops of the flows whose paths the routes leave open. */
+  public HeaderWindow(HeaderSummary summary, WindowContext context, BitSet distrustedSwitches) {
+    this.summary = summary;
+    List<LossyFlow> flows = summary.flows.values().stream().filter(flow -> !flow.isTunnelled()).toList();
+    List<LinkBundle> paths = flows.isEmpty() ? List.of() : new LossTracer(context, distrustedSwitches).traceFlows(flows, context.startMs());
+    query = new HopQuery(IntStream.range(0, flows.size()).filter(index -> isUncertain(paths.get(index))).limit(MAX_QUERIED_FLOW_COUNT).mapToLong(index -> flows.get(index).computeHash(context.startMs())).toArray());
+  }
+
+  public HopQuery getQuery() {
+    return query;
+  }
+
+  /** Returns the flows in the order of their hashes, with the links of the query's merged {@code answer}. */
+  List<LossyFlow> joinHops(CounterMap answer) {
+    return summary.flows.entrySet().stream().map(entry -> entry.getValue().withReportedLinks(query.findLinks(entry.getKey(), answer))).toList();
+  }
+
+  private static boolean isUncertain(LinkBundle path) {
+    return IntStream.range(0, path.probabilities().length).anyMatch(index -> path.probabilities()[index] < 1);
+  }
+}

@@ -1,0 +1,106 @@
+package io.waveline.detector.sampling;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import io.waveline.window.verdict.Evidence;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.waveline.common.Windows;
+
+/** Measures the evidence for one cause and for its location, given all other causes. */
+final class LossAssessor {
+  /** A link is told from another by this evidence, in nats. */
+  private static final double MIN_MARGIN = 7;
+
+  /** A rival's greater exposure counts against it only beyond this factor. */
+  private static final double EXPOSURE_TOLERANCE = 1.25;
+
+  /** A link that can have a lower share of the cause's flows is no rival. */
+  private static final double MIN_SHARED_FLOWS = 0.5;
+
+  /** A loss has ended when this many of its flows are missing, or after this many windows without one. */
+  private static final double MAX_MISSING_FLOW_COUNT = 6;
+
+  private static final int MAX_QUIET_WINDOWS = 6;
+
+  private final LossExplainer explainer;
+  private final LossCause cause;
+  private final double exposure;
+
+  /** By window: the log-likelihood ratio of the cause. */
+  private final double[] logRatios;
+
+  /** By directed link: the weight of the cause's flows that may cross it. */
+  private final Int2DoubleOpenHashMap sharedWeights = new Int2DoubleOpenHashMap();
+
+  // Sums over the flows that the cause explains.
+  private double weight;
+  private double scaledWeight;
+  private double ecnWeight;
+  private double flowCount;
+
+  private LossAssessor(LossExplainer explainer, LossCause cause) {
+    this.explainer = explainer;
+    this.cause = cause;
+    exposure = explainer.getExposure(cause.directedLink());
+    logRatios = new double[explainer.windows.size()];
+    Arrays.fill(logRatios, cause.firstWindow(), cause.lastWindow() + 1, -cause.sackShare() * exposure);
+    explainer.flows.forEachCrossing(cause, this::addFlow);
+  }
+
+  /** Windows that start before {@code lowLoadStartMs} may have had a full queue. */
+  static SampledLoss assessCause(LossExplainer explainer, LossCause cause, long lowLoadStartMs) {
+    return explainer.computeWithout(cause, () -> new LossAssessor(explainer, cause).createLoss(lowLoadStartMs));
+  }
+
+  private void addFlow(int index, TracedFlows.Entry entry, double probability) {
+    double addedShare = cause.sackShare() * probability;
+    double posterior = addedShare / (addedShare + explainer.getExpectedShare(index));
+    logRatios[entry.window()] += explainer.computeGain(index, addedShare);
+    weight += posterior * entry.weight();
+    scaledWeight += posterior * entry.weight() * entry.scale();
+    ecnWeight += entry.flow().hasEcnEcho() ? posterior * entry.weight() : 0;
+    flowCount += posterior * entry.count();
+    for (int link : entry.path().directedLinks()) {
+      sharedWeights.addTo(link, posterior * entry.weight());
+    }
+  }
+
+  private SampledLoss createLoss(long lowLoadStartMs) {
+    List<Integer> rivals = new ArrayList<>();
+    double margin = Double.POSITIVE_INFINITY;
+    for (int link : sharedWeights.keySet().intStream().sorted().toArray()) {
+      if (link != cause.directedLink() && sharedWeights.get(link) >= MIN_SHARED_FLOWS * weight) {
+        double linkMargin = computeMargin(link);
+        margin = Math.min(margin, linkMargin);
+        if (linkMargin < MIN_MARGIN) {
+          rivals.add(link);
+        }
+      }
+    }
+    double ackFlowCount = Math.max(flowCount, exposure * cause.countWindows());
+    int quietCount = logRatios.length - 1 - cause.lastWindow();
+    return new SampledLoss(cause.directedLink(), rivals, margin, sumEvidence(Long.MIN_VALUE), sumEvidence(lowLoadStartMs),
+        explainer.windows.get(cause.firstWindow()).startMs() + Windows.LENGTH_MS, flowCount / ackFlowCount, ecnWeight / weight,
+        new Evidence(Math.round(ackFlowCount), Math.round(flowCount), ackFlowCount * explainer.getBackgroundShare()),
+        quietCount < MAX_QUIET_WINDOWS && quietCount * cause.sackShare() * exposure < MAX_MISSING_FLOW_COUNT);
+  }
+
+  private double computeMargin(int rivalLink) {
+    double rivalExposure = explainer.getExposure(rivalLink);
+    LossCause rival = explainer.fitShare(new LossCause(rivalLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0), Math.clamp(exposure, rivalExposure / EXPOSURE_TOLERANCE, rivalExposure));
+    return removeScale(cause.logRatio() - rival.logRatio());
+  }
+
+  private double sumEvidence(long fromMs) {
+    DoubleSummaryStatistics statistics = IntStream.range(0, logRatios.length).filter(window -> explainer.windows.get(window).startMs() >= fromMs).mapToDouble(window -> logRatios[window]).summaryStatistics();
+    return removeScale(statistics.getSum() - Math.max(0, statistics.getMax()));
+  }
+
+  /** A flow that stands for several is still one observation. */
+  private double removeScale(double logRatio) {
+    return logRatio * weight / scaledWeight;
+  }
+}

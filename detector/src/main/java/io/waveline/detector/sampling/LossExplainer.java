@@ -1,0 +1,194 @@
+package io.waveline.detector.sampling;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import io.waveline.detector.scoring.FastLog;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntToDoubleFunction;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Supplier;
+
+/**
+ * Finds the links whose loss explains the retained flows. Lossy flows are a Poisson process over the
+ * flows with a sampled ACK. Its rate is the window's background share, plus the share of each cause
+ * times the probability that the flow crosses it. Causes are selected greedily, and refitted given each other.
+ */
+final class LossExplainer {
+  /** TCP's window is at most 1.22 / sqrt(p) packets at a loss rate p, so this takes over 0.01% loss. */
+  private static final double MIN_SACK_SHARE = 0.025;
+
+  /** Healthy links differ in their flows' windows and in the number of switches that sample those. */
+  private static final double MIN_BACKGROUND_FACTOR = 5;
+
+  private static final double MIN_BACKGROUND_SHARE = 5e-4;
+
+  /** A window's background share has a prior of this many lossy flows at the mean of all windows. */
+  private static final double BACKGROUND_PRIOR_COUNT = 5;
+
+  /** In nats. */
+  private static final double CAUSE_COST = 9;
+
+  private static final int MAX_CAUSE_COUNT = 512;
+  private static final int MIN_CROSSING_COUNT = 3;
+  private static final int PASS_COUNT = 3;
+  private static final int FIT_ITERATION_COUNT = 8;
+
+  /** Keeps the fitted share finite on a link without counted records. */
+  private static final double MIN_EXPOSURE = 0.1;
+
+  final TracedFlows flows;
+  final List<LossWindow> windows;
+  final List<LossCause> causes = new ArrayList<>();
+  private final IntToDoubleFunction exposure;
+  private final double[] backgroundShares;
+
+  /** By entry: what the selected causes add to its rate. */
+  private final double[] excessShares;
+
+  private double meanBackgroundShare;
+
+  /** {@code exposure} gives a directed link's flows with a sampled ACK in one window. */
+  LossExplainer(List<LossWindow> windows, TracedFlows flows, IntToDoubleFunction exposure) {
+    this.windows = windows;
+    this.flows = flows;
+    this.exposure = exposure;
+    backgroundShares = new double[windows.size()];
+    excessShares = new double[flows.entries.size()];
+    for (int pass = 0; pass < PASS_COUNT; pass++) {
+      fitBackground();
+      refitCauses();
+      if (!addCauses()) {
+        break;
+      }
+    }
+  }
+
+  /** Returns the least SACK share of a cause. */
+  static double computeMinShare(double backgroundShare) {
+    return Math.max(MIN_SACK_SHARE, MIN_BACKGROUND_FACTOR * backgroundShare);
+  }
+
+  static double computeBackgroundShare(double lossyFlowCount, double ackFlowCount) {
+    return Math.max(MIN_BACKGROUND_SHARE, (lossyFlowCount + 1) / (ackFlowCount + 1));
+  }
+
+  double getBackgroundShare() {
+    return meanBackgroundShare;
+  }
+
+  double getExposure(int directedLink) {
+    return Math.max(MIN_EXPOSURE, exposure.applyAsDouble(directedLink));
+  }
+
+  /** Returns the rate of an entry under the background and the applied causes. */
+  double getExpectedShare(int index) {
+    return backgroundShares[flows.entries.get(index).window()] + Math.max(0, excessShares[index]);
+  }
+
+  /** Returns the result of {@code action}, during which {@code cause} is not applied. */
+  <T> T computeWithout(LossCause cause, Supplier<T> action) {
+    applyCause(cause, -1);
+    T result = action.get();
+    applyCause(cause, 1);
+    return result;
+  }
+
+  private void applyCause(LossCause cause, int sign) {
+    flows.forEachCrossing(cause, (index, _, probability) -> excessShares[index] += sign * probability * cause.sackShare());
+  }
+
+  private void fitBackground() {
+    double[] counts = windows.stream().mapToDouble(LossWindow::lossyFlowCount).toArray();
+    for (int index = 0; index < excessShares.length; index++) {
+      if (excessShares[index] > 0) {
+        TracedFlows.Entry entry = flows.entries.get(index);
+        counts[entry.window()] -= entry.count() * excessShares[index] / getExpectedShare(index);
+      }
+    }
+    meanBackgroundShare = computeBackgroundShare(Arrays.stream(counts).sum(), windows.stream().mapToDouble(LossWindow::ackFlowCount).sum());
+    Arrays.setAll(backgroundShares, window -> (Math.max(0, counts[window]) + BACKGROUND_PRIOR_COUNT) / ((double) windows.get(window).ackFlowCount() + BACKGROUND_PRIOR_COUNT / meanBackgroundShare));
+  }
+
+  private void refitCauses() {
+    for (int index = 0; index < causes.size(); ) {
+      LossCause cause = causes.remove(index);
+      applyCause(cause, -1);
+      LossCause refitted = fitLink(cause.directedLink());
+      if (refitted.logRatio() >= CAUSE_COST) {
+        causes.add(index++, refitted);
+        applyCause(refitted, 1);
+      }
+    }
+  }
+
+  /** A cause only lowers the gain of the others, so a fit is repeated only when it leads. */
+  private boolean addCauses() {
+    int previousCount = causes.size();
+    IntSet selectedLinks = IntOpenHashSet.toSet(causes.stream().mapToInt(LossCause::directedLink));
+    PriorityQueue<LossCause> queue = new PriorityQueue<>(Comparator.comparingDouble(LossCause::logRatio).reversed().thenComparingInt(LossCause::directedLink));
+    flows.crossingsByLink.keySet().intStream()
+        .filter(link -> !selectedLinks.contains(link) && flows.getCrossings(link).indexes().size() >= MIN_CROSSING_COUNT)
+        .mapToObj(this::fitLink).filter(cause -> cause.logRatio() >= CAUSE_COST).forEach(queue::add);
+    while (!queue.isEmpty() && causes.size() < MAX_CAUSE_COUNT) {
+      LossCause cause = fitLink(queue.remove().directedLink());
+      if (cause.logRatio() < CAUSE_COST) {
+        continue;
+      }
+      if (queue.isEmpty() || cause.logRatio() >= queue.element().logRatio()) {
+        causes.add(cause);
+        applyCause(cause, 1);
+      } else {
+        queue.add(cause);
+      }
+    }
+    return causes.size() > previousCount;
+  }
+
+  /** Finds the best span for shares that double from the least one, and then refines the share. */
+  private LossCause fitLink(int directedLink) {
+    double linkExposure = getExposure(directedLink);
+    LossCause whole = new LossCause(directedLink, 0, windows.size() - 1, 0, 0);
+    double[] sums = new double[windows.size()];
+    flows.forEachCrossing(whole, (_, entry, _) -> sums[entry.window()] += entry.weight());
+    double maxShare = 2 * Arrays.stream(sums).max().orElseThrow() / linkExposure;
+    LossCause best = whole;
+    for (double next = computeMinShare(meanBackgroundShare); next <= maxShare; next *= 2) {
+      double share = next;
+      Arrays.fill(sums, -share * linkExposure);
+      flows.forEachCrossing(whole, (index, entry, probability) -> sums[entry.window()] += computeGain(index, share * probability));
+      double sum = 0;
+      for (int first = 0, last = 0; last < sums.length; last++) {
+        sum += sums[last];
+        if (sum <= 0) {
+          sum = 0;
+          first = last + 1;
+        } else if (sum > best.logRatio()) {
+          best = new LossCause(directedLink, first, last, share, sum);
+        }
+      }
+    }
+    return best.logRatio() > 0 ? fitShare(best, linkExposure) : best;
+  }
+
+  /** Returns the log-likelihood ratio of an entry whose rate rises by {@code addedShare}. */
+  double computeGain(int index, double addedShare) {
+    return flows.entries.get(index).weight() * FastLog.log(1 + addedShare / getExpectedShare(index));
+  }
+
+  /** Maximizes the likelihood over the share of {@code initial}, by expectation maximization. */
+  LossCause fitShare(LossCause initial, double linkExposure) {
+    double totalExposure = linkExposure * initial.countWindows();
+    double share = initial.sackShare();
+    for (int iteration = 0; iteration < FIT_ITERATION_COUNT; iteration++) {
+      double previous = share;
+      double explainedCount = flows.sumCrossings(initial, (index, entry, probability) -> entry.weight() / (1 + getExpectedShare(index) / (previous * probability)));
+      share = Math.max(computeMinShare(meanBackgroundShare), explainedCount / totalExposure);
+    }
+    double fitted = share;
+    double gain = flows.sumCrossings(initial, (index, _, probability) -> computeGain(index, fitted * probability));
+    return new LossCause(initial.directedLink(), initial.firstWindow(), initial.lastWindow(), share, gain - share * totalExposure);
+  }
+}

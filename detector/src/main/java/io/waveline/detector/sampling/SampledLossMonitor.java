@@ -1,0 +1,129 @@
+package io.waveline.detector.sampling;
+
+import java.util.ArrayList;
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import java.util.BitSet;
+import java.util.Comparator;
+import io.waveline.detector.rounds.CounterMap;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.topology.TopologyChange;
+import java.util.TreeMap;
+import io.waveline.window.WindowContext;
+import io.waveline.common.Windows;
+
+/** The localizer's state for sampled headers: the lossy flows of the last two minutes. */
+public final class SampledLossMonitor {
+  private static final long HISTORY_MS = 120_000;
+
+  /** Healthy queues overflow now and then, so fewer notifications in a window explain no lasting loss. */
+  private static final int MIN_NOTIFIED_DROP_COUNT = 10;
+
+  private final List<LossWindow> windows = new ArrayList<>();
+  private final FlowSelector selector = new FlowSelector();
+
+  /** By the directed link of each cause of the latest window. */
+  private final Map<Integer, CauseState> causes = new TreeMap<>();
+
+  /**
+   * What is remembered of a cause.
+   *
+   * @param sackShare 0 if the loss has ended
+   * @param lowLoadStartMs the end of the latest window in which its queue may have been full
+   */
+  private record CauseState(float sackShare, long lowLoadStartMs) {}
+
+  /** Returns the links with an ongoing loss in the latest window. */
+  public IntStream listLossyLinks() {
+    return causes.entrySet().stream().filter(entry -> entry.getValue().sackShare > 0).mapToInt(entry -> entry.getKey() >> 1).distinct();
+  }
+
+  /**
+   * Takes in one window, and returns the ongoing losses from the strongest.
+   *
+   * @param hops the merged answer to the query of {@code window}
+   * @param mayBeFull tests whether the load of a directed link may overflow its queue in this window
+   */
+  public List<SampledLoss> advanceWindow(HeaderWindow window, CounterMap hops, Observation observation, BitSet distrustedSwitches, IntPredicate mayBeFull) {
+    WindowContext context = observation.context();
+    windows.removeIf(old -> context.startMs() - old.startMs() >= HISTORY_MS);
+    if (window.summary.ackFlowCount == 0) {
+      causes.clear();
+      return List.of();
+    }
+    LossTracer tracer = new LossTracer(context, distrustedSwitches);
+    AckExposure exposure = new AckExposure(observation, window.summary.ackFlowCount);
+    windows.add(selectFlows(window.summary, window.joinHops(hops), context.startMs(), tracer, exposure));
+    LossExplainer explainer = new LossExplainer(windows, new TracedFlows(windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())), exposure::estimateFlowCount);
+    return assessCauses(explainer, context.getEndMs(), mayBeFull.or(link -> window.summary.linkDrops.get(link) + window.summary.switchDrops.get(context.topology().getSourceDevice(link)) >= MIN_NOTIFIED_DROP_COUNT));
+  }
+
+  private LossWindow selectFlows(HeaderSummary summary, List<LossyFlow> flows, long startMs, LossTracer tracer, AckExposure exposure) {
+    float lossyFlowCount = summary.getScale() * (float) flows.stream().mapToLong(LossyFlow::sackShare).sum() / LossyFlow.FULL_SHARE;
+    Int2DoubleMap causeShares = new Int2DoubleOpenHashMap();
+    causes.forEach((link, state) -> causeShares.put((int) link, state.sackShare));
+    float[] scales = selector.selectFlows(flows, tracer.traceFlows(flows, startMs), causeShares, LossExplainer.computeBackgroundShare(lossyFlowCount, (double) summary.ackFlowCount), exposure);
+    List<LossyFlow> retained = new ArrayList<>();
+    FloatArrayList retainedScales = new FloatArrayList();
+    for (int index = 0; index < scales.length; index++) {
+      if (scales[index] > 0) {
+        retained.add(flows.get(index));
+        retainedScales.add(scales[index] * summary.getScale());
+      }
+    }
+    return new LossWindow(startMs, summary.ackFlowCount, lossyFlowCount, retained, retainedScales.toFloatArray());
+  }
+
+  private List<SampledLoss> assessCauses(LossExplainer explainer, long endMs, IntPredicate mayBeFull) {
+    Map<Integer, CauseState> previous = new HashMap<>(causes);
+    causes.clear();
+    List<SampledLoss> losses = new ArrayList<>();
+    for (LossCause cause : explainer.causes) {
+      int link = cause.directedLink();
+      long lowLoadStartMs = mayBeFull.test(link) ? endMs : previous.getOrDefault(link, new CauseState(0, 0)).lowLoadStartMs;
+      // Samples reach the collector up to a window after their time.
+      SampledLoss loss = LossAssessor.assessCause(explainer, cause, lowLoadStartMs + Windows.LENGTH_MS);
+      if (loss.rivalLinks().stream().anyMatch(mayBeFull::test)) {
+        lowLoadStartMs = endMs;
+        loss = LossAssessor.assessCause(explainer, cause, endMs);
+      }
+      causes.put(link, new CauseState(loss.isOngoing() ? (float) cause.sackShare() : 0, lowLoadStartMs));
+      if (loss.isOngoing()) {
+        losses.add(loss);
+      }
+    }
+    losses.sort(Comparator.comparingDouble(SampledLoss::evidence).reversed());
+    return losses;
+  }
+
+  /** The retained flows are traced anew in each window, so they outlast any change. */
+  public void changeTopology(TopologyChange change) {
+    windows.replaceAll(window -> window.changeTopology(change));
+    TopologyChange.replaceKeys(causes, change::mapDirectedLink);
+    selector.clearScores();
+  }
+
+  public void writeTo(BinaryWriter writer) {
+    writer.writeList(windows, LossWindow::writeTo);
+    selector.writeTo(writer);
+    writer.writeList(causes.entrySet(), (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue().sackShare).writeVarLong(entry.getValue().lowLoadStartMs));
+  }
+
+  public static SampledLossMonitor readFrom(BinaryReader reader) {
+    SampledLossMonitor monitor = new SampledLossMonitor();
+    monitor.windows.addAll(reader.readList(LossWindow::readFrom));
+    monitor.selector.readScores(reader);
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      monitor.causes.put(reader.readVarInt(), new CauseState(reader.readFloat(), reader.readVarLong()));
+    }
+    return monitor;
+  }
+}
