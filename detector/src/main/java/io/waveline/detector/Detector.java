@@ -1,5 +1,9 @@
 package io.waveline.detector;
 
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.HeaderWindow;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.baseline.CandidateFilter;
@@ -100,7 +104,13 @@ public final class Detector {
       Observation observation,
       CounterMap statistics,
       GroupHistograms histograms,
-      EvidenceQuery query) {}
+      EvidenceQuery query, HeaderWindow headers) {
+byte[] encodeQuery() {
+BinaryWriter writer = new BinaryWriter().writeRaw(query.encode());
+headers.getQuery().writeTo(writer);
+return writer.toByteArray();
+}
+}
 
   public Detector(
       WindowContext context, Checkpoint previous, Parallelism parallelism, AlarmPolicy policy) {
@@ -171,7 +181,7 @@ public final class Detector {
           yield countQuery.encode();
         }
         counted = screenLinks(statistics, summaries, coverage);
-        yield counted.query.encode();
+        yield counted.encodeQuery();
       }
       case EVIDENCE -> {
         detection =
@@ -267,7 +277,7 @@ public final class Detector {
               observation,
               statistics,
               histograms,
-              state.watchlist().selectCandidates(hits, observation));
+              state.watchlist().selectCandidates(hits, observation), new HeaderWindow(HeaderSummary.merge(summaries), context, countQuery.distrustedSwitches()));
         });
   }
 
@@ -347,7 +357,7 @@ public final class Detector {
         .switches
         .advanceWindow(
             switches.records(),
-            switches.ports(),
+            switches.ports(), window.headers.joinHops(switches.sampledHops()),
             state.exports().findDistrustedSwitches(),
             state.watchlist(),
             observation);

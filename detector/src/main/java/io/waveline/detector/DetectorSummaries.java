@@ -1,5 +1,7 @@
 package io.waveline.detector;
 
+import io.waveline.detector.sampling.HeaderSummary;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CountSummary;
@@ -14,7 +16,10 @@ public final class DetectorSummaries {
   /** Writes the merged summary of {@code readers}, which must not be empty. */
   public static void merge(List<BinaryReader> readers, BinaryWriter writer) {
     switch (Round.readFrom(readers)) {
-      case COUNT -> CountSummary.merge(readers, writer);
+      case COUNT -> {
+CountSummary.merge(readers, writer);
+HeaderSummary.merge(readers).writeTo(writer);
+}
       case EVIDENCE -> {
         writer.writeRaw(EvidenceSummary.merge(readers).encode());
         SwitchSummary.merge(readers).writeTo(writer);

@@ -1,5 +1,9 @@
 package io.waveline.detector;
 
+import io.waveline.detector.sampling.HeaderScan;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.HopQuery;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
@@ -35,13 +39,14 @@ public final class ShardAnalysis {
 
   /** What the evidence round needs from the count round. */
   private record CountedShard(
-      List<CountSummary> summaries, IncrementalScan scan, DeficitSample sample) {
-    byte[] collectEvidence(EvidenceQuery query, MessageList sflowMessages, PortCollector ports) {
+      List<CountSummary> summaries, IncrementalScan scan, DeficitSample sample, HeaderScan headers) {
+    byte[] collectEvidence(BinaryReader reader, MessageList sflowMessages, PortCollector ports) {
+EvidenceQuery query = EvidenceQuery.readFrom(reader);
       EvidenceSummary evidence = scan.collectEvidence(query, sflowMessages);
       summaries.forEach(
           summary -> summary.addDeferredCounts(query.links(), evidence.getDeferredCounts()));
       BinaryWriter writer = new BinaryWriter().writeRaw(evidence.encode());
-      new SwitchSummary(sample, ports.createSummary(query.links())).writeTo(writer);
+      new SwitchSummary(sample, ports.createSummary(query.links()), headers.answerQuery(HopQuery.readFrom(reader))).writeTo(writer);
       return writer.toByteArray();
     }
   }
@@ -94,7 +99,7 @@ public final class ShardAnalysis {
       return Optional.empty();
     }
     partial = new PartialCounts(scan.takeLinkCounts(), scan);
-    return Optional.of(partial.summary.encode());
+    return Optional.of(encodeCounts(partial.summary, new HeaderSummary()));
   }
 
   public byte[] answer(byte[] query) {
@@ -105,7 +110,7 @@ public final class ShardAnalysis {
         CountedShard shard =
             Objects.requireNonNull(counted, "the evidence query must follow a count query");
         counted = null;
-        yield shard.collectEvidence(EvidenceQuery.readFrom(reader), sflowMessages, collectPorts());
+        yield shard.collectEvidence(reader, sflowMessages, collectPorts());
       }
     };
   }
@@ -115,7 +120,8 @@ public final class ShardAnalysis {
     IncrementalScan finished = Objects.requireNonNull(scan);
     CountScan counts = finished.countRemainingMessages(sflowMessages);
     CountSummary summary = counts.createSummary();
-    PartialCounts taken = partial;
+    HeaderScan headers = new HeaderScan(context, messages, sflowMessages);
+PartialCounts taken = partial;
     scan = null;
     partial = null;
     counted =
@@ -124,21 +130,26 @@ public final class ShardAnalysis {
                 ? List.of(taken.summary, summary)
                 : List.of(summary),
             finished,
-            counts.getDeficitSample());
+            counts.getDeficitSample(), headers);
     if (taken == null || taken.scan.equals(finished)) {
-      return summary.encode();
+      return encodeCounts(summary, headers.getSummary());
     }
     // The messages were counted again, so the partial summary is withdrawn.
     BinaryWriter writer = new BinaryWriter();
     DetectorSummaries.merge(
-        Stream.of(summary, taken.summary.negateRows())
-            .map(part -> new BinaryReader(part.encode()))
+        Stream.of(encodeCounts(summary, headers.getSummary()), encodeCounts(taken.summary.negateRows(), new HeaderSummary())).map(BinaryReader::new)
             .toList(),
         writer);
     return writer.toByteArray();
   }
 
-  private PortCollector collectPorts() {
+  private static byte[] encodeCounts(CountSummary counts, HeaderSummary headers) {
+BinaryWriter writer = new BinaryWriter().writeRaw(counts.encode());
+headers.writeTo(writer);
+return writer.toByteArray();
+}
+
+private PortCollector collectPorts() {
     PortCollector ports = new PortCollector(context.topology());
     FlowMessage message = new FlowMessage();
     for (int index = 0; index < sflowMessages.size(); index++) {

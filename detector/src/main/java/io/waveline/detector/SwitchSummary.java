@@ -1,5 +1,7 @@
 package io.waveline.detector;
 
+import io.waveline.detector.rounds.CounterMap;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
@@ -7,12 +9,13 @@ import io.waveline.detector.ports.PortSummary;
 import java.util.List;
 
 /** The switches' own counts of packets. It follows the summary of the evidence round. */
-record SwitchSummary(DeficitSample records, PortSummary ports) {
+record SwitchSummary(DeficitSample records, PortSummary ports, CounterMap sampledHops) {
   static SwitchSummary merge(List<BinaryReader> readers) {
-    SwitchSummary merged = new SwitchSummary(new DeficitSample(), new PortSummary());
+    SwitchSummary merged = new SwitchSummary(new DeficitSample(), new PortSummary(), new CounterMap());
     for (BinaryReader reader : readers) {
       merged.records.addFrom(reader);
       merged.ports.addFrom(reader);
+merged.sampledHops.addFrom(reader);
     }
     return merged;
   }
@@ -20,5 +23,6 @@ record SwitchSummary(DeficitSample records, PortSummary ports) {
   void writeTo(BinaryWriter writer) {
     records.writeTo(writer);
     ports.writeTo(writer);
+sampledHops.writeTo(writer);
   }
 }

@@ -408,7 +408,12 @@ public final class FlowMessage {
     columns.size += rowCount;
   }
 
-  public boolean hasCounters() {
+  /** Returns false if the message has neither {@link SampleDetails} nor drop notifications. */
+public boolean mayHaveSampleDetails() {
+return data[offset] > MessageLayout.EXTENDED_VERSION;
+}
+
+public boolean hasCounters() {
     return (getFlags() & HAS_COUNTERS) != 0;
   }
 

@@ -1,5 +1,9 @@
 package io.waveline.detector.inference;
 
+import java.util.stream.Collectors;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.SampledLossMonitor;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.deficit.DeficitMonitor;
@@ -49,7 +53,10 @@ public final class SwitchEvidence {
 
   private static final Section MISSING = new Section("missing_traffic", 2);
 
-  private final DeficitMonitor deficits;
+  private static final Section HEADERS = new Section("sampled_headers", 1);
+
+private final DeficitMonitor deficits;
+private final SampledLossMonitor headers;
   private final MissingTraffic missingTraffic;
   public final PortMonitor ports;
 
@@ -60,14 +67,16 @@ public final class SwitchEvidence {
   private final Map<Integer, PacketLoss> losses = new HashMap<>();
 
   private Map<Integer, Conclusion> blackholes = Map.of();
+private Map<Integer, Conclusion> sampledFaults = Map.of();
   private Set<Integer> contradictedSwitches = Set.of();
 
   public SwitchEvidence() {
-    this(new DeficitMonitor(), new PortMonitor(), new MissingTraffic());
+    this(new DeficitMonitor(), new PortMonitor(), new MissingTraffic(), new SampledLossMonitor());
   }
 
   private SwitchEvidence(
-      DeficitMonitor deficits, PortMonitor ports, MissingTraffic missingTraffic) {
+      DeficitMonitor deficits, PortMonitor ports, MissingTraffic missingTraffic, SampledLossMonitor headers) {
+this.headers = headers;
     this.missingTraffic = missingTraffic;
     this.deficits = deficits;
     this.ports = ports;
@@ -86,7 +95,7 @@ public final class SwitchEvidence {
     return IntStream.concat(
             Stream.concat(lowLoadStartsMs.keySet().stream(), missingTraffic.listBlockedLinks())
                 .mapToInt(Integer::intValue),
-            ports.listTrackedLinks().filter(link -> hasPortFault(link, observation)))
+            IntStream.concat(headers.listLossyLinks(), ports.listTrackedLinks().filter(link -> hasPortFault(link, observation))))
         .filter(link -> !observation.isExcluded(link))
         .mapToObj(
             link -> new CandidateFilter.Hit(link, 2 * Hypotheses.computeThreshold(topology), 0))
@@ -95,7 +104,7 @@ public final class SwitchEvidence {
 
   public void advanceWindow(
       DeficitSample sample,
-      PortSummary summary,
+      PortSummary summary, HeaderSummary headerSummary,
       BitSet distrustedSwitches,
       Watchlist watchlist,
       Observation observation) {
@@ -131,11 +140,13 @@ public final class SwitchEvidence {
     }
     lowLoadStartsMs.keySet().retainAll(losses.keySet());
     blackholes = missingTraffic.advanceWindow(observation);
+sampledFaults = SampledLossAttribution.concludeFaults(headers.advanceWindow(headerSummary, observation, opaqueSwitches, link -> mayBeFull(link, observation)), link -> describePorts(link, topology), topology);
+Set<Integer> lossyLinks = headers.listLossyLinks().boxed().collect(Collectors.toSet());
     watchlist.candidates.forEach(
         (link, candidate) ->
             candidate.hasSwitchEvidence =
                 losses.containsKey(link)
-                    || blackholes.containsKey(link)
+                    || blackholes.containsKey(link) || lossyLinks.contains(link)
                     || hasPortFault(link, observation));
   }
 
@@ -170,8 +181,9 @@ public final class SwitchEvidence {
   SwitchEvidence changeTopology(TopologyChange change, boolean keepsPaths) {
     deficits.changeTopology(change, keepsPaths);
     missingTraffic.changeTopology(change, keepsPaths);
+headers.changeTopology(change);
     SwitchEvidence moved =
-        new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic);
+        new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic, headers);
     moved.lowLoadStartsMs.putAll(TopologyChange.mapKeys(lowLoadStartsMs, change::mapLink));
     return moved;
   }
@@ -180,7 +192,11 @@ public final class SwitchEvidence {
     return Optional.ofNullable(blackholes.get(link));
   }
 
-  Optional<PacketLoss> findLoss(int link) {
+  Optional<Conclusion> findSampledFault(int link) {
+return Optional.ofNullable(sampledFaults.get(link));
+}
+
+Optional<PacketLoss> findLoss(int link) {
     return Optional.ofNullable(losses.get(link));
   }
 
@@ -192,6 +208,7 @@ public final class SwitchEvidence {
     checkpoint.writeSection(DEFICITS, deficits::writeTo);
     checkpoint.writeSection(PORTS, ports::writeTo);
     checkpoint.writeSection(MISSING, missingTraffic::writeTo);
+checkpoint.writeSection(HEADERS, headers::writeTo);
     checkpoint.writeSection(
         LOADS,
         writer ->
@@ -209,7 +226,7 @@ public final class SwitchEvidence {
             checkpoint.readAnyVersion(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
             checkpoint
                 .readAnyVersion(MISSING, MissingTraffic::readFrom)
-                .orElseGet(MissingTraffic::new));
+                .orElseGet(MissingTraffic::new), checkpoint.readSection(HEADERS, SampledLossMonitor::readFrom).orElseGet(SampledLossMonitor::new));
     checkpoint
         .readSection(LOADS, SwitchEvidence::readLoads)
         .orElse(List.of())

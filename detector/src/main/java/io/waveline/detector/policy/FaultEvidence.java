@@ -34,7 +34,9 @@ public record FaultEvidence(
     PORT_COUNTERS,
     /** Flows have fewer packets at a later switch. */
     PACKET_DEFICIT,
-    /** The link's sampled packets have ceased. */
+    /** Sampled ACKs have SACK blocks. */
+SAMPLED_HEADERS,
+/** The link's sampled packets have ceased. */
     MISSING_TRAFFIC
   }
 

@@ -6,8 +6,8 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.scoring.FastLog;
 import java.util.HashMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
-import it.unimi.dsi.fastutil.ints.Int2FloatLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2FloatSortedMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.waveline.fabric.tracing.LinkBundle;
 import java.util.List;
@@ -29,7 +29,7 @@ final class FlowSelector {
   private static final double SCORE_DECAY = 0.9;
 
   /** By directed link: a cumulative sum (CUSUM) of the evidence for loss, given the other causes. */
-  private final Int2FloatSortedMap scores = new Int2FloatLinkedOpenHashMap();
+  private final Int2DoubleSortedMap scores = new Int2DoubleLinkedOpenHashMap();
 
   /**
    * Returns for each flow the number of flows that it stands for, or 0 if it is not retained.
@@ -84,7 +84,7 @@ final class FlowSelector {
   private double[] updateScores(List<LossyFlow> flows, List<LinkBundle> paths, Int2DoubleMap causeShares, double backgroundShare, AckExposure exposure) {
     double share = LossExplainer.computeMinShare(backgroundShare);
     double[] linkScores = new double[exposure.getDirectedLinkCount()];
-    scores.int2FloatEntrySet().forEach(entry -> linkScores[entry.getIntKey()] = SCORE_DECAY * entry.getFloatValue());
+    scores.int2DoubleEntrySet().forEach(entry -> linkScores[entry.getIntKey()] = SCORE_DECAY * entry.getDoubleValue());
     for (int flow = 0; flow < flows.size(); flow++) {
       int[] links = paths.get(flow).directedLinks();
       float[] probabilities = paths.get(flow).probabilities();
@@ -114,7 +114,7 @@ final class FlowSelector {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeList(scores.int2FloatEntrySet(), (entry, _) -> writer.writeVarLong(entry.getIntKey()).writeFloat(entry.getFloatValue()));
+    writer.writeList(scores.int2DoubleEntrySet(), (entry, _) -> writer.writeVarLong(entry.getIntKey()).writeFloat((float) entry.getDoubleValue()));
   }
 
   void readScores(BinaryReader reader) {

@@ -11,7 +11,7 @@ import io.waveline.window.WindowContext;
 public final class HeaderWindow {
   private static final int MAX_QUERIED_FLOW_COUNT = 1 << 14;
 
-  final HeaderSummary summary;
+  private final HeaderSummary summary;
   private final HopQuery query;
 
   /** Asks for the hops of the flows whose paths the routes leave open. */
@@ -26,10 +26,11 @@ public final class HeaderWindow {
     return query;
   }
 
-  /** Returns the flows in the order of their hashes, with the links of the query's merged {@code answer}. */
-  List<LossyFlow> joinHops(CounterMap answer) {
-    return summary.flows.entrySet().stream().map(entry -> entry.getValue().withReportedLinks(query.findLinks(entry.getKey(), answer))).toList();
-  }
+  /** Returns the summary, whose flows now have the links of the query's merged {@code answer}. */
+public HeaderSummary joinHops(CounterMap answer) {
+summary.flows.replaceAll((hash, flow) -> flow.withReportedLinks(query.findLinks(hash, answer)));
+return summary;
+}
 
   private static boolean isUncertain(LinkBundle path) {
     return IntStream.range(0, path.probabilities().length).anyMatch(index -> path.probabilities()[index] < 1);

@@ -49,24 +49,25 @@ public final class SampledLossMonitor {
   /**
    * Takes in one window, and returns the ongoing losses from the strongest.
    *
-   * @param hops the merged answer to the query of {@code window}
+   *
    * @param mayBeFull tests whether the load of a directed link may overflow its queue in this window
    */
-  public List<SampledLoss> advanceWindow(HeaderWindow window, CounterMap hops, Observation observation, BitSet distrustedSwitches, IntPredicate mayBeFull) {
+  public List<SampledLoss> advanceWindow(HeaderSummary summary, Observation observation, BitSet distrustedSwitches, IntPredicate mayBeFull) {
     WindowContext context = observation.context();
     windows.removeIf(old -> context.startMs() - old.startMs() >= HISTORY_MS);
-    if (window.summary.ackFlowCount == 0) {
+    if (summary.ackFlowCount == 0) {
       causes.clear();
       return List.of();
     }
     LossTracer tracer = new LossTracer(context, distrustedSwitches);
-    AckExposure exposure = new AckExposure(observation, window.summary.ackFlowCount);
-    windows.add(selectFlows(window.summary, window.joinHops(hops), context.startMs(), tracer, exposure));
+    AckExposure exposure = new AckExposure(observation, summary.ackFlowCount);
+    windows.add(selectFlows(summary, context.startMs(), tracer, exposure));
     LossExplainer explainer = new LossExplainer(windows, new TracedFlows(windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())), exposure::estimateFlowCount);
-    return assessCauses(explainer, context.getEndMs(), mayBeFull.or(link -> window.summary.linkDrops.get(link) + window.summary.switchDrops.get(context.topology().getSourceDevice(link)) >= MIN_NOTIFIED_DROP_COUNT));
+    return assessCauses(explainer, context.getEndMs(), mayBeFull.or(link -> summary.linkDrops.get(link) + summary.switchDrops.get(context.topology().getSourceDevice(link)) >= MIN_NOTIFIED_DROP_COUNT));
   }
 
-  private LossWindow selectFlows(HeaderSummary summary, List<LossyFlow> flows, long startMs, LossTracer tracer, AckExposure exposure) {
+  private LossWindow selectFlows(HeaderSummary summary, long startMs, LossTracer tracer, AckExposure exposure) {
+List<LossyFlow> flows = List.copyOf(summary.flows.values());
     float lossyFlowCount = summary.getScale() * (float) flows.stream().mapToLong(LossyFlow::sackShare).sum() / LossyFlow.FULL_SHARE;
     Int2DoubleMap causeShares = new Int2DoubleOpenHashMap();
     causes.forEach((link, state) -> causeShares.put((int) link, state.sackShare));
