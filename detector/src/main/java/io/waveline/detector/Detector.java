@@ -1,10 +1,7 @@
 package io.waveline.detector;
 
-import io.waveline.common.BinaryWriter;
-import io.waveline.detector.sampling.HeaderSummary;
-import io.waveline.detector.sampling.HeaderWindow;
-
 import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.baseline.ExportProfile;
@@ -31,6 +28,8 @@ import io.waveline.detector.rounds.EvidenceSummary;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.Round;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.HeaderWindow;
 import io.waveline.detector.scoring.GroupHistograms;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.fabric.Topology;
@@ -104,13 +103,14 @@ public final class Detector {
       Observation observation,
       CounterMap statistics,
       GroupHistograms histograms,
-      EvidenceQuery query, HeaderWindow headers) {
-byte[] encodeQuery() {
-BinaryWriter writer = new BinaryWriter().writeRaw(query.encode());
-headers.getQuery().writeTo(writer);
-return writer.toByteArray();
-}
-}
+      EvidenceQuery query,
+      HeaderWindow headers) {
+    byte[] encodeQuery() {
+      BinaryWriter writer = new BinaryWriter().writeRaw(query.encode());
+      headers.getQuery().writeTo(writer);
+      return writer.toByteArray();
+    }
+  }
 
   public Detector(
       WindowContext context, Checkpoint previous, Parallelism parallelism, AlarmPolicy policy) {
@@ -277,7 +277,9 @@ return writer.toByteArray();
               observation,
               statistics,
               histograms,
-              state.watchlist().selectCandidates(hits, observation), new HeaderWindow(HeaderSummary.merge(summaries), context, countQuery.distrustedSwitches()));
+              state.watchlist().selectCandidates(hits, observation),
+              new HeaderWindow(
+                  HeaderSummary.merge(summaries), context, countQuery.distrustedSwitches()));
         });
   }
 
@@ -357,7 +359,8 @@ return writer.toByteArray();
         .switches
         .advanceWindow(
             switches.records(),
-            switches.ports(), window.headers.joinHops(switches.sampledHops()),
+            switches.ports(),
+            window.headers.joinHops(switches.sampledHops()),
             state.exports().findDistrustedSwitches(),
             state.watchlist(),
             observation);

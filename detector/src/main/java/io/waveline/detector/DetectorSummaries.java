@@ -1,12 +1,11 @@
 package io.waveline.detector;
 
-import io.waveline.detector.sampling.HeaderSummary;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceSummary;
 import io.waveline.detector.rounds.Round;
+import io.waveline.detector.sampling.HeaderSummary;
 import java.util.List;
 
 /** Merges the detector's summaries of one round. */
@@ -17,9 +16,9 @@ public final class DetectorSummaries {
   public static void merge(List<BinaryReader> readers, BinaryWriter writer) {
     switch (Round.readFrom(readers)) {
       case COUNT -> {
-CountSummary.merge(readers, writer);
-HeaderSummary.merge(readers).writeTo(writer);
-}
+        CountSummary.merge(readers, writer);
+        HeaderSummary.merge(readers).writeTo(writer);
+      }
       case EVIDENCE -> {
         writer.writeRaw(EvidenceSummary.merge(readers).encode());
         SwitchSummary.merge(readers).writeTo(writer);

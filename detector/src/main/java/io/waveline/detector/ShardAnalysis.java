@@ -1,9 +1,5 @@
 package io.waveline.detector;
 
-import io.waveline.detector.sampling.HeaderScan;
-import io.waveline.detector.sampling.HeaderSummary;
-import io.waveline.detector.sampling.HopQuery;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
@@ -12,6 +8,9 @@ import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
 import io.waveline.detector.rounds.Round;
+import io.waveline.detector.sampling.HeaderScan;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.HopQuery;
 import io.waveline.detector.shard.CountScan;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.shard.IncrementalScan;
@@ -39,14 +38,21 @@ public final class ShardAnalysis {
 
   /** What the evidence round needs from the count round. */
   private record CountedShard(
-      List<CountSummary> summaries, IncrementalScan scan, DeficitSample sample, HeaderScan headers) {
+      List<CountSummary> summaries,
+      IncrementalScan scan,
+      DeficitSample sample,
+      HeaderScan headers) {
     byte[] collectEvidence(BinaryReader reader, MessageList sflowMessages, PortCollector ports) {
-EvidenceQuery query = EvidenceQuery.readFrom(reader);
+      EvidenceQuery query = EvidenceQuery.readFrom(reader);
       EvidenceSummary evidence = scan.collectEvidence(query, sflowMessages);
       summaries.forEach(
           summary -> summary.addDeferredCounts(query.links(), evidence.getDeferredCounts()));
       BinaryWriter writer = new BinaryWriter().writeRaw(evidence.encode());
-      new SwitchSummary(sample, ports.createSummary(query.links()), headers.answerQuery(HopQuery.readFrom(reader))).writeTo(writer);
+      new SwitchSummary(
+              sample,
+              ports.createSummary(query.links()),
+              headers.answerQuery(HopQuery.readFrom(reader)))
+          .writeTo(writer);
       return writer.toByteArray();
     }
   }
@@ -121,7 +127,7 @@ EvidenceQuery query = EvidenceQuery.readFrom(reader);
     CountScan counts = finished.countRemainingMessages(sflowMessages);
     CountSummary summary = counts.createSummary();
     HeaderScan headers = new HeaderScan(context, messages, sflowMessages);
-PartialCounts taken = partial;
+    PartialCounts taken = partial;
     scan = null;
     partial = null;
     counted =
@@ -130,26 +136,30 @@ PartialCounts taken = partial;
                 ? List.of(taken.summary, summary)
                 : List.of(summary),
             finished,
-            counts.getDeficitSample(), headers);
+            counts.getDeficitSample(),
+            headers);
     if (taken == null || taken.scan.equals(finished)) {
       return encodeCounts(summary, headers.getSummary());
     }
     // The messages were counted again, so the partial summary is withdrawn.
     BinaryWriter writer = new BinaryWriter();
     DetectorSummaries.merge(
-        Stream.of(encodeCounts(summary, headers.getSummary()), encodeCounts(taken.summary.negateRows(), new HeaderSummary())).map(BinaryReader::new)
+        Stream.of(
+                encodeCounts(summary, headers.getSummary()),
+                encodeCounts(taken.summary.negateRows(), new HeaderSummary()))
+            .map(BinaryReader::new)
             .toList(),
         writer);
     return writer.toByteArray();
   }
 
   private static byte[] encodeCounts(CountSummary counts, HeaderSummary headers) {
-BinaryWriter writer = new BinaryWriter().writeRaw(counts.encode());
-headers.writeTo(writer);
-return writer.toByteArray();
-}
+    BinaryWriter writer = new BinaryWriter().writeRaw(counts.encode());
+    headers.writeTo(writer);
+    return writer.toByteArray();
+  }
 
-private PortCollector collectPorts() {
+  private PortCollector collectPorts() {
     PortCollector ports = new PortCollector(context.topology());
     FlowMessage message = new FlowMessage();
     for (int index = 0; index < sflowMessages.size(); index++) {

@@ -1,21 +1,21 @@
 package io.waveline.detector;
 
-import io.waveline.detector.rounds.CounterMap;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
 import io.waveline.detector.ports.PortSummary;
+import io.waveline.detector.rounds.CounterMap;
 import java.util.List;
 
 /** The switches' own counts of packets. It follows the summary of the evidence round. */
 record SwitchSummary(DeficitSample records, PortSummary ports, CounterMap sampledHops) {
   static SwitchSummary merge(List<BinaryReader> readers) {
-    SwitchSummary merged = new SwitchSummary(new DeficitSample(), new PortSummary(), new CounterMap());
+    SwitchSummary merged =
+        new SwitchSummary(new DeficitSample(), new PortSummary(), new CounterMap());
     for (BinaryReader reader : readers) {
       merged.records.addFrom(reader);
       merged.ports.addFrom(reader);
-merged.sampledHops.addFrom(reader);
+      merged.sampledHops.addFrom(reader);
     }
     return merged;
   }
@@ -23,6 +23,6 @@ merged.sampledHops.addFrom(reader);
   void writeTo(BinaryWriter writer) {
     records.writeTo(writer);
     ports.writeTo(writer);
-sampledHops.writeTo(writer);
+    sampledHops.writeTo(writer);
   }
 }

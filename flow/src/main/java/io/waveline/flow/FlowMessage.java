@@ -409,11 +409,11 @@ public final class FlowMessage {
   }
 
   /** Returns false if the message has neither {@link SampleDetails} nor drop notifications. */
-public boolean mayHaveSampleDetails() {
-return data[offset] > MessageLayout.EXTENDED_VERSION;
-}
+  public boolean mayHaveSampleDetails() {
+    return data[offset] > MessageLayout.EXTENDED_VERSION;
+  }
 
-public boolean hasCounters() {
+  public boolean hasCounters() {
     return (getFlags() & HAS_COUNTERS) != 0;
   }
 

@@ -68,7 +68,7 @@ final class SwitchAttribution {
                     .filter(attribution::isFault)
                     .map(attribution::concludeFromLoss))
         .or(attribution::concludeFromMissingTraffic)
-.or(() -> switches.findSampledFault(attribution.candidate.link))
+        .or(() -> switches.findSampledFault(attribution.candidate.link))
         .or(attribution::concludeOtherCause);
   }
 

@@ -1,9 +1,5 @@
 package io.waveline.detector.inference;
 
-import java.util.stream.Collectors;
-import io.waveline.detector.sampling.HeaderSummary;
-import io.waveline.detector.sampling.SampledLossMonitor;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.deficit.DeficitMonitor;
@@ -18,6 +14,8 @@ import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.ports.PortMonitor;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.ports.PortTraffic;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.SampledLossMonitor;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.detector.volume.MissingTraffic;
 import io.waveline.fabric.Topology;
@@ -32,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,8 +54,8 @@ public final class SwitchEvidence {
 
   private static final Section HEADERS = new Section("sampled_headers", 1);
 
-private final DeficitMonitor deficits;
-private final SampledLossMonitor headers;
+  private final DeficitMonitor deficits;
+  private final SampledLossMonitor headers;
   private final MissingTraffic missingTraffic;
   public final PortMonitor ports;
 
@@ -67,7 +66,7 @@ private final SampledLossMonitor headers;
   private final Map<Integer, PacketLoss> losses = new HashMap<>();
 
   private Map<Integer, Conclusion> blackholes = Map.of();
-private Map<Integer, Conclusion> sampledFaults = Map.of();
+  private Map<Integer, Conclusion> sampledFaults = Map.of();
   private Set<Integer> contradictedSwitches = Set.of();
 
   public SwitchEvidence() {
@@ -75,8 +74,11 @@ private Map<Integer, Conclusion> sampledFaults = Map.of();
   }
 
   private SwitchEvidence(
-      DeficitMonitor deficits, PortMonitor ports, MissingTraffic missingTraffic, SampledLossMonitor headers) {
-this.headers = headers;
+      DeficitMonitor deficits,
+      PortMonitor ports,
+      MissingTraffic missingTraffic,
+      SampledLossMonitor headers) {
+    this.headers = headers;
     this.missingTraffic = missingTraffic;
     this.deficits = deficits;
     this.ports = ports;
@@ -95,7 +97,9 @@ this.headers = headers;
     return IntStream.concat(
             Stream.concat(lowLoadStartsMs.keySet().stream(), missingTraffic.listBlockedLinks())
                 .mapToInt(Integer::intValue),
-            IntStream.concat(headers.listLossyLinks(), ports.listTrackedLinks().filter(link -> hasPortFault(link, observation))))
+            IntStream.concat(
+                headers.listLossyLinks(),
+                ports.listTrackedLinks().filter(link -> hasPortFault(link, observation))))
         .filter(link -> !observation.isExcluded(link))
         .mapToObj(
             link -> new CandidateFilter.Hit(link, 2 * Hypotheses.computeThreshold(topology), 0))
@@ -104,7 +108,8 @@ this.headers = headers;
 
   public void advanceWindow(
       DeficitSample sample,
-      PortSummary summary, HeaderSummary headerSummary,
+      PortSummary summary,
+      HeaderSummary headerSummary,
       BitSet distrustedSwitches,
       Watchlist watchlist,
       Observation observation) {
@@ -140,13 +145,19 @@ this.headers = headers;
     }
     lowLoadStartsMs.keySet().retainAll(losses.keySet());
     blackholes = missingTraffic.advanceWindow(observation);
-sampledFaults = SampledLossAttribution.concludeFaults(headers.advanceWindow(headerSummary, observation, opaqueSwitches, link -> mayBeFull(link, observation)), link -> describePorts(link, topology), topology);
-Set<Integer> lossyLinks = headers.listLossyLinks().boxed().collect(Collectors.toSet());
+    sampledFaults =
+        SampledLossAttribution.concludeFaults(
+            headers.advanceWindow(
+                headerSummary, observation, opaqueSwitches, link -> mayBeFull(link, observation)),
+            link -> describePorts(link, topology),
+            topology);
+    Set<Integer> lossyLinks = headers.listLossyLinks().boxed().collect(Collectors.toSet());
     watchlist.candidates.forEach(
         (link, candidate) ->
             candidate.hasSwitchEvidence =
                 losses.containsKey(link)
-                    || blackholes.containsKey(link) || lossyLinks.contains(link)
+                    || blackholes.containsKey(link)
+                    || lossyLinks.contains(link)
                     || hasPortFault(link, observation));
   }
 
@@ -181,7 +192,7 @@ Set<Integer> lossyLinks = headers.listLossyLinks().boxed().collect(Collectors.to
   SwitchEvidence changeTopology(TopologyChange change, boolean keepsPaths) {
     deficits.changeTopology(change, keepsPaths);
     missingTraffic.changeTopology(change, keepsPaths);
-headers.changeTopology(change);
+    headers.changeTopology(change);
     SwitchEvidence moved =
         new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic, headers);
     moved.lowLoadStartsMs.putAll(TopologyChange.mapKeys(lowLoadStartsMs, change::mapLink));
@@ -193,10 +204,10 @@ headers.changeTopology(change);
   }
 
   Optional<Conclusion> findSampledFault(int link) {
-return Optional.ofNullable(sampledFaults.get(link));
-}
+    return Optional.ofNullable(sampledFaults.get(link));
+  }
 
-Optional<PacketLoss> findLoss(int link) {
+  Optional<PacketLoss> findLoss(int link) {
     return Optional.ofNullable(losses.get(link));
   }
 
@@ -208,7 +219,7 @@ Optional<PacketLoss> findLoss(int link) {
     checkpoint.writeSection(DEFICITS, deficits::writeTo);
     checkpoint.writeSection(PORTS, ports::writeTo);
     checkpoint.writeSection(MISSING, missingTraffic::writeTo);
-checkpoint.writeSection(HEADERS, headers::writeTo);
+    checkpoint.writeSection(HEADERS, headers::writeTo);
     checkpoint.writeSection(
         LOADS,
         writer ->
@@ -226,7 +237,10 @@ checkpoint.writeSection(HEADERS, headers::writeTo);
             checkpoint.readAnyVersion(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
             checkpoint
                 .readAnyVersion(MISSING, MissingTraffic::readFrom)
-                .orElseGet(MissingTraffic::new), checkpoint.readSection(HEADERS, SampledLossMonitor::readFrom).orElseGet(SampledLossMonitor::new));
+                .orElseGet(MissingTraffic::new),
+            checkpoint
+                .readSection(HEADERS, SampledLossMonitor::readFrom)
+                .orElseGet(SampledLossMonitor::new));
     checkpoint
         .readSection(LOADS, SwitchEvidence::readLoads)
         .orElse(List.of())

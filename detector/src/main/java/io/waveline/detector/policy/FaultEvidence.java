@@ -35,8 +35,8 @@ public record FaultEvidence(
     /** Flows have fewer packets at a later switch. */
     PACKET_DEFICIT,
     /** Sampled ACKs have SACK blocks. */
-SAMPLED_HEADERS,
-/** The link's sampled packets have ceased. */
+    SAMPLED_HEADERS,
+    /** The link's sampled packets have ceased. */
     MISSING_TRAFFIC
   }
 

@@ -6,6 +6,8 @@ public enum Signature {
   SWITCH_COUNTS,
   /** Slow flows that have fewer packets at a later switch. */
   PACKET_DEFICIT,
+  /** SACK blocks in sampled headers. */
+  SAMPLED_LOSS,
   /** A blackhole or flapping between switches. */
   CORE_BLOCKING,
   CORE_BOTH_DIRECTIONS,

@@ -100,6 +100,8 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     UNKNOWN_LOAD("the link may be full, since the records that would show its load are unreliable"),
     UNSEEN_LOAD("bulk transfers that the records do not show could fill the link"),
     HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
+    HOST_DROPS("a policer or a queue in the host could drop the packets too"),
+    BURSTS("short bursts could overflow the link's queue"),
     CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
     TENANT_LIMIT("a limit on some of the host's services could do the same"),
     RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
@@ -119,6 +121,10 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
   static Decision decide(FaultEvidence evidence, PolicyState previous) {
     PolicyState state = previous.addWin(evidence);
+    if (evidence.source() == Source.SAMPLED_HEADERS) {
+      return createDecision(
+          evidence, Signature.SAMPLED_LOSS, checkSampledLoss(evidence, state), state);
+    }
     Flows flows = evidence.flows();
     if (evidence.source() == Source.PORT_COUNTERS
         || evidence.source() == Source.MISSING_TRAFFIC
@@ -129,6 +135,28 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     SignaturePolicy policy = new SignaturePolicy(evidence, flows, state);
     Signature signature = policy.findSignature();
     Optional<Doubt> doubt = policy.checkUnknownLoad().or(() -> policy.findDoubt(signature));
+    return createDecision(evidence, signature, doubt, state);
+  }
+
+  /**
+   * SACK blocks show that packets are lost, but not whether a cable, a queue or a host loses them.
+   * Each win has a low sampled load.
+   */
+  private static Optional<Doubt> checkSampledLoss(FaultEvidence evidence, PolicyState state) {
+    Load load = evidence.load();
+    boolean isQueueRuledOut =
+        load.portState() == PortState.SPARE_CAPACITY
+            || (load.portState() == PortState.UNKNOWN
+                && load.isKnown()
+                && state.winCount() >= LASTING_WIN_COUNT);
+    return Doubt.HOST_DROPS
+        .keepUnless(!evidence.isHostLink())
+        .or(() -> Doubt.BURSTS.keepUnless(isQueueRuledOut))
+        .or(() -> Doubt.UNSTABLE_FIT.keepUnless(state.winCount() >= CONFIRMED_WIN_COUNT));
+  }
+
+  private static Decision createDecision(
+      FaultEvidence evidence, Signature signature, Optional<Doubt> doubt, PolicyState state) {
     return new Decision(
         evidence.canAlarm() && doubt.isEmpty(),
         signature,
@@ -169,6 +197,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   private Optional<Doubt> findDoubt(Signature signature) {
     return switch (signature) {
       case SWITCH_COUNTS, CORE_BLOCKING -> Optional.empty();
+      case SAMPLED_LOSS -> checkSampledLoss(evidence, state);
       case CORE_BOTH_DIRECTIONS -> checkOppositeQueues().or(this::checkMildImpairment);
       case PACKET_DEFICIT, CORE_HEAVY_LOSS, CORE_ONE_DIRECTION ->
           checkBulkFlows().or(this::checkMildImpairment);

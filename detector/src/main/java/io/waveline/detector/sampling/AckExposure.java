@@ -28,9 +28,14 @@ final class AckExposure {
   }
 
   double estimateFlowCount(int directedLink) {
-    double present = observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
-    double mean = observation.baselines().getAge(directedLink >> 1) == 0 ? present : observation.baselines().getMeanExposure(directedLink, Severity.STALLED);
+    double present =
+        observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
+    double mean =
+        observation.baselines().getAge(directedLink >> 1) == 0
+            ? present
+            : observation.baselines().getMeanExposure(directedLink, Severity.STALLED);
     // A rise beyond three standard deviations is no chance.
-    return flowsPerRecord * Math.max(mean + PRESENT_WEIGHT * (present - mean), present - 3 * Math.sqrt(present));
+    return flowsPerRecord
+        * Math.max(mean + PRESENT_WEIGHT * (present - mean), present - 3 * Math.sqrt(present));
   }
 }

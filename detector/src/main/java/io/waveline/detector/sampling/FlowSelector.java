@@ -1,22 +1,23 @@
 package io.waveline.detector.sampling;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.scoring.FastLog;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.LinkBundle;
 import it.unimi.dsi.fastutil.ints.Int2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
 import it.unimi.dsi.fastutil.ints.Int2DoubleSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.waveline.fabric.tracing.LinkBundle;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.waveline.fabric.Topology;
 
 /**
- * Selects the lossy flows of a window that are retained. In a large fabric most are background loss.
- * Each flow joins the group of its most suspected link, and all groups are thinned to the same size.
+ * Selects the lossy flows of a window that are retained. In a large fabric most are background
+ * loss. Each flow joins the group of its most suspected link, and all groups are thinned to the
+ * same size.
  */
 final class FlowSelector {
   private static final int MAX_FLOW_COUNT = 1024;
@@ -28,7 +29,9 @@ final class FlowSelector {
   private static final double MIN_RETAINED_SCORE = 1;
   private static final double SCORE_DECAY = 0.9;
 
-  /** By directed link: a cumulative sum (CUSUM) of the evidence for loss, given the other causes. */
+  /**
+   * By directed link: a cumulative sum (CUSUM) of the evidence for loss, given the other causes.
+   */
   private final Int2DoubleSortedMap scores = new Int2DoubleLinkedOpenHashMap();
 
   /**
@@ -37,17 +40,30 @@ final class FlowSelector {
    * @param paths of {@code flows}, which are in the order of their hashes
    * @param causeShares by directed link, the {@link LossCause#sackShare} of the latest causes
    */
-  float[] selectFlows(List<LossyFlow> flows, List<LinkBundle> paths, Int2DoubleMap causeShares, double backgroundShare, AckExposure exposure) {
+  float[] selectFlows(
+      List<LossyFlow> flows,
+      List<LinkBundle> paths,
+      Int2DoubleMap causeShares,
+      double backgroundShare,
+      AckExposure exposure) {
     double[] linkScores = updateScores(flows, paths, causeShares, backgroundShare, exposure);
-    double[] sortedScores = Arrays.stream(linkScores).filter(score -> score > MIN_GROUP_SCORE).sorted().toArray();
-    double minScore = sortedScores.length > MAX_GROUP_COUNT ? sortedScores[sortedScores.length - MAX_GROUP_COUNT - 1] : MIN_GROUP_SCORE;
+    double[] sortedScores =
+        Arrays.stream(linkScores).filter(score -> score > MIN_GROUP_SCORE).sorted().toArray();
+    double minScore =
+        sortedScores.length > MAX_GROUP_COUNT
+            ? sortedScores[sortedScores.length - MAX_GROUP_COUNT - 1]
+            : MIN_GROUP_SCORE;
     Map<Integer, IntArrayList> groups = new HashMap<>();
     for (int flow = 0; flow < flows.size(); flow++) {
       if (paths.get(flow).directedLinks().length > 0) {
-        groups.computeIfAbsent(findSuspectedLink(paths.get(flow), linkScores, minScore), _ -> new IntArrayList()).add(flow);
+        groups
+            .computeIfAbsent(
+                findSuspectedLink(paths.get(flow), linkScores, minScore), _ -> new IntArrayList())
+            .add(flow);
       }
     }
-    int maxGroupSize = findMaxGroupSize(groups.values().stream().mapToInt(List::size).sorted().toArray());
+    int maxGroupSize =
+        findMaxGroupSize(groups.values().stream().mapToInt(List::size).sorted().toArray());
     float[] scales = new float[flows.size()];
     for (IntArrayList group : groups.values()) {
       int count = Math.min(group.size(), maxGroupSize);
@@ -73,7 +89,8 @@ final class FlowSelector {
     double bestScore = 0;
     for (int index = 0; index < path.directedLinks().length; index++) {
       int link = path.directedLinks()[index];
-      if (linkScores[link] > minScore && path.probabilities()[index] * linkScores[link] > bestScore) {
+      if (linkScores[link] > minScore
+          && path.probabilities()[index] * linkScores[link] > bestScore) {
         best = link;
         bestScore = path.probabilities()[index] * linkScores[link];
       }
@@ -81,10 +98,17 @@ final class FlowSelector {
     return best;
   }
 
-  private double[] updateScores(List<LossyFlow> flows, List<LinkBundle> paths, Int2DoubleMap causeShares, double backgroundShare, AckExposure exposure) {
+  private double[] updateScores(
+      List<LossyFlow> flows,
+      List<LinkBundle> paths,
+      Int2DoubleMap causeShares,
+      double backgroundShare,
+      AckExposure exposure) {
     double share = LossExplainer.computeMinShare(backgroundShare);
     double[] linkScores = new double[exposure.getDirectedLinkCount()];
-    scores.int2DoubleEntrySet().forEach(entry -> linkScores[entry.getIntKey()] = SCORE_DECAY * entry.getDoubleValue());
+    scores
+        .int2DoubleEntrySet()
+        .forEach(entry -> linkScores[entry.getIntKey()] = SCORE_DECAY * entry.getDoubleValue());
     for (int flow = 0; flow < flows.size(); flow++) {
       int[] links = paths.get(flow).directedLinks();
       float[] probabilities = paths.get(flow).probabilities();
@@ -94,7 +118,10 @@ final class FlowSelector {
       }
       for (int index = 0; index < links.length; index++) {
         double otherShare = expectedShare - probabilities[index] * causeShares.get(links[index]);
-        linkScores[links[index]] += FastLog.log(1 + share * probabilities[index] / otherShare) * flows.get(flow).sackShare() / LossyFlow.FULL_SHARE;
+        linkScores[links[index]] +=
+            FastLog.log(1 + share * probabilities[index] / otherShare)
+                * flows.get(flow).sackShare()
+                / LossyFlow.FULL_SHARE;
       }
     }
     scores.clear();
@@ -114,7 +141,10 @@ final class FlowSelector {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeList(scores.int2DoubleEntrySet(), (entry, _) -> writer.writeVarLong(entry.getIntKey()).writeFloat((float) entry.getDoubleValue()));
+    writer.writeList(
+        scores.int2DoubleEntrySet(),
+        (entry, _) ->
+            writer.writeVarLong(entry.getIntKey()).writeFloat((float) entry.getDoubleValue()));
   }
 
   void readScores(BinaryReader reader) {

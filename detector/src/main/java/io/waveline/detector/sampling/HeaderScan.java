@@ -1,31 +1,32 @@
 package io.waveline.detector.sampling;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.flow.DropNotification;
 import io.waveline.flow.ExportProtocol;
-import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowRecord;
-import java.util.HashMap;
+import io.waveline.flow.RecordColumns;
+import io.waveline.flow.SampleDetails;
+import io.waveline.window.MessageList;
+import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import io.waveline.window.MessageList;
-import io.waveline.flow.RecordColumns;
-import io.waveline.flow.SampleDetails;
-import io.waveline.fabric.Topology;
-import io.waveline.window.WindowContext;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Reads the sampled headers and the drop notifications in a worker's messages of one window. */
 public final class HeaderScan {
-  private static final int ACK_MASK = SampleDetails.ESTABLISHED | SampleDetails.HAS_PAYLOAD | SampleDetails.ZERO_WINDOW;
+  private static final int ACK_MASK =
+      SampleDetails.ESTABLISHED | SampleDetails.HAS_PAYLOAD | SampleDetails.ZERO_WINDOW;
 
   private final Topology topology;
   private final long windowStartMs;
@@ -49,7 +50,10 @@ public final class HeaderScan {
     List<SwitchMessage> selected = new ArrayList<>();
     selectMessages(messages, /* isSflow= */ false, selected);
     selectMessages(sflowMessages, /* isSflow= */ true, selected);
-    selected.stream().collect(Collectors.groupingBy(SwitchMessage::exporter)).values().forEach(this::addSwitch);
+    selected.stream()
+        .collect(Collectors.groupingBy(SwitchMessage::exporter))
+        .values()
+        .forEach(this::addSwitch);
   }
 
   public HeaderSummary getSummary() {
@@ -65,7 +69,9 @@ public final class HeaderScan {
       if (hashes.contains(hash)) {
         int index = Arrays.binarySearch(query.flowHashes(), hash);
         int exporter = sampleLocations.getInt(3 * sample);
-        IntStream.of(topology.findIngressLink(exporter, sampleLocations.getInt(3 * sample + 1)), topology.findEgressLink(exporter, sampleLocations.getInt(3 * sample + 2)))
+        IntStream.of(
+                topology.findIngressLink(exporter, sampleLocations.getInt(3 * sample + 1)),
+                topology.findEgressLink(exporter, sampleLocations.getInt(3 * sample + 2)))
             .filter(link -> link != Topology.NONE)
             .forEach(link -> answer.add(HopQuery.createKey(index, link), 1));
       }
@@ -73,12 +79,15 @@ public final class HeaderScan {
     return answer;
   }
 
-  private static void selectMessages(MessageList messages, boolean isSflow, List<SwitchMessage> selected) {
+  private static void selectMessages(
+      MessageList messages, boolean isSflow, List<SwitchMessage> selected) {
     FlowMessage message = new FlowMessage();
     for (int index = 0; index < messages.size(); index++) {
       int exporter = messages.getExporterSwitch(index);
       messages.getMessage(index, message);
-      if (exporter != Topology.NONE && message.mayHaveSampleDetails() && (message.getProtocol() == ExportProtocol.SFLOW5) == isSflow) {
+      if (exporter != Topology.NONE
+          && message.mayHaveSampleDetails()
+          && (message.getProtocol() == ExportProtocol.SFLOW5) == isSflow) {
         selected.add(new SwitchMessage(exporter, message));
         message = new FlowMessage();
       }
@@ -87,34 +96,58 @@ public final class HeaderScan {
 
   /** A large flow nearly always has some ACK with a SACK block, so it counts by their share. */
   private void addSwitch(List<SwitchMessage> messages) {
-    ackCounts = new Long2IntOpenHashMap(messages.stream().mapToInt(entry -> entry.message.getRecordCount()).sum() / 2);
+    ackCounts =
+        new Long2IntOpenHashMap(
+            messages.stream().mapToInt(entry -> entry.message.getRecordCount()).sum() / 2);
     messages.forEach(entry -> addMessage(entry.exporter, entry.message));
     summary.ackFlowCount += ackCounts.size();
-    sackSamples.forEach((hash, samples) -> {
-      LossyFlow flow = samples.stream().reduce(LossyFlow::merge).orElseThrow();
-      int share = Math.ceilDiv(LossyFlow.FULL_SHARE * samples.size(), ackCounts.get((long) hash));
-      summary.addFlow(hash, new LossyFlow(flow.key(), flow.isTunnelled(), share, flow.hasEcnEcho(), flow.reportedLinks()));
-    });
+    sackSamples.forEach(
+        (hash, samples) -> {
+          LossyFlow flow = samples.stream().reduce(LossyFlow::merge).orElseThrow();
+          int share =
+              Math.ceilDiv(LossyFlow.FULL_SHARE * samples.size(), ackCounts.get((long) hash));
+          summary.addFlow(
+              hash,
+              new LossyFlow(
+                  flow.key(), flow.isTunnelled(), share, flow.hasEcnEcho(), flow.reportedLinks()));
+        });
     sackSamples.clear();
   }
 
   private void addMessage(int exporter, FlowMessage message) {
-    message.getDropNotifications().stream().filter(DropNotification::isCausedByLoad).forEach(drop -> addDrop(exporter, drop));
+    message.getDropNotifications().stream()
+        .filter(DropNotification::isCausedByLoad)
+        .forEach(drop -> addDrop(exporter, drop));
     columns.clear();
     message.appendRecords(columns);
     for (int row = 0; row < columns.size; row++) {
       int details = columns.sampleDetails[row];
       long source = LossyFlow.foldAddress(columns.sourceHigh[row], columns.sourceLow[row]);
-      long destination = LossyFlow.foldAddress(columns.destinationHigh[row], columns.destinationLow[row]);
+      long destination =
+          LossyFlow.foldAddress(columns.destinationHigh[row], columns.destinationLow[row]);
       if ((details & (SampleDetails.TCP | SampleDetails.TUNNELLED)) == SampleDetails.TCP) {
-        sampleHashes.add(LossyFlow.hashKey(source, destination, columns.sourcePort[row], columns.destinationPort[row], windowStartMs));
+        sampleHashes.add(
+            LossyFlow.hashKey(
+                source,
+                destination,
+                columns.sourcePort[row],
+                columns.destinationPort[row],
+                windowStartMs));
         sampleLocations.add(exporter);
         sampleLocations.add(columns.ingressIfindex[row]);
         sampleLocations.add(columns.egressIfindex[row]);
       }
-      // A segment with data acknowledges new data only sometimes, and a receiver without buffer space drops segments itself.
+      // A segment with data acknowledges new data only sometimes, and a receiver without buffer
+      // space drops segments itself.
       if ((details & ACK_MASK) == SampleDetails.ESTABLISHED) {
-        addAck(LossyFlow.hashKey(destination, source, columns.destinationPort[row], columns.sourcePort[row], windowStartMs), row);
+        addAck(
+            LossyFlow.hashKey(
+                destination,
+                source,
+                columns.destinationPort[row],
+                columns.sourcePort[row],
+                windowStartMs),
+            row);
       }
     }
   }
@@ -124,8 +157,22 @@ public final class HeaderScan {
     int details = columns.sampleDetails[row];
     if ((details & SampleDetails.SACK) != 0) {
       FlowRecord ack = columns.readRecord(row, new FlowRecord());
-      FlowKey key = new FlowKey(ack.getDestinationAddress(), ack.getSourceAddress(), ack.destinationPort, ack.sourcePort, ack.protocol);
-      sackSamples.computeIfAbsent(hash, _ -> new ArrayList<>()).add(new LossyFlow(key, (details & SampleDetails.TUNNELLED) != 0, LossyFlow.FULL_SHARE, (details & SampleDetails.ECN_ECHO) != 0, new int[0]));
+      FlowKey key =
+          new FlowKey(
+              ack.getDestinationAddress(),
+              ack.getSourceAddress(),
+              ack.destinationPort,
+              ack.sourcePort,
+              ack.protocol);
+      sackSamples
+          .computeIfAbsent(hash, _ -> new ArrayList<>())
+          .add(
+              new LossyFlow(
+                  key,
+                  (details & SampleDetails.TUNNELLED) != 0,
+                  LossyFlow.FULL_SHARE,
+                  (details & SampleDetails.ECN_ECHO) != 0,
+                  new int[0]));
     }
   }
 

@@ -40,7 +40,9 @@ public final class HeaderSummary {
     return merged;
   }
 
-  /** Keeps the flows with the lowest hashes, which gives the same result for any order of merges. */
+  /**
+   * Keeps the flows with the lowest hashes, which gives the same result for any order of merges.
+   */
   void addFlow(long hash, LossyFlow flow) {
     if (hash <= maxHash) {
       flows.merge(hash, flow, LossyFlow::merge);
@@ -57,7 +59,8 @@ public final class HeaderSummary {
 
   public void writeTo(BinaryWriter writer) {
     writer.writeVarLong(ackFlowCount).writeVarLong(Long.MAX_VALUE - maxHash);
-    writer.writeList(flows.entrySet(), (entry, _) -> entry.getValue().writeTo(writer.writeLong(entry.getKey())));
+    writer.writeList(
+        flows.entrySet(), (entry, _) -> entry.getValue().writeTo(writer.writeLong(entry.getKey())));
     linkDrops.writeTo(writer);
     switchDrops.writeTo(writer);
   }

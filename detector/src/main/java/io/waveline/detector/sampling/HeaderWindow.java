@@ -1,11 +1,11 @@
 package io.waveline.detector.sampling;
 
-import java.util.BitSet;
 import io.waveline.detector.rounds.CounterMap;
-import java.util.stream.IntStream;
 import io.waveline.fabric.tracing.LinkBundle;
-import java.util.List;
 import io.waveline.window.WindowContext;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** The lossy flows of one window between its two rounds. */
 public final class HeaderWindow {
@@ -17,9 +17,19 @@ public final class HeaderWindow {
   /** Asks for the hops of the flows whose paths the routes leave open. */
   public HeaderWindow(HeaderSummary summary, WindowContext context, BitSet distrustedSwitches) {
     this.summary = summary;
-    List<LossyFlow> flows = summary.flows.values().stream().filter(flow -> !flow.isTunnelled()).toList();
-    List<LinkBundle> paths = flows.isEmpty() ? List.of() : new LossTracer(context, distrustedSwitches).traceFlows(flows, context.startMs());
-    query = new HopQuery(IntStream.range(0, flows.size()).filter(index -> isUncertain(paths.get(index))).limit(MAX_QUERIED_FLOW_COUNT).mapToLong(index -> flows.get(index).computeHash(context.startMs())).toArray());
+    List<LossyFlow> flows =
+        summary.flows.values().stream().filter(flow -> !flow.isTunnelled()).toList();
+    List<LinkBundle> paths =
+        flows.isEmpty()
+            ? List.of()
+            : new LossTracer(context, distrustedSwitches).traceFlows(flows, context.startMs());
+    query =
+        new HopQuery(
+            IntStream.range(0, flows.size())
+                .filter(index -> isUncertain(paths.get(index)))
+                .limit(MAX_QUERIED_FLOW_COUNT)
+                .mapToLong(index -> flows.get(index).computeHash(context.startMs()))
+                .toArray());
   }
 
   public HopQuery getQuery() {
@@ -27,12 +37,13 @@ public final class HeaderWindow {
   }
 
   /** Returns the summary, whose flows now have the links of the query's merged {@code answer}. */
-public HeaderSummary joinHops(CounterMap answer) {
-summary.flows.replaceAll((hash, flow) -> flow.withReportedLinks(query.findLinks(hash, answer)));
-return summary;
-}
+  public HeaderSummary joinHops(CounterMap answer) {
+    summary.flows.replaceAll((hash, flow) -> flow.withReportedLinks(query.findLinks(hash, answer)));
+    return summary;
+  }
 
   private static boolean isUncertain(LinkBundle path) {
-    return IntStream.range(0, path.probabilities().length).anyMatch(index -> path.probabilities()[index] < 1);
+    return IntStream.range(0, path.probabilities().length)
+        .anyMatch(index -> path.probabilities()[index] < 1);
   }
 }

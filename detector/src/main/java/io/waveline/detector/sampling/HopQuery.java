@@ -1,13 +1,14 @@
 package io.waveline.detector.sampling;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CounterMap;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * Asks the workers on which links they sampled the data of some lossy flows. It follows the evidence query.
+ * Asks the workers on which links they sampled the data of some lossy flows. It follows the
+ * evidence query.
  *
  * @param flowHashes sorted values of {@link LossyFlow#computeHash}
  */
@@ -20,7 +21,13 @@ public record HopQuery(long[] flowHashes) {
   /** Returns the links that the merged {@code answer} has for a flow. */
   int[] findLinks(long flowHash, CounterMap answer) {
     int index = Arrays.binarySearch(flowHashes, flowHash);
-    return index < 0 ? new int[0] : IntStream.range(answer.findCeilingIndex(createKey(index, 0)), answer.findCeilingIndex(createKey(index + 1, 0))).map(position -> (int) answer.getKeyAt(position)).toArray();
+    return index < 0
+        ? new int[0]
+        : IntStream.range(
+                answer.findCeilingIndex(createKey(index, 0)),
+                answer.findCeilingIndex(createKey(index + 1, 0)))
+            .map(position -> (int) answer.getKeyAt(position))
+            .toArray();
   }
 
   public void writeTo(BinaryWriter writer) {

@@ -1,13 +1,13 @@
 package io.waveline.detector.sampling;
 
+import io.waveline.common.Windows;
+import io.waveline.window.verdict.Evidence;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
-import io.waveline.window.verdict.Evidence;
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import java.util.stream.IntStream;
 import java.util.List;
-import io.waveline.common.Windows;
+import java.util.stream.IntStream;
 
 /** Measures the evidence for one cause and for its location, given all other causes. */
 final class LossAssessor {
@@ -20,7 +20,10 @@ final class LossAssessor {
   /** A link that can have a lower share of the cause's flows is no rival. */
   private static final double MIN_SHARED_FLOWS = 0.5;
 
-  /** A loss has ended when this many of its flows are missing, or after this many windows without one. */
+  /**
+   * A loss has ended when this many of its flows are missing, or after this many windows without
+   * one.
+   */
   private static final double MAX_MISSING_FLOW_COUNT = 6;
 
   private static final int MAX_QUIET_WINDOWS = 6;
@@ -46,13 +49,15 @@ final class LossAssessor {
     this.cause = cause;
     exposure = explainer.getExposure(cause.directedLink());
     logRatios = new double[explainer.windows.size()];
-    Arrays.fill(logRatios, cause.firstWindow(), cause.lastWindow() + 1, -cause.sackShare() * exposure);
+    Arrays.fill(
+        logRatios, cause.firstWindow(), cause.lastWindow() + 1, -cause.sackShare() * exposure);
     explainer.flows.forEachCrossing(cause, this::addFlow);
   }
 
   /** Windows that start before {@code lowLoadStartMs} may have had a full queue. */
   static SampledLoss assessCause(LossExplainer explainer, LossCause cause, long lowLoadStartMs) {
-    return explainer.computeWithout(cause, () -> new LossAssessor(explainer, cause).createLoss(lowLoadStartMs));
+    return explainer.computeWithout(
+        cause, () -> new LossAssessor(explainer, cause).createLoss(lowLoadStartMs));
   }
 
   private void addFlow(int index, TracedFlows.Entry entry, double probability) {
@@ -82,20 +87,38 @@ final class LossAssessor {
     }
     double ackFlowCount = Math.max(flowCount, exposure * cause.countWindows());
     int quietCount = logRatios.length - 1 - cause.lastWindow();
-    return new SampledLoss(cause.directedLink(), rivals, margin, sumEvidence(Long.MIN_VALUE), sumEvidence(lowLoadStartMs),
-        explainer.windows.get(cause.firstWindow()).startMs() + Windows.LENGTH_MS, flowCount / ackFlowCount, ecnWeight / weight,
-        new Evidence(Math.round(ackFlowCount), Math.round(flowCount), ackFlowCount * explainer.getBackgroundShare()),
-        quietCount < MAX_QUIET_WINDOWS && quietCount * cause.sackShare() * exposure < MAX_MISSING_FLOW_COUNT);
+    return new SampledLoss(
+        cause.directedLink(),
+        rivals,
+        margin,
+        sumEvidence(Long.MIN_VALUE),
+        sumEvidence(lowLoadStartMs),
+        explainer.windows.get(cause.firstWindow()).startMs() + Windows.LENGTH_MS,
+        flowCount / ackFlowCount,
+        ecnWeight / weight,
+        new Evidence(
+            Math.round(ackFlowCount),
+            Math.round(flowCount),
+            ackFlowCount * explainer.getBackgroundShare()),
+        quietCount < MAX_QUIET_WINDOWS
+            && quietCount * cause.sackShare() * exposure < MAX_MISSING_FLOW_COUNT);
   }
 
   private double computeMargin(int rivalLink) {
     double rivalExposure = explainer.getExposure(rivalLink);
-    LossCause rival = explainer.fitShare(new LossCause(rivalLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0), Math.clamp(exposure, rivalExposure / EXPOSURE_TOLERANCE, rivalExposure));
+    LossCause rival =
+        explainer.fitShare(
+            new LossCause(rivalLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0),
+            Math.clamp(exposure, rivalExposure / EXPOSURE_TOLERANCE, rivalExposure));
     return removeScale(cause.logRatio() - rival.logRatio());
   }
 
   private double sumEvidence(long fromMs) {
-    DoubleSummaryStatistics statistics = IntStream.range(0, logRatios.length).filter(window -> explainer.windows.get(window).startMs() >= fromMs).mapToDouble(window -> logRatios[window]).summaryStatistics();
+    DoubleSummaryStatistics statistics =
+        IntStream.range(0, logRatios.length)
+            .filter(window -> explainer.windows.get(window).startMs() >= fromMs)
+            .mapToDouble(window -> logRatios[window])
+            .summaryStatistics();
     return removeScale(statistics.getSum() - Math.max(0, statistics.getMax()));
   }
 

@@ -6,7 +6,8 @@ package io.waveline.detector.sampling;
  * @param sackShare the share of the ACKs to which it adds a SACK block
  * @param logRatio the log-likelihood ratio of the weighted flows, given the other causes
  */
-record LossCause(int directedLink, int firstWindow, int lastWindow, double sackShare, double logRatio) {
+record LossCause(
+    int directedLink, int firstWindow, int lastWindow, double sackShare, double logRatio) {
   boolean containsWindow(int window) {
     return window >= firstWindow && window <= lastWindow;
   }

@@ -1,31 +1,38 @@
 package io.waveline.detector.sampling;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import io.waveline.detector.scoring.FastLog;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.function.IntToDoubleFunction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.Supplier;
 
 /**
- * Finds the links whose loss explains the retained flows. Lossy flows are a Poisson process over the
- * flows with a sampled ACK. Its rate is the window's background share, plus the share of each cause
- * times the probability that the flow crosses it. Causes are selected greedily, and refitted given each other.
+ * Finds the links whose loss explains the retained flows. Lossy flows are a Poisson process over
+ * the flows with a sampled ACK. Its rate is the window's background share, plus the share of each
+ * cause times the probability that the flow crosses it. Causes are selected greedily, and refitted
+ * given each other.
  */
 final class LossExplainer {
-  /** TCP's window is at most 1.22 / sqrt(p) packets at a loss rate p, so this takes over 0.01% loss. */
+  /**
+   * TCP's window is at most 1.22 / sqrt(p) packets at a loss rate p, so this takes over 0.01% loss.
+   */
   private static final double MIN_SACK_SHARE = 0.025;
 
-  /** Healthy links differ in their flows' windows and in the number of switches that sample those. */
+  /**
+   * Healthy links differ in their flows' windows and in the number of switches that sample those.
+   */
   private static final double MIN_BACKGROUND_FACTOR = 5;
 
   private static final double MIN_BACKGROUND_SHARE = 5e-4;
 
-  /** A window's background share has a prior of this many lossy flows at the mean of all windows. */
+  /**
+   * A window's background share has a prior of this many lossy flows at the mean of all windows.
+   */
   private static final double BACKGROUND_PRIOR_COUNT = 5;
 
   /** In nats. */
@@ -97,7 +104,9 @@ final class LossExplainer {
   }
 
   private void applyCause(LossCause cause, int sign) {
-    flows.forEachCrossing(cause, (index, _, probability) -> excessShares[index] += sign * probability * cause.sackShare());
+    flows.forEachCrossing(
+        cause,
+        (index, _, probability) -> excessShares[index] += sign * probability * cause.sackShare());
   }
 
   private void fitBackground() {
@@ -108,8 +117,16 @@ final class LossExplainer {
         counts[entry.window()] -= entry.count() * excessShares[index] / getExpectedShare(index);
       }
     }
-    meanBackgroundShare = computeBackgroundShare(Arrays.stream(counts).sum(), windows.stream().mapToDouble(LossWindow::ackFlowCount).sum());
-    Arrays.setAll(backgroundShares, window -> (Math.max(0, counts[window]) + BACKGROUND_PRIOR_COUNT) / ((double) windows.get(window).ackFlowCount() + BACKGROUND_PRIOR_COUNT / meanBackgroundShare));
+    meanBackgroundShare =
+        computeBackgroundShare(
+            Arrays.stream(counts).sum(),
+            windows.stream().mapToDouble(LossWindow::ackFlowCount).sum());
+    Arrays.setAll(
+        backgroundShares,
+        window ->
+            (Math.max(0, counts[window]) + BACKGROUND_PRIOR_COUNT)
+                / ((double) windows.get(window).ackFlowCount()
+                    + BACKGROUND_PRIOR_COUNT / meanBackgroundShare));
   }
 
   private void refitCauses() {
@@ -128,10 +145,22 @@ final class LossExplainer {
   private boolean addCauses() {
     int previousCount = causes.size();
     IntSet selectedLinks = IntOpenHashSet.toSet(causes.stream().mapToInt(LossCause::directedLink));
-    PriorityQueue<LossCause> queue = new PriorityQueue<>(Comparator.comparingDouble(LossCause::logRatio).reversed().thenComparingInt(LossCause::directedLink));
-    flows.crossingsByLink.keySet().intStream()
-        .filter(link -> !selectedLinks.contains(link) && flows.getCrossings(link).indexes().size() >= MIN_CROSSING_COUNT)
-        .mapToObj(this::fitLink).filter(cause -> cause.logRatio() >= CAUSE_COST).forEach(queue::add);
+    PriorityQueue<LossCause> queue =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(LossCause::logRatio)
+                .reversed()
+                .thenComparingInt(LossCause::directedLink));
+    flows
+        .crossingsByLink
+        .keySet()
+        .intStream()
+        .filter(
+            link ->
+                !selectedLinks.contains(link)
+                    && flows.getCrossings(link).indexes().size() >= MIN_CROSSING_COUNT)
+        .mapToObj(this::fitLink)
+        .filter(cause -> cause.logRatio() >= CAUSE_COST)
+        .forEach(queue::add);
     while (!queue.isEmpty() && causes.size() < MAX_CAUSE_COUNT) {
       LossCause cause = fitLink(queue.remove().directedLink());
       if (cause.logRatio() < CAUSE_COST) {
@@ -158,7 +187,10 @@ final class LossExplainer {
     for (double next = computeMinShare(meanBackgroundShare); next <= maxShare; next *= 2) {
       double share = next;
       Arrays.fill(sums, -share * linkExposure);
-      flows.forEachCrossing(whole, (index, entry, probability) -> sums[entry.window()] += computeGain(index, share * probability));
+      flows.forEachCrossing(
+          whole,
+          (index, entry, probability) ->
+              sums[entry.window()] += computeGain(index, share * probability));
       double sum = 0;
       for (int first = 0, last = 0; last < sums.length; last++) {
         sum += sums[last];
@@ -175,7 +207,8 @@ final class LossExplainer {
 
   /** Returns the log-likelihood ratio of an entry whose rate rises by {@code addedShare}. */
   double computeGain(int index, double addedShare) {
-    return flows.entries.get(index).weight() * FastLog.log(1 + addedShare / getExpectedShare(index));
+    return flows.entries.get(index).weight()
+        * FastLog.log(1 + addedShare / getExpectedShare(index));
   }
 
   /** Maximizes the likelihood over the share of {@code initial}, by expectation maximization. */
@@ -184,11 +217,22 @@ final class LossExplainer {
     double share = initial.sackShare();
     for (int iteration = 0; iteration < FIT_ITERATION_COUNT; iteration++) {
       double previous = share;
-      double explainedCount = flows.sumCrossings(initial, (index, entry, probability) -> entry.weight() / (1 + getExpectedShare(index) / (previous * probability)));
+      double explainedCount =
+          flows.sumCrossings(
+              initial,
+              (index, entry, probability) ->
+                  entry.weight() / (1 + getExpectedShare(index) / (previous * probability)));
       share = Math.max(computeMinShare(meanBackgroundShare), explainedCount / totalExposure);
     }
     double fitted = share;
-    double gain = flows.sumCrossings(initial, (index, _, probability) -> computeGain(index, fitted * probability));
-    return new LossCause(initial.directedLink(), initial.firstWindow(), initial.lastWindow(), share, gain - share * totalExposure);
+    double gain =
+        flows.sumCrossings(
+            initial, (index, _, probability) -> computeGain(index, fitted * probability));
+    return new LossCause(
+        initial.directedLink(),
+        initial.firstWindow(),
+        initial.lastWindow(),
+        share,
+        gain - share * totalExposure);
   }
 }

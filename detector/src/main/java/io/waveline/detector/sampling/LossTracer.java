@@ -1,23 +1,25 @@
 package io.waveline.detector.sampling;
 
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import io.waveline.common.Windows;
 import io.waveline.fabric.tracing.FlowBatch;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
 import io.waveline.fabric.tracing.LinkBundle;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.waveline.fabric.tracing.PathColumns;
 import io.waveline.fabric.tracing.TraceStatus;
 import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import io.waveline.window.WindowContext;
-import io.waveline.common.Windows;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Traces the data of lossy flows. */
 final class LossTracer {
-  /** An agent holds a sample for up to a second, and the loss precedes its ACK by up to a timeout. */
+  /**
+   * An agent holds a sample for up to a second, and the loss precedes its ACK by up to a timeout.
+   */
   private static final long MAX_SAMPLE_AGE_MS = 2000;
 
   private final WindowContext context;
@@ -30,14 +32,19 @@ final class LossTracer {
     tracer = new Tracer(context.routing(), distrustedSwitches);
   }
 
-  /** Returns the possible links of each flow; none if its path is unknown or changed in its window. */
+  /**
+   * Returns the possible links of each flow; none if its path is unknown or changed in its window.
+   */
   List<LinkBundle> traceFlows(List<LossyFlow> flows, long windowStartMs) {
     long uncertaintyMs = context.settings().computeRouteUncertaintyMs();
     long fromMs = windowStartMs - MAX_SAMPLE_AGE_MS - uncertaintyMs;
     long toMs = windowStartMs + Windows.LENGTH_MS + uncertaintyMs;
     LinkBundle[] paths = new LinkBundle[flows.size()];
     for (boolean isTunnelled : List.of(false, true)) {
-      int[] indexes = IntStream.range(0, paths.length).filter(index -> flows.get(index).isTunnelled() == isTunnelled).toArray();
+      int[] indexes =
+          IntStream.range(0, paths.length)
+              .filter(index -> flows.get(index).isTunnelled() == isTunnelled)
+              .toArray();
       for (int start = 0; start < indexes.length; start += FlowBatch.CAPACITY) {
         Tracer selected = isTunnelled ? getTunnelTracer() : tracer;
         batch.clear();
@@ -47,7 +54,11 @@ final class LossTracer {
         selected.trace(batch);
         for (int row = 0; row < batch.size(); row++) {
           LossyFlow flow = flows.get(indexes[start + row]);
-          paths[indexes[start + row]] = flattenPath(flow.reportedLinks().length > 0 ? tracer.traceFlow(flow.key(), fromMs, toMs, flow.reportedLinks()) : readPath(row, selected));
+          paths[indexes[start + row]] =
+              flattenPath(
+                  flow.reportedLinks().length > 0
+                      ? tracer.traceFlow(flow.key(), fromMs, toMs, flow.reportedLinks())
+                      : readPath(row, selected));
         }
       }
     }
@@ -66,8 +77,16 @@ final class LossTracer {
 
   private TracedPath readPath(int row, Tracer source) {
     PathColumns paths = batch.getDataPaths();
-    return new TracedPath(paths.getStatus(row), IntStream.range(0, paths.getHopCount(row)).map(index -> paths.getHop(row, index))
-        .mapToObj(hop -> hop < context.topology().getDirectedLinkCount() ? new LinkBundle(new int[] {hop}, new float[] {1}) : source.getBundle(hop)).toList());
+    return new TracedPath(
+        paths.getStatus(row),
+        IntStream.range(0, paths.getHopCount(row))
+            .map(index -> paths.getHop(row, index))
+            .mapToObj(
+                hop ->
+                    hop < context.topology().getDirectedLinkCount()
+                        ? new LinkBundle(new int[] {hop}, new float[] {1})
+                        : source.getBundle(hop))
+            .toList());
   }
 
   private static LinkBundle flattenPath(TracedPath path) {

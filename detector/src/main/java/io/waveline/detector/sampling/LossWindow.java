@@ -1,12 +1,12 @@
 package io.waveline.detector.sampling;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
-import java.util.List;
-import io.waveline.fabric.Topology;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The retained lossy flows of one window.
@@ -15,14 +15,32 @@ import io.waveline.detector.topology.TopologyChange;
  * @param lossyFlowCount the sum of the SACK shares of all lossy flows, retained or not
  * @param scales for each of {@code flows}, the number of flows that it stands for
  */
-record LossWindow(long startMs, long ackFlowCount, float lossyFlowCount, List<LossyFlow> flows, float[] scales) {
+record LossWindow(
+    long startMs, long ackFlowCount, float lossyFlowCount, List<LossyFlow> flows, float[] scales) {
   LossWindow changeTopology(TopologyChange change) {
-    return new LossWindow(startMs, ackFlowCount, lossyFlowCount,
-        flows.stream().map(flow -> flow.withReportedLinks(Arrays.stream(flow.reportedLinks()).map(change::mapDirectedLink).filter(link -> link != Topology.NONE).sorted().toArray())).toList(), scales);
+    return new LossWindow(
+        startMs,
+        ackFlowCount,
+        lossyFlowCount,
+        flows.stream()
+            .map(
+                flow ->
+                    flow.withReportedLinks(
+                        Arrays.stream(flow.reportedLinks())
+                            .map(change::mapDirectedLink)
+                            .filter(link -> link != Topology.NONE)
+                            .sorted()
+                            .toArray()))
+            .toList(),
+        scales);
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeLong(startMs).writeVarLong(ackFlowCount).writeFloat(lossyFlowCount).writeList(flows, LossyFlow::writeTo);
+    writer
+        .writeLong(startMs)
+        .writeVarLong(ackFlowCount)
+        .writeFloat(lossyFlowCount)
+        .writeList(flows, LossyFlow::writeTo);
     Codecs.writeFloats(writer, scales);
   }
 

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param rivalLinks the other directed links that the flows do not tell from {@code directedLink}
  * @param margin the evidence against the best other link
- * @param evidence against a healthy link, without the window that has the most, which may be one burst
+ * @param evidence against a healthy link, without the window that has the most, which may be one
+ *     burst
  * @param lowLoadEvidence the same for the windows since the link last may have been full
  * @param onsetMs the end of the first window with the loss
  * @param sackShare the share of the ACKs to which the loss adds a SACK block
@@ -16,10 +17,20 @@ import java.util.List;
  * @param counts of the flows with a sampled ACK and the lossy ones
  * @param isOngoing false if the latest windows lack the lossy flows
  */
-public record SampledLoss(int directedLink, List<Integer> rivalLinks, double margin, double evidence, double lowLoadEvidence, long onsetMs, double sackShare, double ecnShare, Evidence counts, boolean isOngoing) {
+public record SampledLoss(
+    int directedLink,
+    List<Integer> rivalLinks,
+    double margin,
+    double evidence,
+    double lowLoadEvidence,
+    long onsetMs,
+    double sackShare,
+    double ecnShare,
+    Evidence counts,
+    boolean isOngoing) {
   /**
-   * Returns the least loss rate p that gives {@link #sackShare}. A loss marks the ACKs of one window of
-   * at most 1.22 / sqrt(p) packets, and otherwise every second packet is acknowledged.
+   * Returns the least loss rate p that gives {@link #sackShare}. A loss marks the ACKs of one
+   * window of at most 1.22 / sqrt(p) packets, and otherwise every second packet is acknowledged.
    */
   public double computeMinLossRate() {
     double root = Math.min(1, sackShare) / (2 * 1.22);

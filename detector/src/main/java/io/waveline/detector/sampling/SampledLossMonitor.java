@@ -1,30 +1,32 @@
 package io.waveline.detector.sampling;
 
-import java.util.ArrayList;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
-import java.util.Comparator;
-import io.waveline.detector.rounds.CounterMap;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
-import java.util.HashMap;
-import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
+import io.waveline.common.Windows;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.topology.TopologyChange;
-import java.util.TreeMap;
 import io.waveline.window.WindowContext;
-import io.waveline.common.Windows;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The localizer's state for sampled headers: the lossy flows of the last two minutes. */
 public final class SampledLossMonitor {
   private static final long HISTORY_MS = 120_000;
 
-  /** Healthy queues overflow now and then, so fewer notifications in a window explain no lasting loss. */
+  /**
+   * Healthy queues overflow now and then, so fewer notifications in a window explain no lasting
+   * loss.
+   */
   private static final int MIN_NOTIFIED_DROP_COUNT = 10;
 
   private final List<LossWindow> windows = new ArrayList<>();
@@ -43,16 +45,23 @@ public final class SampledLossMonitor {
 
   /** Returns the links with an ongoing loss in the latest window. */
   public IntStream listLossyLinks() {
-    return causes.entrySet().stream().filter(entry -> entry.getValue().sackShare > 0).mapToInt(entry -> entry.getKey() >> 1).distinct();
+    return causes.entrySet().stream()
+        .filter(entry -> entry.getValue().sackShare > 0)
+        .mapToInt(entry -> entry.getKey() >> 1)
+        .distinct();
   }
 
   /**
    * Takes in one window, and returns the ongoing losses from the strongest.
    *
-   *
-   * @param mayBeFull tests whether the load of a directed link may overflow its queue in this window
+   * @param mayBeFull tests whether the load of a directed link may overflow its queue in this
+   *     window
    */
-  public List<SampledLoss> advanceWindow(HeaderSummary summary, Observation observation, BitSet distrustedSwitches, IntPredicate mayBeFull) {
+  public List<SampledLoss> advanceWindow(
+      HeaderSummary summary,
+      Observation observation,
+      BitSet distrustedSwitches,
+      IntPredicate mayBeFull) {
     WindowContext context = observation.context();
     windows.removeIf(old -> context.startMs() - old.startMs() >= HISTORY_MS);
     if (summary.ackFlowCount == 0) {
@@ -62,16 +71,38 @@ public final class SampledLossMonitor {
     LossTracer tracer = new LossTracer(context, distrustedSwitches);
     AckExposure exposure = new AckExposure(observation, summary.ackFlowCount);
     windows.add(selectFlows(summary, context.startMs(), tracer, exposure));
-    LossExplainer explainer = new LossExplainer(windows, new TracedFlows(windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())), exposure::estimateFlowCount);
-    return assessCauses(explainer, context.getEndMs(), mayBeFull.or(link -> summary.linkDrops.get(link) + summary.switchDrops.get(context.topology().getSourceDevice(link)) >= MIN_NOTIFIED_DROP_COUNT));
+    LossExplainer explainer =
+        new LossExplainer(
+            windows,
+            new TracedFlows(
+                windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())),
+            exposure::estimateFlowCount);
+    return assessCauses(
+        explainer,
+        context.getEndMs(),
+        mayBeFull.or(
+            link ->
+                summary.linkDrops.get(link)
+                        + summary.switchDrops.get(context.topology().getSourceDevice(link))
+                    >= MIN_NOTIFIED_DROP_COUNT));
   }
 
-  private LossWindow selectFlows(HeaderSummary summary, long startMs, LossTracer tracer, AckExposure exposure) {
-List<LossyFlow> flows = List.copyOf(summary.flows.values());
-    float lossyFlowCount = summary.getScale() * (float) flows.stream().mapToLong(LossyFlow::sackShare).sum() / LossyFlow.FULL_SHARE;
+  private LossWindow selectFlows(
+      HeaderSummary summary, long startMs, LossTracer tracer, AckExposure exposure) {
+    List<LossyFlow> flows = List.copyOf(summary.flows.values());
+    float lossyFlowCount =
+        summary.getScale()
+            * (float) flows.stream().mapToLong(LossyFlow::sackShare).sum()
+            / LossyFlow.FULL_SHARE;
     Int2DoubleMap causeShares = new Int2DoubleOpenHashMap();
     causes.forEach((link, state) -> causeShares.put((int) link, state.sackShare));
-    float[] scales = selector.selectFlows(flows, tracer.traceFlows(flows, startMs), causeShares, LossExplainer.computeBackgroundShare(lossyFlowCount, (double) summary.ackFlowCount), exposure);
+    float[] scales =
+        selector.selectFlows(
+            flows,
+            tracer.traceFlows(flows, startMs),
+            causeShares,
+            LossExplainer.computeBackgroundShare(lossyFlowCount, (double) summary.ackFlowCount),
+            exposure);
     List<LossyFlow> retained = new ArrayList<>();
     FloatArrayList retainedScales = new FloatArrayList();
     for (int index = 0; index < scales.length; index++) {
@@ -80,23 +111,30 @@ List<LossyFlow> flows = List.copyOf(summary.flows.values());
         retainedScales.add(scales[index] * summary.getScale());
       }
     }
-    return new LossWindow(startMs, summary.ackFlowCount, lossyFlowCount, retained, retainedScales.toFloatArray());
+    return new LossWindow(
+        startMs, summary.ackFlowCount, lossyFlowCount, retained, retainedScales.toFloatArray());
   }
 
-  private List<SampledLoss> assessCauses(LossExplainer explainer, long endMs, IntPredicate mayBeFull) {
+  private List<SampledLoss> assessCauses(
+      LossExplainer explainer, long endMs, IntPredicate mayBeFull) {
     Map<Integer, CauseState> previous = new HashMap<>(causes);
     causes.clear();
     List<SampledLoss> losses = new ArrayList<>();
     for (LossCause cause : explainer.causes) {
       int link = cause.directedLink();
-      long lowLoadStartMs = mayBeFull.test(link) ? endMs : previous.getOrDefault(link, new CauseState(0, 0)).lowLoadStartMs;
+      long lowLoadStartMs =
+          mayBeFull.test(link)
+              ? endMs
+              : previous.getOrDefault(link, new CauseState(0, 0)).lowLoadStartMs;
       // Samples reach the collector up to a window after their time.
-      SampledLoss loss = LossAssessor.assessCause(explainer, cause, lowLoadStartMs + Windows.LENGTH_MS);
+      SampledLoss loss =
+          LossAssessor.assessCause(explainer, cause, lowLoadStartMs + Windows.LENGTH_MS);
       if (loss.rivalLinks().stream().anyMatch(mayBeFull::test)) {
         lowLoadStartMs = endMs;
         loss = LossAssessor.assessCause(explainer, cause, endMs);
       }
-      causes.put(link, new CauseState(loss.isOngoing() ? (float) cause.sackShare() : 0, lowLoadStartMs));
+      causes.put(
+          link, new CauseState(loss.isOngoing() ? (float) cause.sackShare() : 0, lowLoadStartMs));
       if (loss.isOngoing()) {
         losses.add(loss);
       }
@@ -115,7 +153,13 @@ List<LossyFlow> flows = List.copyOf(summary.flows.values());
   public void writeTo(BinaryWriter writer) {
     writer.writeList(windows, LossWindow::writeTo);
     selector.writeTo(writer);
-    writer.writeList(causes.entrySet(), (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue().sackShare).writeVarLong(entry.getValue().lowLoadStartMs));
+    writer.writeList(
+        causes.entrySet(),
+        (entry, _) ->
+            writer
+                .writeVarLong(entry.getKey())
+                .writeFloat(entry.getValue().sackShare)
+                .writeVarLong(entry.getValue().lowLoadStartMs));
   }
 
   public static SampledLossMonitor readFrom(BinaryReader reader) {
@@ -123,7 +167,8 @@ List<LossyFlow> flows = List.copyOf(summary.flows.values());
     monitor.windows.addAll(reader.readList(LossWindow::readFrom));
     monitor.selector.readScores(reader);
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      monitor.causes.put(reader.readVarInt(), new CauseState(reader.readFloat(), reader.readVarLong()));
+      monitor.causes.put(
+          reader.readVarInt(), new CauseState(reader.readFloat(), reader.readVarLong()));
     }
     return monitor;
   }

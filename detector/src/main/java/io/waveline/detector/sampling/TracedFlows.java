@@ -1,17 +1,17 @@
 package io.waveline.detector.sampling;
 
-import java.util.ArrayList;
-import it.unimi.dsi.fastutil.floats.FloatArrayList;
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.forwarding.FlowKey;
-import java.util.function.Function;
-import java.util.HashMap;
+import io.waveline.fabric.tracing.LinkBundle;
+import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import io.waveline.common.IpAddress;
-import io.waveline.fabric.tracing.LinkBundle;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** The retained lossy flows of all windows, in order of time, and indexed by link. */
 final class TracedFlows {
@@ -24,7 +24,8 @@ final class TracedFlows {
    * @param count the lossy flows that it stands for
    * @param weight the same, reduced if the flow is not independent of earlier ones
    */
-  record Entry(LossyFlow flow, int window, LinkBundle path, double scale, double count, double weight) {}
+  record Entry(
+      LossyFlow flow, int window, LinkBundle path, double scale, double count, double weight) {}
 
   /** The indexes of the entries that may cross a link, and their probabilities. */
   record Crossings(IntArrayList indexes, FloatArrayList probabilities) {}
@@ -37,7 +38,11 @@ final class TracedFlows {
       List<LinkBundle> paths = tracer.apply(windows.get(window));
       for (int index = 0; index < paths.size(); index++) {
         LossyFlow flow = windows.get(window).flows().get(index);
-        int repeatCount = Math.max(connectionCounts.merge(flow.key(), 1, Integer::sum), pairCounts.merge(List.of(flow.key().source(), flow.key().destination()), 1, Integer::sum));
+        int repeatCount =
+            Math.max(
+                connectionCounts.merge(flow.key(), 1, Integer::sum),
+                pairCounts.merge(
+                    List.of(flow.key().source(), flow.key().destination()), 1, Integer::sum));
         double scale = windows.get(window).scales()[index];
         double count = scale * flow.sackShare() / LossyFlow.FULL_SHARE;
         addEntry(new Entry(flow, window, paths.get(index), scale, count, count / repeatCount));
@@ -55,7 +60,8 @@ final class TracedFlows {
   }
 
   Crossings getCrossings(int directedLink) {
-    return crossingsByLink.computeIfAbsent(directedLink, (int _) -> new Crossings(new IntArrayList(2), new FloatArrayList(2)));
+    return crossingsByLink.computeIfAbsent(
+        directedLink, (int _) -> new Crossings(new IntArrayList(2), new FloatArrayList(2)));
   }
 
   /** Receives an entry that crosses a link with {@code probability}. */
@@ -64,17 +70,19 @@ final class TracedFlows {
   }
 
   /** Computes a value for an entry that crosses a link with {@code probability}. */
-interface CrossingFunction {
-double computeValue(int index, Entry entry, double probability);
-}
+  interface CrossingFunction {
+    double computeValue(int index, Entry entry, double probability);
+  }
 
-double sumCrossings(LossCause cause, CrossingFunction function) {
-double[] sum = {0};
-forEachCrossing(cause, (index, entry, probability) -> sum[0] += function.computeValue(index, entry, probability));
-return sum[0];
-}
+  double sumCrossings(LossCause cause, CrossingFunction function) {
+    double[] sum = {0};
+    forEachCrossing(
+        cause,
+        (index, entry, probability) -> sum[0] += function.computeValue(index, entry, probability));
+    return sum[0];
+  }
 
-/** Visits the entries that may cross the link of {@code cause} within its span. */
+  /** Visits the entries that may cross the link of {@code cause} within its span. */
   void forEachCrossing(LossCause cause, CrossingVisitor visitor) {
     Crossings crossings = getCrossings(cause.directedLink());
     for (int position = 0; position < crossings.indexes.size(); position++) {
