@@ -175,6 +175,7 @@ final class ClusterRun {
     cluster.maintenance.checkPublications();
     compareHistory();
     verifyRandomWindows();
+    checkHolders();
     return new Result(
         seed,
         analyzerCount,
@@ -335,6 +336,14 @@ final class ClusterRun {
           "%s reports %s",
           host,
           verifications.getLast());
+    }
+  }
+
+  private void checkHolders() {
+    // After a change of the members, one zone may be a majority.
+    if (cluster.analyzers.size() == analyzerCount && cluster.getUnusedId() == analyzerCount) {
+      HolderCheck check = new HolderCheck(cluster);
+      waitUntil(check::isFinished, "a manifest could not be read");
     }
   }
 

@@ -108,6 +108,21 @@ final class HolderSelector {
     return Math.min(SegmentStore.COPY_COUNT, membership.getMajoritySize());
   }
 
+  /** Returns false if all of {@code holderIds} are in one zone whose loss leaves a majority. */
+  boolean survivesZoneLoss(List<Integer> holderIds) {
+    List<String> zones =
+        holderIds.stream()
+            .flatMap(id -> membership.findMember(id).stream())
+            .map(Member::zone)
+            .distinct()
+            .toList();
+    return zones.size() > 1
+        || membership.getMembers().stream()
+                .filter(member -> membership.isVoter(member.id()) && !zones.contains(member.zone()))
+                .count()
+            < membership.getMajoritySize();
+  }
+
   List<Integer> selectHolders(int originId, IntPredicate isEligible, int limit) {
     return getRing().selectHolders(originId, isEligible, limit);
   }

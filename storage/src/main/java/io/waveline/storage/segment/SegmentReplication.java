@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores one segment on three nodes, replacing holders that fail or fall behind. Fewer copies, down
  * to {@link HolderSelector#getMinCopyCount}, suffice only when no healthy member is left to try. A
- * coded segment goes to six nodes, and is stored as copies if it finds fewer.
+ * coded segment goes to six nodes, and is stored as copies if it finds fewer. An index must also
+ * survive the loss of a zone.
  */
 public final class SegmentReplication {
   /** A holder is replaced this long after another one synced. Equally slow disks are waited for. */
@@ -77,8 +78,12 @@ public final class SegmentReplication {
       return;
     }
     startWrites(selector::isLive, selector.getMinCopyCount());
-    if (holderIds.size() >= holderCount
-        || (pendingIds.isEmpty() && holderIds.size() >= selector.getMinCopyCount())) {
+    boolean lacksZone = id.kind() == SegmentKind.INDEX && !selector.survivesZoneLoss(holderIds);
+    if (lacksZone && pendingIds.isEmpty()) {
+      startWrites(selector::isLive, holderIds.size() + 1);
+    }
+    if (!lacksZone
+        && holderIds.size() >= (pendingIds.isEmpty() ? selector.getMinCopyCount() : holderCount)) {
       cancel();
       onStored.accept(new StoredSegment(id, List.copyOf(holderIds)));
     } else if (pendingIds.isEmpty()) {
