@@ -1,6 +1,6 @@
 # A backlog on lossy links between sites keeps publication behind
 
-Found by the black-box checker ([random faults on one machine](../decisions/three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Partly fixed; see the last two sections.**
+Found by the black-box checker ([random faults on one machine](../decisions/three-site-check.md#random-faults-on-one-machine)), and reproduced by a model in the simulation. **Fixed in the last section.**
 
 **Reproduction.** The simulated network can limit the rate from each site to each other one. Connections share it equally. While it is saturated, a packet of 16 KiB is dropped
 with a given probability, and its connection pauses for a retransmission timeout that doubles. There is no congestion window or fast retransmit, so the percentages are only indicative.
@@ -66,3 +66,21 @@ The test of `congested-failover` then passed, probably because it cut the power 
 **Cost.** The attempt moves shards over saturated links. It changed the unpublished windows of four seeds: 5 to 14, 14 to 1, 2 to 7 and 3 to 7.
 
 **Left.** A healthy member can still lose its shards for its readmission delay if it times out before the pings show congestion. The backlog is no shorter than before.
+
+## Witnesses and repeated requests
+
+Congestion lies between sites, so a member's own site can tell whether it has failed, as with the indirect pings of SWIM. The trace of the attempts then showed that nearly
+all of the remaining ones followed one replaced tree connection, and that each cost about 8 s. The others came in the first seconds, before pings showed the congestion.
+
+| Change, at 30% drops; each row adds to the one above | Seeds | Mean unpublished windows | Seeds with at most 2 | The same mean with live senders |
+| --- | --- | --- | --- | --- |
+| None, from the table above | 20 | 9.75 | | |
+| A silent member keeps its roles only if witnesses in its site reach it | 12 | 10.9 | 2 | 14.9 |
+| A parent repeats its requests on a new connection, and the child caches its answers | 12 | 4.4 | 7 | 5.2 |
+| **Both also apply for 20 s after an election** | 20 | 1.15 | 19 | 3.7 |
+
+With all three, a member that loses power during the congestion has lost its shards after 2.75 to 4.5 s in 18 seeds and after 7 s in one, against 15 s. In one it owned none.
+
+**Cost.** In a cluster of several sites, a member that is cut off from the leader alone keeps its roles for 12 s more in the 20 s after an election.
+
+**Left.** If all members of a site are silent at once, they lose their shards: 2 of the 20 seeds had fewer than nine owners at some time in the last minute.

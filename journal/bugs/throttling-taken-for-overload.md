@@ -15,4 +15,10 @@ After its first skip a backlog follows the ordinary rule. The limit is on the ba
 **Cost.** If most machines stay throttled, the first skip comes later: by calculation after about 165 s instead of 55 s, at 14 s a window. A fault that
 starts in the second half of that time can be named late.
 
+## The same with a slow disk
+
+With that change, seed 185 failed: one disk of a bare majority took 2.7 s for a write, a window took 9 s, and the skip came when the oldest window had waited 30 s.
+So throttling was one case of a wider fault: a skip cannot be undone, but was made as soon as it was predicted. Any backlog that grows now postpones its first skip to
+the last commit after which a skip still meets the deadline. At three times the capacity that is one or two windows later.
+
 **Test.** Seed 52 with `--nodes 3 --faults SLOW_CPU` failed in the same way before the change, and is in `SkippedWindowsSimulationTest`.

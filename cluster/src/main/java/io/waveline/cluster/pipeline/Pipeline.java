@@ -198,9 +198,12 @@ public final class Pipeline {
     }
     zoneMonitor.onTick();
     leader.setCongested(zoneMonitor.isCongested());
+    leader.setUsesWitnesses(zoneMonitor.mayBeCongested());
+    channel.setCongested(zoneMonitor.mayBeCongested());
     services.segments().setUnreachableZones(zoneMonitor.listUnreachableZones());
     services.membership().getLeaderId().ifPresent(this::reportProblems);
     leader.advance(NodeServices.TICK_MS);
+    leader.assignWitnesses().forEach(channel::sendWitnessRequest);
     services.segments().setRepairThrottled(owner.hasBacklog());
     services.segments().setWorkBacklogMs(analyses.estimateBacklogMs());
     lookup.evictUnusedWindows();
@@ -338,6 +341,16 @@ public final class Pipeline {
     @Override
     public void onStepFailures(int reporterId, List<StepFailure> failures) {
       leader.acceptStepFailures(reporterId, failures);
+    }
+
+    @Override
+    public void onWitnessRequest(int leaderId, List<Integer> targetIds) {
+      zoneMonitor.witnessMembers(leaderId, targetIds);
+    }
+
+    @Override
+    public void onUnreachableMember(int memberId) {
+      leader.acceptUnreachableMember(memberId);
     }
   }
 }

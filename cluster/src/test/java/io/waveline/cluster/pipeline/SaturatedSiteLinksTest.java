@@ -6,7 +6,6 @@ import static io.waveline.protocol.Frame.Outcome.ACKED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame.Outcome;
 import io.waveline.runtime.simulation.SimulatedNetwork;
@@ -37,7 +36,6 @@ class SaturatedSiteLinksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "saturated-site-links", message = "unpublished windows after the outage")
   void publishesABacklogOverLinksThatDropThreeTenthsOfThePackets() {
     assertBacklogIsPublished(1, 0.3);
   }
@@ -56,7 +54,6 @@ class SaturatedSiteLinksTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "congested-failover", message = "shards of running nodes")
   void movesTheShardsOfAFailedNodeOnTimeWhileTheLinksAreCongested() {
     PipelineCluster cluster = startBacklog(1, 0.3, /* isLive= */ false).cluster();
     int shardCount = countOwnedShards(cluster);

@@ -105,6 +105,7 @@ public final class AttemptLeader {
   private StepFailures stepFailures = StepFailures.NONE;
   private boolean proposing;
   private boolean isCongested;
+  private boolean usesWitnesses;
   private boolean stepRunning;
   private boolean hasBacklog;
   private long countRoundMs;
@@ -158,6 +159,29 @@ public final class AttemptLeader {
     exclusions.setCongested(congested);
   }
 
+  /** Enables {@link SilentMembers}. */
+  public void setUsesWitnesses(boolean enabled) {
+    usesWitnesses = enabled;
+  }
+
+  /** Returns the ids that each member should ping now. */
+  public Map<Integer, List<Integer>> assignWitnesses() {
+    // A process of an earlier analysis version may not know the request.
+    return usesWitnesses
+            && services.membership().getLiveMembers().orElse(List.of()).stream()
+                    .map(LiveMember::analysisVersion)
+                    .distinct()
+                    .count()
+                == 1
+        ? silentMembers.assignWitnesses()
+        : Map.of();
+  }
+
+  public void acceptUnreachableMember(int memberId) {
+    silentMembers.recordUnreachableMember(memberId, services.loop().getMonotonicMs());
+    advance(0);
+  }
+
   public void acceptStepFailures(int reporterId, List<StepFailure> failures) {
     failuresByReporter.put(reporterId, failures);
     advance(0);
@@ -195,7 +219,7 @@ public final class AttemptLeader {
       resetObservations();
       return;
     }
-    live = silentMembers.updateMembers(live, isCongested, services.loop().getMonotonicMs());
+    live = silentMembers.updateMembers(live, usesWitnesses, services.loop().getMonotonicMs());
 
     AttemptPlanner currentPlanner = getPlanner();
     List<LiveMember> capable = live.stream().filter(this::hasActiveVersion).toList();

@@ -13,11 +13,8 @@ public final class SkipPolicy {
   /** The part of the 120 s for naming a fault that the backlog and the fault's windows may take. */
   private static final long DEADLINE_MS = 80_000;
 
-  /**
-   * Throttling is a failure of machines and not load, so it does not predict the time of later
-   * windows. It causes a skip only once the next window would be published this late.
-   */
-  private static final long THROTTLED_DEADLINE_MS = 120_000;
+  /** The promised time from the onset of a fault to its naming. */
+  private static final long NAMING_DEADLINE_MS = 120_000;
 
   /** The windows from the onset of a clear fault to its naming. */
   private static final int EVIDENCE_WINDOW_COUNT = 4;
@@ -112,16 +109,29 @@ public final class SkipPolicy {
   /** Returns how many of the oldest of {@code backlogWindowCount} waiting windows to skip. */
   long countWindowsToSkip(long backlogWindowCount) {
     long serviceTimeMs = estimateServiceTimeMs();
-    boolean awaitsEndOfThrottling =
-        sampleCountSinceThrottling <= samplesMs.size()
-            && loggedServiceTimeMs == 0
-            && backlogWindowCount * Windows.LENGTH_MS + serviceTimeMs <= THROTTLED_DEADLINE_MS;
     return backlogWindowCount < MIN_BACKLOG_WINDOW_COUNT
-            || awaitsEndOfThrottling
+            || canPostponeFirstSkip(backlogWindowCount, serviceTimeMs)
             || (backlogWindowCount + EVIDENCE_WINDOW_COUNT) * serviceTimeMs
                 <= (backlogAgeMs < WARM_UP_MS ? 2 : 1) * DEADLINE_MS
         ? 0
         : backlogWindowCount - Math.max(1, RETAINED_WORK_MS / serviceTimeMs);
+  }
+
+  /**
+   * A cluster that has become slower than real time may recover at any moment, so it continues in
+   * order while a skip after the next window would still name a fault in time. Throttling is a
+   * failure and predicts nothing about later windows, so then only the next one must be in time.
+   */
+  private boolean canPostponeFirstSkip(long backlogWindowCount, long serviceTimeMs) {
+    if (loggedServiceTimeMs != 0 || serviceTimeMs <= Windows.LENGTH_MS) {
+      return false;
+    }
+    long nextAgeMs = (backlogWindowCount - 1) * Windows.LENGTH_MS + serviceTimeMs;
+    boolean isThrottled = sampleCountSinceThrottling <= samplesMs.size();
+    return nextAgeMs
+        <= (isThrottled
+            ? NAMING_DEADLINE_MS
+            : Math.min(DEADLINE_MS, NAMING_DEADLINE_MS - EVIDENCE_WINDOW_COUNT * serviceTimeMs));
   }
 
   /**

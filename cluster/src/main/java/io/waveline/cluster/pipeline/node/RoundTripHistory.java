@@ -21,8 +21,12 @@ final class RoundTripHistory {
             ((delayedBits << 1) | (roundTripMs - shortestMs >= RETRANSMISSION_DELAY_MS ? 1 : 0));
   }
 
+  /** Also true before the first answer. */
+  boolean isRemote() {
+    return shortestMs >= MIN_SITE_ROUND_TRIP_MS;
+  }
+
   boolean isCongested() {
-    return shortestMs >= MIN_SITE_ROUND_TRIP_MS
-        && Integer.bitCount(Short.toUnsignedInt(delayedBits)) >= MIN_DELAYED_COUNT;
+    return isRemote() && Integer.bitCount(Short.toUnsignedInt(delayedBits)) >= MIN_DELAYED_COUNT;
   }
 }

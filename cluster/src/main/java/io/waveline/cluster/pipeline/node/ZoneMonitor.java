@@ -31,6 +31,8 @@ public final class ZoneMonitor {
   private final PipelineChannel channel;
   private final Map<String, Zone> zones = new TreeMap<>();
   private long congestionHoldMs;
+  private int term;
+  private long termAgeMs;
 
   public ZoneMonitor(NodeServices services, PipelineChannel channel) {
     this.services = services;
@@ -48,6 +50,8 @@ public final class ZoneMonitor {
     idsByZone.remove(services.membership().getLocalMember().zone());
     zones.keySet().retainAll(idsByZone.keySet());
     idsByZone.forEach((name, ids) -> pingZone(zones.computeIfAbsent(name, _ -> new Zone()), ids));
+    termAgeMs = term == services.membership().getTerm() ? termAgeMs + NodeServices.TICK_MS : 0;
+    term = services.membership().getTerm();
     boolean isDropping =
         !zones.isEmpty()
             && zones.values().stream()
@@ -62,12 +66,31 @@ public final class ZoneMonitor {
     return congestionHoldMs > 0;
   }
 
+  /**
+   * Like {@link #isCongested}, but also true just after an election. The backlog of an outage then
+   * fills the links sooner than pings can show it.
+   */
+  public boolean mayBeCongested() {
+    return isCongested()
+        || (termAgeMs < CONGESTION_HOLD_MS
+            && !zones.isEmpty()
+            && zones.values().stream().allMatch(zone -> zone.roundTrips.isRemote()));
+  }
+
   public List<String> listUnreachableZones() {
     long timeoutMs = services.messenger().scaleTimeout(SILENCE_TIMEOUT_MS);
     return zones.entrySet().stream()
         .filter(entry -> entry.getValue().silenceMs >= timeoutMs)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Pings members of this node's site, and tells the leader which of them do not answer. */
+  public void witnessMembers(int leaderId, List<Integer> targetIds) {
+    long timeoutMs = services.messenger().scaleTimeout(PING_TIMEOUT_MS);
+    for (int id : targetIds) {
+      channel.sendPing(id, timeoutMs, () -> {}, () -> channel.sendUnreachableMember(leaderId, id));
+    }
   }
 
   private void pingZone(Zone zone, List<Integer> memberIds) {
@@ -88,6 +111,7 @@ public final class ZoneMonitor {
           zone.contactId = pingedId;
           zone.roundTrips.addRoundTrip(services.loop().getMonotonicMs() - sentMs);
           zone.silenceMs = 0;
-        });
+        },
+        () -> {});
   }
 }

@@ -25,8 +25,8 @@ import java.util.function.Consumer;
  * This node's position in one attempt's tree, whose root is the localizer. It passes each request
  * to its children, executes it locally, and answers with the combined results.
  *
- * <p>Nothing is retransmitted. After any failure the node reports its suspects until the leader
- * starts a new attempt, which is cheap because owners keep their batches.
+ * <p>Requests are repeated only during congestion. After any other failure the node reports its
+ * suspects until the leader starts a new attempt, which is cheap because owners keep their batches.
  */
 public final class TreeNode {
 

@@ -62,8 +62,8 @@ class SkipPolicyTest {
   void skipsForThrottlingOnlyOnceTheDeadlineIsMissedAndThenAsForOverload() {
     policy.recordThrottling();
     commitWindows(14_000, 14_000, 14_000, 14_000);
-    assertThat(policy.countWindowsToSkip(21)).isZero();
-    assertThat(policy.countWindowsToSkip(22)).isEqualTo(21);
+    assertThat(policy.countWindowsToSkip(22)).isZero();
+    assertThat(policy.countWindowsToSkip(23)).isEqualTo(22);
 
     policy.setLoggedServiceTimeMs(14_000);
     assertThat(policy.countWindowsToSkip(7)).isEqualTo(6);
@@ -76,7 +76,15 @@ class SkipPolicyTest {
     policy.clearSamples();
     commitWindows(14_000, 14_000, 14_000, 14_000);
 
-    assertThat(policy.countWindowsToSkip(7)).isEqualTo(6);
+    assertThat(policy.countWindowsToSkip(12)).isEqualTo(11);
+  }
+
+  @Test
+  void postponesTheFirstSkipWhileALaterOneWouldNameAFaultInTime() {
+    commitWindows(9_000, 9_000, 9_000, 9_000, 9_000);
+
+    assertThat(policy.countWindowsToSkip(15)).isZero();
+    assertThat(policy.countWindowsToSkip(16)).isEqualTo(14);
   }
 
   private void commitWindows(long... serviceTimesMs) {

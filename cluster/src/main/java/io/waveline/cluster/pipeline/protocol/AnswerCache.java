@@ -1,0 +1,64 @@
+package io.waveline.cluster.pipeline.protocol;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes each request of this node's parent once and in order, even if the parent repeats it on a
+ * new connection. An answer is kept until a later request shows that the parent has it.
+ */
+final class AnswerCache {
+  private static final class Entry {
+    Consumer<Optional<byte[]>> responder;
+    byte @Nullable [] answer;
+
+    Entry(Consumer<Optional<byte[]>> responder) {
+      this.responder = responder;
+    }
+  }
+
+  private final Map<Long, Entry> entriesBySequence = new HashMap<>();
+  private long attempt;
+  private long lastSequence;
+
+  /**
+   * Calls {@code executor} unless the request is a copy.
+   *
+   * @param openSequences the requests whose answers the parent lacked when it sent this one
+   */
+  void acceptRequest(
+      long requestAttempt,
+      long sequence,
+      List<Long> openSequences,
+      Consumer<Optional<byte[]>> responder,
+      Consumer<Consumer<Optional<byte[]>>> executor) {
+    if (requestAttempt > attempt) {
+      attempt = requestAttempt;
+      lastSequence = 0;
+      entriesBySequence.clear();
+    }
+    Entry known = entriesBySequence.get(sequence);
+    if (requestAttempt < attempt || (known == null && sequence <= lastSequence)) {
+      responder.accept(Optional.empty());
+    } else if (known == null) {
+      lastSequence = sequence;
+      entriesBySequence.keySet().retainAll(openSequences);
+      Entry entry = new Entry(responder);
+      entriesBySequence.put(sequence, entry);
+      executor.accept(
+          answer -> {
+            answer.ifPresentOrElse(
+                bytes -> entry.answer = bytes, () -> entriesBySequence.remove(sequence, entry));
+            entry.responder.accept(answer);
+          });
+    } else if (known.answer == null) {
+      known.responder = responder;
+    } else {
+      responder.accept(Optional.of(known.answer));
+    }
+  }
+}
