@@ -106,7 +106,8 @@ final class AttributionInputs {
   private AttributionInput.Load describeLoad(WindowEvidence evidence, Watchlist watchlist) {
     boolean hasSpareCapacity =
         episode.onsetMs != Episode.NO_TIME
-            && PortLoad.create(link, episode.onsetMs, watchlist, observation).hasSpareCapacity();
+            && PortLoad.create(link, episode.onsetMs, watchlist, observation)
+                .hasSpareCapacity(episode.getImpairedUntilMs());
     long sliceLatencyMs = observation.getSliceLatencyMs(link);
     return new AttributionInput.Load(
         List.of(describeDirection(0), describeDirection(1)),

@@ -83,6 +83,11 @@ public final class Episode {
     return channel * BAND_COUNT + band;
   }
 
+  /** Returns the end of the latest impaired time slot, or {@link #NO_TIME}. */
+  long getImpairedUntilMs() {
+    return impairedSlots.isEmpty() ? NO_TIME : (impairedSlots.lastLong() + 1) * Timing.SLOT_MS;
+  }
+
   void beginWindow() {
     if (++windowCount % HALVING_WINDOWS == 0) {
       for (int index = 0; index < counts.length; index++) {

@@ -47,7 +47,9 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
 
   private FaultEvidence.Load describeLoad(Assessment assessment, long onsetMs) {
     int link = assessment.getCandidate().link;
-    PortState portState = PortLoad.create(link, onsetMs, watchlist, observation).findState();
+    PortState portState =
+        PortLoad.create(link, onsetMs, watchlist, observation)
+            .findState(assessment.getCandidate().episode.getImpairedUntilMs());
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
         AttributionInputs.isLoadKnown(assessment.getCandidate(), watchlist, observation)

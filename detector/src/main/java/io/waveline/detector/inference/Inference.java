@@ -21,7 +21,6 @@ import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.AlarmPolicy;
 import io.waveline.detector.policy.Decision;
-import io.waveline.detector.policy.FaultEvidence.PortState;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
 import io.waveline.detector.rounds.OutlierFlow;
@@ -297,9 +296,8 @@ public final class Inference {
             && assessment.isFaultOrUnknownLoad()
             && observation.context().getEndMs() - conclusion.onsetMs()
                 >= 2 * observation.getSliceLatencyMs(candidate.link)
-            && PortLoad.create(candidate.link, conclusion.onsetMs(), watchlist, observation)
-                    .findState()
-                != PortState.FULL;
+            && !PortLoad.create(candidate.link, conclusion.onsetMs(), watchlist, observation)
+                .hasFullDirection();
     return isSuspected ? conclusion.withKind(Conclusion.Kind.LINK_FAULT) : conclusion;
   }
 

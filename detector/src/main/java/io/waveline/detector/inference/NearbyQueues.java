@@ -12,7 +12,6 @@ import io.waveline.fabric.Topology;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +26,9 @@ import java.util.stream.IntStream;
 final class NearbyQueues {
   /** The candidate's share of slow flows, relative to the congested link's. */
   private static final double MAX_DILUTION = 0.5;
+
+  /** A full queue slows the flows that fill it, so one window can export as little as this. */
+  private static final double MIN_QUEUE_UTILIZATION = 0.5;
 
   private final Observation observation;
   private final Topology topology;
@@ -77,7 +79,7 @@ final class NearbyQueues {
     double totalWeight = 0;
     double congestedWeight = 0;
     int congestedLink = Topology.NONE;
-    for (Member member : fullLinks.isEmpty() ? List.<Member>of() : evidence.members) {
+    for (Member member : evidence.members) {
       double weight = member.responsibility * member.responsibility * evidence.getScale(member);
       // No queue leaves connections unanswered.
       int link =
@@ -100,7 +102,7 @@ final class NearbyQueues {
     OutlierFlow record = member.flow.record;
     for (int index = 0; index < record.hops().length; index++) {
       int directedLink = 2 * (record.hops()[index] >> 2) + (record.hops()[index] & 1);
-      if (directedLink >> 1 != ownLink && record.isCertain(index) && fullLinks.get(directedLink)) {
+      if (directedLink >> 1 != ownLink && record.isCertain(index) && isFull(directedLink)) {
         return directedLink >> 1;
       }
       Queue queue =
@@ -114,6 +116,19 @@ final class NearbyQueues {
       }
     }
     return Topology.NONE;
+  }
+
+  /**
+   * Links that one workload fills together share its slow flows, so that none of them need be
+   * attributed to congestion. Their load shows it anyway.
+   */
+  private boolean isFull(int directedLink) {
+    double utilization = observation.getUtilization(directedLink);
+    return fullLinks.get(directedLink)
+        || (utilization >= MIN_QUEUE_UTILIZATION
+            && utilization
+                >= observation.capacities().getUsualUtilization(directedLink)
+                    + SwitchEvidence.BUSY_RISE);
   }
 
   private double getOutlierShare(int link, int direction) {

@@ -45,26 +45,47 @@ record PortLoad(LinkPorts ports, double speedGbps, List<Double> usualUtilization
   }
 
   /**
-   * Returns whether both directions are known to have had spare capacity. Microbursts give most
-   * busy ports a few discards.
+   * Returns whether both directions are known to have had spare capacity between the onset and
+   * {@code impairedUntilMs}. Microbursts give most busy ports a few discards.
    */
-  boolean hasSpareCapacity() {
+  boolean hasSpareCapacity(long impairedUntilMs) {
     List<PortTraffic> intervals = listIntervals();
-    return intervals.stream().map(PortTraffic::directedLink).distinct().count() == 2
+    return intervals.stream()
+                .filter(traffic -> provesSpareCapacity(traffic, impairedUntilMs))
+                .map(PortTraffic::directedLink)
+                .distinct()
+                .count()
+            == 2
         && intervals.stream().noneMatch(traffic -> isFull(traffic) || hasDiscards(traffic));
   }
 
-  PortState findState() {
+  /**
+   * The load during the rest of the interval is unknown, so all octets and discards are assigned to
+   * its impaired part.
+   */
+  private boolean provesSpareCapacity(PortTraffic traffic, long impairedUntilMs) {
+    double impairedShare = traffic.computeOverlapShare(onsetMs, impairedUntilMs);
+    return traffic.computeUtilization(speedGbps)
+            < impairedShare * computeRisenUtilization(traffic, SwitchEvidence.BUSY_UTILIZATION)
+        && traffic.computeDiscardRate() < impairedShare * PortTraffic.MIN_LOSS_RATE;
+  }
+
+  /** Returns whether any interval since the onset shows a full direction of a port that is up. */
+  boolean hasFullDirection() {
+    return !ports.isDown() && listIntervals().stream().anyMatch(this::isFull);
+  }
+
+  PortState findState(long impairedUntilMs) {
     if (ports.isDown()) {
       return PortState.DOWN;
     }
-    if (listIntervals().stream().anyMatch(this::isFull)) {
+    if (hasFullDirection()) {
       return PortState.FULL;
     }
     if (listIntervals().stream().anyMatch(PortLoad::hasDiscards)) {
       return PortState.DISCARDING;
     }
-    return hasSpareCapacity() ? PortState.SPARE_CAPACITY : PortState.UNKNOWN;
+    return hasSpareCapacity(impairedUntilMs) ? PortState.SPARE_CAPACITY : PortState.UNKNOWN;
   }
 
   private static boolean hasDiscards(PortTraffic traffic) {
@@ -77,16 +98,23 @@ record PortLoad(LinkPorts ports, double speedGbps, List<Double> usualUtilization
 
   /** Returns whether the load is far above the usual one, and at least {@code minUtilization}. */
   boolean hasRisenLoad(PortTraffic traffic, double minUtilization) {
-    double usual =
-        Math.min(
-            MAX_USUAL_UTILIZATION,
-            Math.max(
-                usualUtilizations.get(traffic.directedLink() & 1),
-                ports.usualUtilizations().get(traffic.directedLink() & 1)));
     double utilization =
         traffic.estimateUtilizationSince(
-            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS), usual, speedGbps);
+            Math.min(onsetMs, traffic.toMs() - MIN_OVERLAP_MS),
+            getUsualUtilization(traffic),
+            speedGbps);
     return traffic.toMs() > onsetMs
-        && utilization >= Math.max(minUtilization, usual + SwitchEvidence.BUSY_RISE);
+        && utilization >= computeRisenUtilization(traffic, minUtilization);
+  }
+
+  private double computeRisenUtilization(PortTraffic traffic, double minUtilization) {
+    return Math.max(minUtilization, getUsualUtilization(traffic) + SwitchEvidence.BUSY_RISE);
+  }
+
+  private double getUsualUtilization(PortTraffic traffic) {
+    int direction = traffic.directedLink() & 1;
+    return Math.min(
+        MAX_USUAL_UTILIZATION,
+        Math.max(usualUtilizations.get(direction), ports.usualUtilizations().get(direction)));
   }
 }

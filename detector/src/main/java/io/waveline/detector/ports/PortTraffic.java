@@ -83,6 +83,12 @@ public record PortTraffic(
     return (double) (toMs - Math.max(fromMs, onsetMs)) / (double) (toMs - fromMs);
   }
 
+  /** Returns the share of the interval that is between {@code startMs} and {@code endMs}. */
+  public double computeOverlapShare(long startMs, long endMs) {
+    return (double) Math.max(0, Math.min(toMs, endMs) - Math.max(fromMs, startMs))
+        / (double) (toMs - fromMs);
+  }
+
   double computeErrorsPerMs() {
     return (double) errorCount / (double) (toMs - fromMs);
   }

@@ -23,6 +23,23 @@ class PortLoadTest {
   })
   void findsAFullPortWhateverItsUsualLoad(
       double usualUtilization, double utilization, PortState expectedState) {
+    assertThat(findState(usualUtilization, utilization, 0, INTERVAL_MS)).isEqualTo(expectedState);
+  }
+
+  /** A link at 0.1 that is full for a quarter of the interval has a mean of 0.325. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.325, 15000, 20000, UNKNOWN",
+    "0.325, 0, 5000, UNKNOWN",
+    "0.1, 15000, 20000, SPARE_CAPACITY"
+  })
+  void findsSpareCapacityOnlyIfTheOctetsCannotFillTheImpairedPartOfTheInterval(
+      double utilization, long onsetMs, long impairedUntilMs, PortState expectedState) {
+    assertThat(findState(0.3, utilization, onsetMs, impairedUntilMs)).isEqualTo(expectedState);
+  }
+
+  private static PortState findState(
+      double usualUtilization, double utilization, long onsetMs, long impairedUntilMs) {
     LinkPorts ports =
         new LinkPorts(
             INTERVAL_MS,
@@ -34,9 +51,8 @@ class PortLoadTest {
             Optional.empty(),
             0,
             0);
-
-    assertThat(new PortLoad(ports, SPEED_GBPS, List.of(usualUtilization, 0.1), 0).findState())
-        .isEqualTo(expectedState);
+    return new PortLoad(ports, SPEED_GBPS, List.of(usualUtilization, 0.1), onsetMs)
+        .findState(impairedUntilMs);
   }
 
   private static PortTraffic createTraffic(int directedLink, double utilization) {
