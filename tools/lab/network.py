@@ -41,11 +41,15 @@ def set_rate(port: Port, rate_mbps: float) -> None:
     )
 
 
-def build_network(fabric: Fabric, generator: random.Random, has_offloads: bool) -> None:
+def create_management_network() -> None:
     # The mount is private to this run, so concurrent runs can use the same namespace names.
     run_command("mount -t tmpfs tmpfs /run")
     run_command(f"ip link add {MANAGEMENT_BRIDGE} up type bridge")
     run_command(f"ip address add {COLLECTOR_ADDRESS}/24 dev {MANAGEMENT_BRIDGE}")
+
+
+def build_network(fabric: Fabric, generator: random.Random, has_offloads: bool) -> None:
+    create_management_network()
     for device in [CABLES] + fabric.hosts + fabric.switches:
         run_command(f"ip netns add {device.name}")
         run_command("sysctl net.ipv6.conf.default.disable_ipv6=1", device)
@@ -55,19 +59,19 @@ def build_network(fabric: Fabric, generator: random.Random, has_offloads: bool) 
         for port in link.ports:
             _create_port(port, has_offloads)
             set_rate(port, link.speed_mbps)
-        _forward_packets(link.lower, link.upper)
-        _forward_packets(link.upper, link.lower)
+        forward_packets(link.lower, link.upper)
+        forward_packets(link.upper, link.lower)
     for host in fabric.hosts:
         _configure_host(host)
     for switch in fabric.switches:
-        _configure_switch(switch, generator.randrange(1, 2**31))
+        configure_switch(switch, generator.randrange(1, 2**31))
     for device in fabric.hosts + fabric.switches:
         for prefix, ports in device.routes.items():
             hops = (f"nexthop via {GATEWAY_ADDRESS} dev {port.name} onlink" for port in ports)
             run_command(f"ip route add {prefix} {' '.join(hops)}", device)
 
 
-def _forward_packets(sender: Port, receiver: Port) -> None:
+def forward_packets(sender: Port, receiver: Port) -> None:
     """Creates one direction of a cable, with a chain and an error counter for its faults."""
     name = receiver.cable_end
     run_command(
@@ -98,7 +102,7 @@ def _configure_host(host: Device) -> None:
     run_command(f"nft add rule lab firewall tcp dport < {FILTERED_PORTS.stop} drop", host)
 
 
-def _configure_switch(switch: Device, hash_seed: int) -> None:
+def configure_switch(switch: Device, hash_seed: int) -> None:
     run_command(
         "sysctl net.ipv4.ip_forward=1 net.ipv4.conf.all.rp_filter=0 "
         # Policy 1 would reuse the sending socket's hash, which changes at each timeout.
