@@ -47,13 +47,18 @@ class Check:
             daemons.set_drained(sibling, is_drained)
 
     def restart_zebra(self) -> None:
-        self.deployment.zebras["l3"].restart_process(downtime_s=2)
+        """Restarts bgpd with it, as watchfrr does. The rack is cut off until BGP has converged."""
+        for daemon in self.deployment.frr_daemons["l3"]:
+            daemon.kill_process()
+        time.sleep(2)
+        daemons.start_frr(self.fabric.switch_by_name["l3"], self.deployment.log_directory)
 
     def restart_connector(self) -> None:
         """Changes routes while no connector runs."""
-        self.deployment.connector.process.kill()
+        self.deployment.connector.kill_process()
         daemons.set_drained(self.fabric.link_by_id["l4:p105-s2:p111"], True)
-        self.deployment.connector.restart_process(downtime_s=2)
+        time.sleep(2)
+        self.deployment.connector.restart_process()
 
     def check_fault(
         self, link_id: str, condition: str, disturb_routes: Callable[[], None], *lost_switches: str

@@ -42,24 +42,31 @@ class Daemon:
         self._spawn_process = lambda: start_process(arguments, device, log_path)
         self.process = self._spawn_process()
 
-    def restart_process(self, downtime_s: float) -> None:
+    def kill_process(self) -> None:
         self.process.kill()
         self.process.wait()
-        time.sleep(downtime_s)
+
+    def restart_process(self) -> None:
         self.process = self._spawn_process()
 
 
-def start_zebra(switch: Device, log_directory: Path) -> Daemon:
+def start_frr(switch: Device, log_directory: Path) -> list[Daemon]:
+    return [_start_zebra(switch, log_directory), _start_bgpd(switch, log_directory)]
+
+
+def _start_zebra(switch: Device, log_directory: Path) -> Daemon:
     configuration = f"fpm address {COLLECTOR_ADDRESS} port {FPM_PORT}\n"
     if switch.role == "spine":
         # The spines list next hops in each route, so that both encodings are in use.
         configuration += "no fpm use-next-hop-groups\n"
+    socket_path = RUNTIME_DIRECTORY / switch.name / "zserv.api"
+    socket_path.unlink(missing_ok=True)
     zebra = _start_frr_daemon("zebra -M dplane_fpm_nl", configuration, switch, log_directory)
-    wait_until("zebra", 30, (RUNTIME_DIRECTORY / switch.name / "zserv.api").exists)
+    wait_until("zebra", 30, socket_path.exists)
     return zebra
 
 
-def start_bgpd(switch: Device, log_directory: Path) -> Daemon:
+def _start_bgpd(switch: Device, log_directory: Path) -> Daemon:
     neighbors = "".join(
         f" neighbor {port.name} interface remote-as external\n"
         f" neighbor {port.name} timers connect 1\n"

@@ -84,10 +84,9 @@ class Deployment:
         cables.build_network(self.fabric)
         for device in self.fabric.switches + self.fabric.hosts:
             daemons.start_lldpd(device, self.log_directory)
-        self.zebras: dict[str, Daemon] = {}
-        for switch in self.fabric.switches:
-            self.zebras[switch.name] = daemons.start_zebra(switch, self.log_directory)
-            daemons.start_bgpd(switch, self.log_directory)
+        self.frr_daemons = {
+            switch.name: daemons.start_frr(switch, self.log_directory) for switch in self.fabric.switches
+        }
 
     def _import_inventory(self) -> None:
         switches = self.fabric.switches

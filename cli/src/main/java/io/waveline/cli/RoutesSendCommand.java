@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "send",
     description =
-        "Streams a route feed to a cluster, retrying through outages. A second feed for the same regions stands by.")
+        "Streams a route feed to a cluster, retrying through outages. A second feed for the same switches stands by.")
 final class RoutesSendCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ClusterOptions cluster;
@@ -35,10 +35,10 @@ final class RoutesSendCommand implements Callable<Integer> {
   private Path file;
 
   @Option(
-      names = "--region",
+      names = {"--region", "--route-feed"},
       paramLabel = "NAME",
       description =
-          "A region of devices.csv that this feed covers; repeat it for several. Windows wait for a feed of every region. Default: the whole fabric.")
+          "A region or route_feed of devices.csv that this feed covers; repeat it for several. Windows wait for a feed of every switch. Default: the whole fabric.")
   private List<String> regions = new ArrayList<>();
 
   @Option(

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCountersVerified whether the operator has verified that no vendor-specific element of
  *     the switch's records counts traffic that the standard counters omit
  * @param prefixes all addresses and prefixes of a host, sorted; empty for a switch
+ * @param routeFeed the name of the feed that sends a switch's routes; by default its region
  */
 public record Device(
     String name,
@@ -30,7 +31,8 @@ public record Device(
     boolean isEcmpVerified,
     boolean isSamplingVerified,
     boolean isCountersVerified,
-    List<Prefix> prefixes) {
+    List<Prefix> prefixes,
+    String routeFeed) {
   public static final String HOST_ROLE = "host";
 
   public Device {
@@ -61,7 +63,7 @@ public record Device(
         isEcmpVerified,
         isSamplingVerified,
         isCountersVerified,
-        address != null && role.equals(HOST_ROLE) ? List.of(Prefix.ofAddress(address)) : List.of());
+        address != null && role.equals(HOST_ROLE) ? List.of(Prefix.ofAddress(address)) : List.of(), region);
   }
 
   public Device(
@@ -113,7 +115,16 @@ public record Device(
         false,
         false,
         false,
-        sorted);
+        sorted, region);
+  }
+
+  /** Returns this switch in another route feed. An empty name stands for its region. */
+  public Device withRouteFeed(String feedName) {
+    return new Device(name, role, region, address, ecmpHash, ecmpSeed, samplingMode, samplingInterval, isEcmpVerified, isSamplingVerified, isCountersVerified, prefixes, feedName.isEmpty() ? region : feedName);
+  }
+
+  boolean hasNamedRouteFeed() {
+    return !routeFeed.equals(region);
   }
 
   boolean hasVerifiedValues() {

@@ -45,6 +45,7 @@ final class InventoryCsv {
   private static final String ECMP_VERIFIED = "ecmp_verified";
   private static final String SAMPLING_VERIFIED = "sampling_verified";
   private static final String COUNTERS_VERIFIED = "counters_verified";
+  private static final String ROUTE_FEED = "route_feed";
   private static final String SPEED_VERIFIED = "speed_verified";
 
   private InventoryCsv() {}
@@ -77,8 +78,12 @@ final class InventoryCsv {
 
   static void writeDevices(Path file, List<Device> devices) throws IOException {
     List<String> header = new ArrayList<>(DEVICE_COLUMNS);
-    if (devices.stream().anyMatch(Device::hasVerifiedValues)) {
+    boolean hasRouteFeeds = devices.stream().anyMatch(Device::hasNamedRouteFeed);
+    if (hasRouteFeeds || devices.stream().anyMatch(Device::hasVerifiedValues)) {
       header.addAll(List.of(ECMP_VERIFIED, SAMPLING_VERIFIED, COUNTERS_VERIFIED));
+    }
+    if (hasRouteFeeds) {
+      header.add(ROUTE_FEED);
     }
     writeRows(file, header, devices, InventoryCsv::formatDevice);
   }
@@ -150,7 +155,7 @@ final class InventoryCsv {
         hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0,
         row.getOptionalBoolean(ECMP_VERIFIED),
         row.getOptionalBoolean(SAMPLING_VERIFIED),
-        row.getOptionalBoolean(COUNTERS_VERIFIED));
+        row.getOptionalBoolean(COUNTERS_VERIFIED)).withRouteFeed(row.getOptionalText(ROUTE_FEED));
   }
 
   private static @Nullable IpAddress parseAddress(CsvTable row) {
@@ -224,7 +229,7 @@ final class InventoryCsv {
         device.samplingInterval() == 0 ? "" : Integer.toString(device.samplingInterval()),
         formatBoolean(device.isEcmpVerified()),
         formatBoolean(device.isSamplingVerified()),
-        formatBoolean(device.isCountersVerified()));
+        formatBoolean(device.isCountersVerified()), device.hasNamedRouteFeed() ? device.routeFeed() : "");
   }
 
   private static List<String> formatLink(Link link) {

@@ -43,7 +43,8 @@ public final class Topology {
   private final PackedStrings linkIds;
   private final @Nullable PackedStrings sourceInterfaces;
   private final String[] regions;
-  private final List<String> switchRegions;
+  private final List<String> routeFeeds;
+  private final boolean hasNamedRouteFeeds;
   private final int switchCount;
 
   private final int[] tiers;
@@ -92,7 +93,8 @@ public final class Topology {
                 2 * links.length,
                 end -> end % 2 == 0 ? links[end / 2].aInterface() : links[end / 2].bInterface());
     regions = Arrays.stream(devices).map(Device::region).distinct().sorted().toArray(String[]::new);
-    switchRegions = Arrays.stream(switches).map(Device::region).distinct().sorted().toList();
+    routeFeeds = Arrays.stream(switches).map(Device::routeFeed).distinct().sorted().toList();
+    hasNamedRouteFeeds = Arrays.stream(switches).anyMatch(Device::hasNamedRouteFeed);
     Map<String, Integer> regionByName = indexByName(0, regions.length, index -> regions[index]);
     regionIndexes =
         Arrays.stream(devices)
@@ -345,9 +347,14 @@ public final class Topology {
     return tiers[device];
   }
 
-  /** Returns the names of the regions that have a switch, sorted. */
-  public List<String> getSwitchRegions() {
-    return switchRegions;
+  /** Returns the names of the route feeds that have a switch, sorted. */
+  public List<String> getRouteFeeds() {
+    return routeFeeds;
+  }
+
+  /** Returns whether any switch has another route feed than that of its region. */
+  public boolean hasNamedRouteFeeds() {
+    return hasNamedRouteFeeds;
   }
 
   public int getRegionCount() {

@@ -32,7 +32,7 @@ final class TopologyCodec {
 
   static byte[] encodeTopology(Topology topology) {
     int version =
-        topology.hasBundleIfindexes() || topology.hasMultihomedHosts() || topology.hasHostPrefixes()
+        topology.hasBundleIfindexes() || topology.hasMultihomedHosts() || topology.hasHostPrefixes() || topology.hasNamedRouteFeeds()
             ? BUNDLES_VERSION
             : topology.hasVerifiedValues()
                 ? VERIFIED_VERSION
@@ -60,6 +60,7 @@ final class TopologyCodec {
           writer.writeVarLong(prefix.address().high()).writeVarLong(prefix.address().low());
           writer.writeVarLong(prefix.length());
         }
+        writer.writeString(device.hasNamedRouteFeed() ? device.routeFeed() : "");
       }
     }
     writer.writeVarLong(topology.getLinkCount());
@@ -145,7 +146,8 @@ final class TopologyCodec {
             version >= VERIFIED_VERSION && reader.readBoolean());
     List<Prefix> prefixes =
         version >= BUNDLES_VERSION ? reader.readList(_ -> readPrefix(reader)) : List.of();
-    return prefixes.isEmpty() ? device : Device.ofHost(device.name(), device.region(), prefixes);
+    String routeFeed = version >= BUNDLES_VERSION ? reader.readString() : "";
+    return prefixes.isEmpty() ? device.withRouteFeed(routeFeed) : Device.ofHost(device.name(), device.region(), prefixes);
   }
 
   private static Prefix readPrefix(BinaryReader reader) {

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** The regions that may have a route feed, and those that the routing watermark waits for. */
+/** The regions that may have a route feed, and those that the routing watermark waits for. In the route log, a region is the set of switches with one {@link io.waveline.fabric.Device#routeFeed}. */
 final class FeedRegions {
   private final ClusterState state;
   private final BlobCache<Topology> topologies;
@@ -38,7 +38,7 @@ final class FeedRegions {
         result ->
             result.ifPresentOrElse(
                 topology -> {
-                  regionsByTopology.put(missing.get(), topology.getSwitchRegions());
+                  regionsByTopology.put(missing.get(), topology.getRouteFeeds());
                   loadRegions(onLoaded, onUnavailable);
                 },
                 onUnavailable));

@@ -1,5 +1,7 @@
 package io.waveline.cluster.state;
 
+import io.waveline.fabric.routes.RouteColumns;
+import java.util.HashSet;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
@@ -51,6 +53,11 @@ final class RouteBatchDecoder {
   private final long retainedFromMs;
 
   private final BitSet mismatchedRows = new BitSet();
+
+  /** The updates of switches that belong to another route feed than the submission's. */
+  private final BitSet foreignRows = new BitSet();
+
+  private final Set<ContentHash> upcomingTopologies = new HashSet<>();
   private final Map<String, Set<String>> switchesByRegion = new HashMap<>();
   private @Nullable RouteValidator currentValidator;
   private LongConsumer onAllocation = _ -> {};
@@ -71,6 +78,7 @@ final class RouteBatchDecoder {
         state.hasTopology() ? state.getRetainedTopologies().firstKey() : Long.MAX_VALUE;
     if (state.hasTopology()) {
       Set<ContentHash> hashes = new LinkedHashSet<>(state.getUpcomingTopologies().values());
+      upcomingTopologies.addAll(hashes);
       hashes.addAll(state.getRetainedTopologies().descendingMap().values());
       remainingTopologies.addAll(hashes);
     }
@@ -88,6 +96,7 @@ final class RouteBatchDecoder {
                 batch.getColumns().getStatedTimeMs(row) >= retainedFromMs
                     && !batch.getColumns().nextHops.get(row).isUnknown());
           }
+          foreignRows.set(0, batch.getUpdateCount(), !submission.regions().isEmpty() && !remainingTopologies.isEmpty());
           batch.listMarks().stream()
               .filter(mark -> mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION)
               .forEach(mark -> switchesByRegion.put(mark.deviceName(), new LinkedHashSet<>()));
@@ -96,30 +105,47 @@ final class RouteBatchDecoder {
   }
 
   private void compareNextTopology(RouteBatch batch) {
-    if (remainingTopologies.isEmpty() || (mismatchedRows.isEmpty() && switchesByRegion.isEmpty())) {
+    if (remainingTopologies.isEmpty() || (mismatchedRows.isEmpty() && foreignRows.isEmpty() && switchesByRegion.isEmpty())) {
       runStep(
           () -> {
-            Decoded decoded = encodeBatch(batch, reportMismatches(batch));
+            List<String> unknownNames = reportMismatches(batch);
+            Decoded decoded = encodeBatch(removeForeignRows(batch), unknownNames);
             return () -> onDecoded.accept(decoded);
           });
       return;
     }
+    ContentHash hash = remainingTopologies.remove();
     topologies.load(
-        remainingTopologies.remove(),
+        hash,
         result ->
             result.ifPresentOrElse(
                 topology ->
                     runStep(
                         () -> {
-                          compareRows(batch, new RouteValidator(topology));
+                          compareRows(batch, topology, upcomingTopologies.contains(hash));
                           return () -> compareNextTopology(batch);
                         }),
                 () -> onRejected.accept(RouteAdmission.Outcome.ofRetry(""))));
   }
 
-  private void compareRows(RouteBatch batch, RouteValidator validator) {
+  private void compareRows(RouteBatch batch, Topology topology, boolean isUpcoming) {
+    RouteValidator validator = new RouteValidator(topology);
     currentValidator = currentValidator == null ? validator : currentValidator;
-    switchesByRegion.forEach((region, names) -> names.addAll(validator.listSwitches(region)));
+    for (Map.Entry<String, Set<String>> region : switchesByRegion.entrySet()) {
+      for (String name : validator.listSwitches(region.getKey())) {
+        if (isUpcoming || currentValidator.isWritable(name, List.of(region.getKey()))) {
+          region.getValue().add(name);
+        }
+      }
+    }
+    for (int row : foreignRows.stream().toArray()) {
+      // Stated times order the last updates of a switch's former feed, but not a takeover's marks.
+      RouteUpdate update = batch.getUpdates().get(row);
+      boolean isOrdered = update.kind() != RouteUpdate.Kind.RESET && update.kind() != RouteUpdate.Kind.SWEEP;
+      if ((isUpcoming || isOrdered) && validator.isWritable(update.deviceName(), submission.regions())) {
+        foreignRows.clear(row);
+      }
+    }
     for (int row = mismatchedRows.nextSetBit(0);
         row >= 0;
         row = mismatchedRows.nextSetBit(row + 1)) {
@@ -136,6 +162,12 @@ final class RouteBatchDecoder {
       return List.of();
     }
     Set<String> names = new LinkedHashSet<>();
+    foreignRows.stream()
+        .mapToObj(batch.getColumns().deviceNames::get)
+        .distinct()
+        .limit(RouteAdmission.MAX_LISTED_NAME_COUNT)
+        .forEach(name -> names.add(name + " in this route feed"));
+    mismatchedRows.andNot(foreignRows);
     for (int row : mismatchedRows.stream().toArray()) {
       RouteUpdate update = batch.getUpdates().get(row);
       Mismatch mismatch = currentValidator.findMismatch(update).orElseThrow();
@@ -158,6 +190,17 @@ final class RouteBatchDecoder {
       }
     }
     return List.copyOf(names);
+  }
+
+  private RouteBatch removeForeignRows(RouteBatch batch) {
+    if (foreignRows.isEmpty()) {
+      return batch;
+    }
+    RouteColumns columns = new RouteColumns();
+    for (int row = foreignRows.nextClearBit(0); row < batch.getUpdateCount(); row = foreignRows.nextClearBit(row + 1)) {
+      columns.add(batch.getUpdates().get(row));
+    }
+    return new RouteBatch(columns, batch.getWatermarkMs());
   }
 
   private Decoded encodeBatch(RouteBatch submitted, List<String> unknownNames) {

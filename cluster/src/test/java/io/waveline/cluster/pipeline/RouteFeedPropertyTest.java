@@ -1,5 +1,9 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.protocol.sender.RouteFeedOptions;
 import static io.waveline.cluster.pipeline.RouteFeedModel.START_INTERVAL_S;
 import static io.waveline.cluster.pipeline.TestFabric.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -38,8 +42,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class RouteFeedPropertyTest {
   private static final int SECOND_COUNT = 200;
 
+  private static final String NAMED_FEED = "named";
+  private static final List<String> NAMED_SWITCHES = List.of("spine", "t1");
+
   /** The seconds, each up to its watermark, in which the cluster may lack the routes. */
   private final BitSet lostSeconds = new BitSet();
+
+  /** Further such seconds, for {@link #NAMED_SWITCHES} only. */
+  private final BitSet lostNamedSeconds = new BitSet();
+
+  private Topology topology = TOPOLOGY;
 
   private final List<Feed> feeds = new ArrayList<>();
   private Random random;
@@ -71,16 +83,31 @@ final class RouteFeedPropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void clusterAgreesWithTheModel(int seed) throws IOException {
+    checkCluster(seed, List.of(List.of()));
+  }
+
+  /** Two sets of one region's switches have a writer and a standby each. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void clusterWithNamedFeedsAgreesWithTheModel(int seed) throws IOException {
+    topology = TestFabric.assignRouteFeed(NAMED_FEED, NAMED_SWITCHES);
+    checkCluster(seed, List.of(List.of(""), List.of(NAMED_FEED)));
+  }
+
+  private void checkCluster(int seed, List<List<String>> scopes) throws IOException {
     random = new Random(seed);
     hasMarks = seed % 3 > 0;
     nodeCount = seed % 2 == 0 ? 1 : 3;
     cluster =
         new PipelineCluster(
             new Simulation(seed), nodeCount, 1, 64 << 20, PipelineCluster.RETENTION);
+    if (topology.hasNamedRouteFeeds()) {
+      new ClusterWrites(cluster).setTopology(topology, Command.NEXT_WINDOW);
+    }
     long startMs = Simulation.START_WALL_CLOCK_MS + cluster.simulation.getNowMs();
     model = new RouteFeedModel(random, startMs, SECOND_COUNT, hasMarks);
-    for (int index = 0; index < 2; index++) {
-      feeds.add(new Feed(cluster.simulation.getMachine("feed" + index)));
+    for (int index = 0; index < 2 * scopes.size(); index++) {
+      feeds.add(new Feed(cluster.simulation.getMachine("feed" + index), scopes.get(index / 2)));
       feeds.getLast().restartProcess();
     }
     // A backup needs a published window.
@@ -104,7 +131,7 @@ final class RouteFeedPropertyTest {
 
   private void injectFailure() throws IOException {
     Feed feed = feeds.get(random.nextInt(feeds.size()));
-    switch (random.nextInt(7)) {
+    switch (random.nextInt(topology.hasNamedRouteFeeds() ? 9 : 7)) {
       case 0, 1 -> {
         feed.machine.kill();
         runWithOneFeed();
@@ -127,7 +154,8 @@ final class RouteFeedPropertyTest {
         cluster.startNode(id);
       }
       case 5 -> interruptAllFeeds();
-      default -> restoreBackup();
+      case 6 -> restoreBackup();
+      default -> expireNamedFeed();
     }
   }
 
@@ -144,7 +172,8 @@ final class RouteFeedPropertyTest {
     runSeconds(random.nextInt(5, 40));
     if (random.nextBoolean()) {
       new ClusterWrites(cluster).commit(new Command.ExpireRouteFeeds(model.getTimeMs(second - 3)));
-      lostSeconds.set(firstSecond, second - 2);
+      // Of several expired feeds, the first to return takes the watermark to the present.
+      lostSeconds.set(firstSecond, topology.hasNamedRouteFeeds() ? second + 1 : second - 2);
     }
     for (Feed feed : feeds) {
       if (random.nextBoolean()) {
@@ -152,6 +181,16 @@ final class RouteFeedPropertyTest {
       }
       feed.isStalled = false;
     }
+  }
+
+  private void expireNamedFeed() throws IOException {
+    int firstSecond = second;
+    feeds.forEach(feed -> feed.isStalled = feed.scope.contains(NAMED_FEED));
+    runSeconds(random.nextInt(5, 20));
+    new ClusterWrites(cluster).commit(new Command.ExpireRouteFeeds(model.getTimeMs(second - 3)));
+    runWithOneFeed();
+    lostNamedSeconds.set(firstSecond, second + 1);
+    feeds.forEach(feed -> feed.isStalled = false);
   }
 
   private void restoreBackup() throws IOException {
@@ -195,25 +234,26 @@ final class RouteFeedPropertyTest {
     history.discardBefore(fromMs);
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     try (RouteFeedWriter writer = new RouteFeedWriter(lines)) {
-      HistoryExport.writeFeed(history, TOPOLOGY, writer);
+      HistoryExport.writeFeed(history, topology, writer);
     }
     RoutingHistory exported = new RoutingHistory();
     exported.apply(
         new RouteFeedReader("export", new ByteArrayInputStream(lines.toByteArray()), TOPOLOGY)
             .readThrough(toMs));
-    assertThat(exported.getView(TOPOLOGY, fromMs, toMs).getDigest())
-        .isEqualTo(history.getView(TOPOLOGY, fromMs, toMs).getDigest());
+    assertThat(exported.getView(topology, fromMs, toMs).getDigest())
+        .isEqualTo(history.getView(topology, fromMs, toMs).getDigest());
   }
 
   private void assertMatchesModel(RoutingHistory history, int lastSecond) {
     for (int index = 1; index <= lastSecond; index++) {
       for (long offsetMs : new long[] {-999, -500, 0}) {
         long timeMs = model.getTimeMs(index) + offsetMs;
-        Forwarding forwarding = history.getView(TOPOLOGY, timeMs, timeMs).getForwarding();
+        Forwarding forwarding = history.getView(topology, timeMs, timeMs).getForwarding();
         for (String device : RouteFeedModel.DEVICES) {
           for (int rack : RouteFeedModel.DESTINATION_RACKS) {
             Optional<List<Integer>> actual = findNextHops(forwarding, device, rack, timeMs);
-            if (actual.isPresent() || !lostSeconds.get(index)) {
+            boolean mayBeLost = lostSeconds.get(index) || (lostNamedSeconds.get(index) && NAMED_SWITCHES.contains(device));
+            if (actual.isPresent() || !mayBeLost) {
               assertThat(actual)
                   .as(
                       "%s to rack %d at %d s %d ms; lost: %s",
@@ -240,12 +280,14 @@ final class RouteFeedPropertyTest {
   /** The client of {@code routes send} on a machine of its own. */
   private final class Feed {
     final SimulatedMachine machine;
+    final List<String> scope;
     boolean isStalled;
     private Sender sender;
     private RouteFeedReader reader;
     private int nextSecond;
 
-    Feed(SimulatedMachine machine) {
+    Feed(SimulatedMachine machine, List<String> scope) {
+      this.scope = scope;
       this.machine = machine;
     }
 
@@ -253,6 +295,7 @@ final class RouteFeedPropertyTest {
     int restartProcess() {
       machine.kill();
       sender = cluster.startSender(machine.getHost(), 0, 0).sender;
+      sender.setRouteOptions(new RouteFeedOptions(scope, RouteFeedOptions.Timing.LIVE));
       boolean isRecent = hasMarks && random.nextBoolean();
       // While another feed runs, the snapshots must be no newer than its watermark.
       nextSecond = isRecent ? Math.max(0, second - 6) / START_INTERVAL_S * START_INTERVAL_S : 0;
@@ -268,8 +311,22 @@ final class RouteFeedPropertyTest {
 
     void supplyInput() throws IOException {
       for (; machine.isRunning() && !isStalled && nextSecond <= second; nextSecond++) {
-        sender.addRoutes(reader.readBatch());
+        RouteBatch batch = reader.readBatch();
+        sender.addRoutes(RouteBatch.of(batch.getUpdates().stream().map(this::adaptToScope).toList(), batch.getWatermarkMs()));
       }
+    }
+
+    /** An update of another feed's switch becomes a wrong one, which must have no effect. */
+    private RouteUpdate adaptToScope(RouteUpdate update) {
+      if (scope.isEmpty()) {
+        return update;
+      }
+      if (update.kind() == RouteUpdate.Kind.UNKNOWN_REGION) {
+        return RouteUpdate.createMark(update.kind(), update.statedTimeMs(), scope.getFirst()).withTimeMs(update.timeMs());
+      }
+      return NAMED_SWITCHES.contains(update.deviceName()) == scope.contains(NAMED_FEED)
+          ? update
+          : RouteUpdate.createMark(RouteUpdate.Kind.SNAPSHOT, update.timeMs(), update.deviceName());
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import java.util.stream.IntStream;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -61,6 +62,17 @@ public final class TestFabric {
 
   static IpAddress getHost(int rack) {
     return IpAddress.ofIpv4(0x0a00_0001 + (rack << 8));
+  }
+
+  /** Returns {@link #TOPOLOGY} with some switches in a route feed of their own. */
+  static Topology assignRouteFeed(String feedName, List<String> switchNames) {
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int index = 0; index < TOPOLOGY.getDeviceCount(); index++) {
+      Device device = TOPOLOGY.getDevice(index);
+      builder.addDevice(device.withRouteFeed(switchNames.contains(device.name()) ? feedName : ""));
+    }
+    IntStream.range(0, TOPOLOGY.getLinkCount()).mapToObj(TOPOLOGY::getLink).forEach(builder::addLink);
+    return builder.build();
   }
 
   static Topology buildTopology(int rackCount) {

@@ -76,7 +76,7 @@ final class Availability {
     long nowMs = cluster.getTimeMs();
     feedOutageMs += wasEveryRegionFed ? 0 : nowMs - lastUpdateMs;
     lastUpdateMs = nowMs;
-    wasEveryRegionFed = RouteFeedHost.isEveryRegionFed(cluster.routeFeeds);
+    wasEveryRegionFed = RouteFeedHost.isEveryRegionFed(cluster);
     boolean available =
         countSpareAnalyzers() >= 0
             && (wasEveryRegionFed || nowMs < feedTimeoutExpectedUntilMs)

@@ -58,13 +58,13 @@ final class LeafSpineFabric {
               EcmpHash.MURMUR3,
               0,
               SamplingMode.NONE,
-              0));
+              0).withRouteFeed(selectRouteFeed(spine)));
     }
     for (int rack = 0; rack < rackCount; rack++) {
       String name = "rack" + rack;
       IpAddress address = getExporterAddress(rack);
       builder.addDevice(
-          new Device(name, "tor", "", address, EcmpHash.MURMUR3, rack, SamplingMode.FLOW, 1));
+          new Device(name, "tor", "", address, EcmpHash.MURMUR3, rack, SamplingMode.FLOW, 1).withRouteFeed(selectRouteFeed(rack)));
       for (int host = 0; host < HOSTS_PER_RACK + idleHostsPerRack; host++) {
         String hostName = name + "-host" + host;
         builder.addDevice(Device.ofHost(hostName, "", getHostAddress(rack, host)));
@@ -77,6 +77,11 @@ final class LeafSpineFabric {
       }
     }
     return builder.build();
+  }
+
+  /** With an odd number of racks, a third route feed has every other switch of both regions. */
+  private String selectRouteFeed(int switchIndex) {
+    return rackCount % 2 == 1 && switchIndex % 2 == 1 ? "odd" : "";
   }
 
   List<RouteUpdate> createInitialRoutes(long timeMs) {

@@ -15,7 +15,6 @@ import java.util.random.RandomGenerator;
  */
 final class RouteFeedHost extends SenderHost {
   private static final long FINAL_MARGIN_MS = 2_000;
-  private static final List<String> REGIONS = List.of("", LeafSpineFabric.SPINE_REGION);
 
   /** Further than the clock jumps of one run can add up to. */
   private static final long FUTURE_LEAD_MS = 86_400_000;
@@ -45,7 +44,7 @@ final class RouteFeedHost extends SenderHost {
     if (random.nextBoolean()) {
       feeds.add(new RouteFeedHost(cluster, 0, List.of()));
     } else {
-      REGIONS.forEach(
+      listRegions(cluster).forEach(
           region -> feeds.add(new RouteFeedHost(cluster, feeds.size(), List.of(region))));
     }
     if (random.nextInt(3) == 0) {
@@ -55,15 +54,16 @@ final class RouteFeedHost extends SenderHost {
   }
 
   static List<RouteFeedHost> selectFeedsOfRegion(SimulatedCluster cluster) {
-    String region = REGIONS.get(cluster.simulation.getRandom().nextInt(REGIONS.size()));
+    List<String> regions = listRegions(cluster);
+    String region = regions.get(cluster.simulation.getRandom().nextInt(regions.size()));
     return cluster.routeFeeds.stream().filter(feed -> feed.coversRegion(region)).toList();
   }
 
-  static boolean isEveryRegionFed(List<RouteFeedHost> feeds) {
-    return REGIONS.stream()
+  static boolean isEveryRegionFed(SimulatedCluster cluster) {
+    return listRegions(cluster).stream()
         .allMatch(
             region ->
-                feeds.stream().anyMatch(feed -> feed.coversRegion(region) && !feed.isImpaired()));
+                cluster.routeFeeds.stream().anyMatch(feed -> feed.coversRegion(region) && !feed.isImpaired()));
   }
 
   /**
@@ -121,14 +121,22 @@ final class RouteFeedHost extends SenderHost {
           .forEach(lines::add);
     }
     lines.addAll(updates);
+    if (regions.equals(List.of("odd"))) {
+      // This switch belongs to another feed, so the empty table must have no effect.
+      lines.add(RouteUpdate.createMark(RouteUpdate.Kind.SNAPSHOT, timeMs, "spine0"));
+    }
     sender.addRoutes(RouteBatch.of(lines, timeMs + watermarkLeadMs));
     watermarkMs = timeMs;
     return timeMs < cluster.workload.endMs + FINAL_MARGIN_MS;
   }
 
+  private static List<String> listRegions(SimulatedCluster cluster) {
+    return cluster.topologies.getFirst().topology().getRouteFeeds();
+  }
+
   private String getRegion(RouteUpdate update) {
     Topology topology = cluster.topologies.getFirst().topology();
-    return topology.getDevice(topology.findDevice(update.deviceName())).region();
+    return topology.getDevice(topology.findDevice(update.deviceName())).routeFeed();
   }
 
   private boolean coversRegion(String region) {

@@ -38,7 +38,7 @@ public final class HistoryExport {
     for (int device = 0; device < topology.getSwitchCount(); device++) {
       export.addSwitch(
           history.getSlot(topology.getDeviceName(device)),
-          history.getOutageSpans(topology.getDevice(device).region()));
+          history.getOutageSpans(topology.getDevice(device).routeFeed()));
     }
     for (Map.Entry<Long, List<Lines>> entry : export.linesByTimeMs.entrySet()) {
       for (Lines lines : entry.getValue()) {

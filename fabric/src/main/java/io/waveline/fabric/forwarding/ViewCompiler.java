@@ -58,7 +58,7 @@ final class ViewCompiler {
     boolean hasCrc32 = false;
     for (int device = 0; device < switches.length; device++) {
       switches[device] = new CompiledSwitch(getSlot.apply(topology.getDeviceName(device)));
-      regions[device] = topology.getDevice(device).region();
+      regions[device] = topology.getDevice(device).routeFeed();
       hasCrc32 |= topology.getDevice(device).ecmpHash() == EcmpHash.CRC32;
     }
     hasCrc32Switch = hasCrc32;

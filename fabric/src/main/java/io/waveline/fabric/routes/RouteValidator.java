@@ -81,9 +81,16 @@ public final class RouteValidator {
         && Prefix.compareAddresses(next.getValue().first(), prefix.getLastAddress()) <= 0;
   }
 
+  /** Returns whether the writer of {@code routeFeeds} may change the routes of a device. Only an inventory that names route feeds restricts that. */
+  public boolean isWritable(String deviceName, List<String> routeFeeds) {
+    int device = topology.hasNamedRouteFeeds() ? topology.findDevice(deviceName) : Topology.NONE;
+    return device == Topology.NONE || routeFeeds.contains(topology.getDevice(device).routeFeed());
+  }
+
+  /** Returns the switches of a route feed, which has the name of a region by default. */
   public List<String> listSwitches(String region) {
     return IntStream.range(0, topology.getSwitchCount())
-        .filter(device -> topology.getDevice(device).region().equals(region))
+        .filter(device -> topology.getDevice(device).routeFeed().equals(region))
         .mapToObj(topology::getDeviceName)
         .toList();
   }

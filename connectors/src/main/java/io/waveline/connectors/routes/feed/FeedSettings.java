@@ -25,7 +25,7 @@ public record FeedSettings(
       Stream.of("fe80::/10", "ff00::/8", "224.0.0.0/4").map(Prefix::parse).toList();
 
   boolean coversSwitch(Device device) {
-    return routeFeeds.isEmpty() || routeFeeds.contains(device.region());
+    return routeFeeds.isEmpty() || routeFeeds.contains(device.routeFeed());
   }
 
   boolean coversPrefix(Prefix prefix) {
