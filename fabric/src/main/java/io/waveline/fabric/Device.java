@@ -63,7 +63,8 @@ public record Device(
         isEcmpVerified,
         isSamplingVerified,
         isCountersVerified,
-        address != null && role.equals(HOST_ROLE) ? List.of(Prefix.ofAddress(address)) : List.of(), region);
+        address != null && role.equals(HOST_ROLE) ? List.of(Prefix.ofAddress(address)) : List.of(),
+        region);
   }
 
   public Device(
@@ -115,12 +116,26 @@ public record Device(
         false,
         false,
         false,
-        sorted, region);
+        sorted,
+        region);
   }
 
   /** Returns this switch in another route feed. An empty name stands for its region. */
   public Device withRouteFeed(String feedName) {
-    return new Device(name, role, region, address, ecmpHash, ecmpSeed, samplingMode, samplingInterval, isEcmpVerified, isSamplingVerified, isCountersVerified, prefixes, feedName.isEmpty() ? region : feedName);
+    return new Device(
+        name,
+        role,
+        region,
+        address,
+        ecmpHash,
+        ecmpSeed,
+        samplingMode,
+        samplingInterval,
+        isEcmpVerified,
+        isSamplingVerified,
+        isCountersVerified,
+        prefixes,
+        feedName.isEmpty() ? region : feedName);
   }
 
   boolean hasNamedRouteFeed() {

@@ -16,7 +16,8 @@ public final class InventoryColumns {
           "sampling_interval",
           "ecmp_verified",
           "sampling_verified",
-          "counters_verified", "route_feed");
+          "counters_verified",
+          "route_feed");
   public static final List<String> LINKS =
       List.of(
           "id",

@@ -145,17 +145,18 @@ final class InventoryCsv {
     boolean hasInterval =
         samplingMode != SamplingMode.NONE && !row.getText("sampling_interval").isEmpty();
     return new Device(
-        name,
-        sharedWords.computeIfAbsent(role, Function.identity()),
-        region,
-        address,
-        hash,
-        hash == EcmpHash.OPAQUE ? 0 : readSeed(row, hash),
-        samplingMode,
-        hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0,
-        row.getOptionalBoolean(ECMP_VERIFIED),
-        row.getOptionalBoolean(SAMPLING_VERIFIED),
-        row.getOptionalBoolean(COUNTERS_VERIFIED)).withRouteFeed(row.getOptionalText(ROUTE_FEED));
+            name,
+            sharedWords.computeIfAbsent(role, Function.identity()),
+            region,
+            address,
+            hash,
+            hash == EcmpHash.OPAQUE ? 0 : readSeed(row, hash),
+            samplingMode,
+            hasInterval ? (int) row.getInteger("sampling_interval", 1, Integer.MAX_VALUE) : 0,
+            row.getOptionalBoolean(ECMP_VERIFIED),
+            row.getOptionalBoolean(SAMPLING_VERIFIED),
+            row.getOptionalBoolean(COUNTERS_VERIFIED))
+        .withRouteFeed(row.getOptionalText(ROUTE_FEED));
   }
 
   private static @Nullable IpAddress parseAddress(CsvTable row) {
@@ -229,7 +230,8 @@ final class InventoryCsv {
         device.samplingInterval() == 0 ? "" : Integer.toString(device.samplingInterval()),
         formatBoolean(device.isEcmpVerified()),
         formatBoolean(device.isSamplingVerified()),
-        formatBoolean(device.isCountersVerified()), device.hasNamedRouteFeed() ? device.routeFeed() : "");
+        formatBoolean(device.isCountersVerified()),
+        device.hasNamedRouteFeed() ? device.routeFeed() : "");
   }
 
   private static List<String> formatLink(Link link) {

@@ -32,7 +32,10 @@ final class TopologyCodec {
 
   static byte[] encodeTopology(Topology topology) {
     int version =
-        topology.hasBundleIfindexes() || topology.hasMultihomedHosts() || topology.hasHostPrefixes() || topology.hasNamedRouteFeeds()
+        topology.hasBundleIfindexes()
+                || topology.hasMultihomedHosts()
+                || topology.hasHostPrefixes()
+                || topology.hasNamedRouteFeeds()
             ? BUNDLES_VERSION
             : topology.hasVerifiedValues()
                 ? VERIFIED_VERSION
@@ -147,7 +150,9 @@ final class TopologyCodec {
     List<Prefix> prefixes =
         version >= BUNDLES_VERSION ? reader.readList(_ -> readPrefix(reader)) : List.of();
     String routeFeed = version >= BUNDLES_VERSION ? reader.readString() : "";
-    return prefixes.isEmpty() ? device.withRouteFeed(routeFeed) : Device.ofHost(device.name(), device.region(), prefixes);
+    return prefixes.isEmpty()
+        ? device.withRouteFeed(routeFeed)
+        : Device.ofHost(device.name(), device.region(), prefixes);
   }
 
   private static Prefix readPrefix(BinaryReader reader) {

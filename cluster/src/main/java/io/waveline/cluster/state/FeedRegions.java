@@ -12,7 +12,10 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** The regions that may have a route feed, and those that the routing watermark waits for. In the route log, a region is the set of switches with one {@link io.waveline.fabric.Device#routeFeed}. */
+/**
+ * The regions that may have a route feed, and those that the routing watermark waits for. In the
+ * route log, a region is the set of switches with one {@link io.waveline.fabric.Device#routeFeed}.
+ */
 final class FeedRegions {
   private final ClusterState state;
   private final BlobCache<Topology> topologies;

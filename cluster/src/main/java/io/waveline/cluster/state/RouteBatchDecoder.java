@@ -1,11 +1,10 @@
 package io.waveline.cluster.state;
 
-import io.waveline.fabric.routes.RouteColumns;
-import java.util.HashSet;
 import io.waveline.common.ContentHash;
 import io.waveline.common.InvalidInputException;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteValidator;
 import io.waveline.fabric.routes.RouteValidator.Mismatch;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +96,10 @@ final class RouteBatchDecoder {
                 batch.getColumns().getStatedTimeMs(row) >= retainedFromMs
                     && !batch.getColumns().nextHops.get(row).isUnknown());
           }
-          foreignRows.set(0, batch.getUpdateCount(), !submission.regions().isEmpty() && !remainingTopologies.isEmpty());
+          foreignRows.set(
+              0,
+              batch.getUpdateCount(),
+              !submission.regions().isEmpty() && !remainingTopologies.isEmpty());
           batch.listMarks().stream()
               .filter(mark -> mark.kind() == RouteUpdate.Kind.UNKNOWN_REGION)
               .forEach(mark -> switchesByRegion.put(mark.deviceName(), new LinkedHashSet<>()));
@@ -105,7 +108,8 @@ final class RouteBatchDecoder {
   }
 
   private void compareNextTopology(RouteBatch batch) {
-    if (remainingTopologies.isEmpty() || (mismatchedRows.isEmpty() && foreignRows.isEmpty() && switchesByRegion.isEmpty())) {
+    if (remainingTopologies.isEmpty()
+        || (mismatchedRows.isEmpty() && foreignRows.isEmpty() && switchesByRegion.isEmpty())) {
       runStep(
           () -> {
             List<String> unknownNames = reportMismatches(batch);
@@ -141,8 +145,10 @@ final class RouteBatchDecoder {
     for (int row : foreignRows.stream().toArray()) {
       // Stated times order the last updates of a switch's former feed, but not a takeover's marks.
       RouteUpdate update = batch.getUpdates().get(row);
-      boolean isOrdered = update.kind() != RouteUpdate.Kind.RESET && update.kind() != RouteUpdate.Kind.SWEEP;
-      if ((isUpcoming || isOrdered) && validator.isWritable(update.deviceName(), submission.regions())) {
+      boolean isOrdered =
+          update.kind() != RouteUpdate.Kind.RESET && update.kind() != RouteUpdate.Kind.SWEEP;
+      if ((isUpcoming || isOrdered)
+          && validator.isWritable(update.deviceName(), submission.regions())) {
         foreignRows.clear(row);
       }
     }
@@ -197,7 +203,9 @@ final class RouteBatchDecoder {
       return batch;
     }
     RouteColumns columns = new RouteColumns();
-    for (int row = foreignRows.nextClearBit(0); row < batch.getUpdateCount(); row = foreignRows.nextClearBit(row + 1)) {
+    for (int row = foreignRows.nextClearBit(0);
+        row < batch.getUpdateCount();
+        row = foreignRows.nextClearBit(row + 1)) {
       columns.add(batch.getUpdates().get(row));
     }
     return new RouteBatch(columns, batch.getWatermarkMs());

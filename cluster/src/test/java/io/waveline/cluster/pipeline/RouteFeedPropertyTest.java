@@ -1,21 +1,21 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.fabric.Topology;
-import io.waveline.fabric.routes.RouteBatch;
-import io.waveline.fabric.routes.RouteUpdate;
-import io.waveline.protocol.sender.RouteFeedOptions;
 import static io.waveline.cluster.pipeline.RouteFeedModel.START_INTERVAL_S;
 import static io.waveline.cluster.pipeline.TestFabric.TOPOLOGY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.Command;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.Forwarding;
 import io.waveline.fabric.forwarding.GroupTimeline;
 import io.waveline.fabric.forwarding.HistoryExport;
 import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
 import io.waveline.fabric.routes.RouteFeedReader;
 import io.waveline.fabric.routes.RouteFeedWriter;
+import io.waveline.fabric.routes.RouteUpdate;
+import io.waveline.protocol.sender.RouteFeedOptions;
 import io.waveline.protocol.sender.Sender;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
@@ -32,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the routes of {@code analyze} and of a simulated cluster with the {@link
@@ -89,6 +90,7 @@ final class RouteFeedPropertyTest {
   /** Two sets of one region's switches have a writer and a standby each. */
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(ints = 37)
   void clusterWithNamedFeedsAgreesWithTheModel(int seed) throws IOException {
     topology = TestFabric.assignRouteFeed(NAMED_FEED, NAMED_SWITCHES);
     checkCluster(seed, List.of(List.of(""), List.of(NAMED_FEED)));
@@ -252,7 +254,9 @@ final class RouteFeedPropertyTest {
         for (String device : RouteFeedModel.DEVICES) {
           for (int rack : RouteFeedModel.DESTINATION_RACKS) {
             Optional<List<Integer>> actual = findNextHops(forwarding, device, rack, timeMs);
-            boolean mayBeLost = lostSeconds.get(index) || (lostNamedSeconds.get(index) && NAMED_SWITCHES.contains(device));
+            boolean mayBeLost =
+                lostSeconds.get(index)
+                    || (lostNamedSeconds.get(index) && NAMED_SWITCHES.contains(device));
             if (actual.isPresent() || !mayBeLost) {
               assertThat(actual)
                   .as(
@@ -312,7 +316,10 @@ final class RouteFeedPropertyTest {
     void supplyInput() throws IOException {
       for (; machine.isRunning() && !isStalled && nextSecond <= second; nextSecond++) {
         RouteBatch batch = reader.readBatch();
-        sender.addRoutes(RouteBatch.of(batch.getUpdates().stream().map(this::adaptToScope).toList(), batch.getWatermarkMs()));
+        sender.addRoutes(
+            RouteBatch.of(
+                batch.getUpdates().stream().map(this::adaptToScope).toList(),
+                batch.getWatermarkMs()));
       }
     }
 
@@ -322,7 +329,8 @@ final class RouteFeedPropertyTest {
         return update;
       }
       if (update.kind() == RouteUpdate.Kind.UNKNOWN_REGION) {
-        return RouteUpdate.createMark(update.kind(), update.statedTimeMs(), scope.getFirst()).withTimeMs(update.timeMs());
+        return RouteUpdate.createMark(update.kind(), update.statedTimeMs(), scope.getFirst())
+            .withTimeMs(update.timeMs());
       }
       return NAMED_SWITCHES.contains(update.deviceName()) == scope.contains(NAMED_FEED)
           ? update

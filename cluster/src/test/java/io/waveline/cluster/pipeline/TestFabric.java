@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline;
 
-import java.util.stream.IntStream;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -17,6 +16,7 @@ import io.waveline.flow.FlowRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** Racks of one host each below a single spine, and reproducible messages of their switches. */
 public final class TestFabric {
@@ -71,7 +71,9 @@ public final class TestFabric {
       Device device = TOPOLOGY.getDevice(index);
       builder.addDevice(device.withRouteFeed(switchNames.contains(device.name()) ? feedName : ""));
     }
-    IntStream.range(0, TOPOLOGY.getLinkCount()).mapToObj(TOPOLOGY::getLink).forEach(builder::addLink);
+    IntStream.range(0, TOPOLOGY.getLinkCount())
+        .mapToObj(TOPOLOGY::getLink)
+        .forEach(builder::addLink);
     return builder.build();
   }
 

@@ -51,20 +51,22 @@ final class LeafSpineFabric {
     for (int spine = 0; spine < SPINE_COUNT; spine++) {
       builder.addDevice(
           new Device(
-              "spine" + spine,
-              "spine",
-              SPINE_REGION,
-              null,
-              EcmpHash.MURMUR3,
-              0,
-              SamplingMode.NONE,
-              0).withRouteFeed(selectRouteFeed(spine)));
+                  "spine" + spine,
+                  "spine",
+                  SPINE_REGION,
+                  null,
+                  EcmpHash.MURMUR3,
+                  0,
+                  SamplingMode.NONE,
+                  0)
+              .withRouteFeed(selectRouteFeed(spine)));
     }
     for (int rack = 0; rack < rackCount; rack++) {
       String name = "rack" + rack;
       IpAddress address = getExporterAddress(rack);
       builder.addDevice(
-          new Device(name, "tor", "", address, EcmpHash.MURMUR3, rack, SamplingMode.FLOW, 1).withRouteFeed(selectRouteFeed(rack)));
+          new Device(name, "tor", "", address, EcmpHash.MURMUR3, rack, SamplingMode.FLOW, 1)
+              .withRouteFeed(selectRouteFeed(rack)));
       for (int host = 0; host < HOSTS_PER_RACK + idleHostsPerRack; host++) {
         String hostName = name + "-host" + host;
         builder.addDevice(Device.ofHost(hostName, "", getHostAddress(rack, host)));

@@ -44,8 +44,8 @@ final class RouteFeedHost extends SenderHost {
     if (random.nextBoolean()) {
       feeds.add(new RouteFeedHost(cluster, 0, List.of()));
     } else {
-      listRegions(cluster).forEach(
-          region -> feeds.add(new RouteFeedHost(cluster, feeds.size(), List.of(region))));
+      listRegions(cluster)
+          .forEach(region -> feeds.add(new RouteFeedHost(cluster, feeds.size(), List.of(region))));
     }
     if (random.nextInt(3) == 0) {
       feeds.add(new RouteFeedHost(cluster, feeds.size(), List.of()));
@@ -63,7 +63,8 @@ final class RouteFeedHost extends SenderHost {
     return listRegions(cluster).stream()
         .allMatch(
             region ->
-                cluster.routeFeeds.stream().anyMatch(feed -> feed.coversRegion(region) && !feed.isImpaired()));
+                cluster.routeFeeds.stream()
+                    .anyMatch(feed -> feed.coversRegion(region) && !feed.isImpaired()));
   }
 
   /**

@@ -114,14 +114,16 @@ public final class CompactedFeed {
           .forEach(output);
     }
     addRegionMarks(/* followsSnapshots= */ false, output);
-    for (String name : tables.listDeviceNames()) {
-      tables.getTable(name).restateTable(name, tables.getWatermarkMs() + 1, output);
-    }
-    addRegionMarks(/* followsSnapshots= */ true, output);
-    recentBatches.forEach(batch -> batch.getUpdates().forEach(output));
     long tablesMs = tables.getWatermarkMs() + 1;
-    addSweeps(
-        tableTimesMs, mark -> output.accept(mark.withTimeMs(Math.max(tablesMs, mark.timeMs()))));
+    for (String name : tables.listDeviceNames()) {
+      tables.getTable(name).restateTable(name, tablesMs, output);
+    }
+    // A route that took effect before its table would end the reset, and stand for the whole table.
+    Consumer<RouteUpdate> afterTables =
+        update -> output.accept(update.withTimeMs(Math.max(tablesMs, update.timeMs())));
+    addRegionMarks(/* followsSnapshots= */ true, afterTables);
+    recentBatches.forEach(batch -> batch.getUpdates().forEach(afterTables));
+    addSweeps(tableTimesMs, afterTables);
     RouteBatch takeover = new RouteBatch(columns, watermarkMs);
     return committedMs == Long.MIN_VALUE ? prependTableResets(takeover) : takeover;
   }

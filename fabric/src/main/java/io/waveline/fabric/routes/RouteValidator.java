@@ -81,7 +81,10 @@ public final class RouteValidator {
         && Prefix.compareAddresses(next.getValue().first(), prefix.getLastAddress()) <= 0;
   }
 
-  /** Returns whether the writer of {@code routeFeeds} may change the routes of a device. Only an inventory that names route feeds restricts that. */
+  /**
+   * Returns whether the writer of {@code routeFeeds} may change the routes of a device. Only an
+   * inventory that names route feeds restricts that.
+   */
   public boolean isWritable(String deviceName, List<String> routeFeeds) {
     int device = topology.hasNamedRouteFeeds() ? topology.findDevice(deviceName) : Topology.NONE;
     return device == Topology.NONE || routeFeeds.contains(topology.getDevice(device).routeFeed());
