@@ -44,3 +44,11 @@ a false alarm. They had 2 and 3 false `host_or_link` advisories, so those occur 
 
 **Wrong at first.** The correction of the fabric's rates also applied to the ambiguous flows of ordinary route changes. That seemed harmless, but it delayed
 the naming of one fault of `uniform-bulk.yaml` from 49 to 84 s, and before the alarm policy it lost that fault. It now applies only under maintenance or unknown routes.
+
+## Advisories from bulk flows
+
+48 runs had 7 false advisories with unknown routes and 4 with known ones, which we took for untraced load that counts as zero. A difference that large has a
+chance of 27% without any effect, so we looked for the effect where it would be strong: 12 seeds of `cloud` without faults, with 20 bulk copies, elephants or incasts
+each, and 4 or 7 of about 64 switches unknown. The same captures gave 17 advisories with known routes and 11 with unknown ones. Every link in those 11 was also in one
+of the 17. `UnknownRoutesTest.untracedFlowsThatFillALinkRaiseNoAdvisory` passed without a change. So the advisories come with the bulk flows, and we found none that
+unknown routes add. The original 48 runs were not repeated.

@@ -9,9 +9,11 @@ import io.waveline.window.verdict.UnmonitoredLinks;
 import io.waveline.window.verdict.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UnknownRoutesTest {
@@ -105,5 +107,35 @@ class UnknownRoutesTest {
     assertThat(fabric.verdicts)
         .flatExtracting(Verdict::alarmChanges)
         .hasSize(hasUntracedLoad ? 0 : 1);
+  }
+
+  /** The bulk flows are exported in slices, so every second window has none of their load. */
+  @ParameterizedTest
+  @CsvSource({"false, 2", "false, 20", "false, 0", "true, 2", "true, 20", "true, 0"})
+  void untracedFlowsThatFillALinkRaiseNoAdvisory(boolean isHostLink, int delayMs) {
+    fabric.runWindows(12, HEALTHY).markRoutesUnknown("rack4");
+    fabric.runWindows(2, HEALTHY);
+    int receiver = TestFabric.HOSTS_PER_RACK;
+    Predicate<TestFabric.Flow> isQueued =
+        flow ->
+            flow.durationMs < 5_000
+                && (isHostLink ? flow.destination == receiver : flow.crossesDownward(UPLINK));
+    for (int slice = 0; slice < 10; slice++) {
+      for (int host = 0; host < 5; host++) {
+        TestFabric.Flow bulk =
+            fabric
+            .new Flow(
+                4 * TestFabric.HOSTS_PER_RACK + host, isHostLink ? receiver : receiver + host);
+        bulk.octets = isHostLink ? 2_400_000_000L : 9_600_000_000L;
+        bulk.durationMs = 10_000;
+        fabric.extraFlows.add(bulk);
+      }
+      fabric.runWindows(
+          2,
+          delayMs > 0 ? TestFabric.delayFlows(delayMs, isQueued) : TestFabric.slowFlows(isQueued));
+    }
+
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(AdvisoryTest.listAdvisoryChanges(fabric)).isEmpty();
   }
 }
