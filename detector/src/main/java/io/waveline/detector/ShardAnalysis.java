@@ -166,6 +166,7 @@ public final class ShardAnalysis {
       ports.addMessage(
           sflowMessages.getMessage(index, message), sflowMessages.getExporterSwitch(index));
     }
+    ports.addPolledMessages(messages);
     return ports;
   }
 }

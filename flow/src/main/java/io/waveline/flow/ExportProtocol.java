@@ -5,7 +5,16 @@ public enum ExportProtocol {
   IPFIX(1, "ipfix", 4739),
   NETFLOW5(2, "netflow5", 2055),
   NETFLOW9(3, "netflow9", 2055),
-  SFLOW5(4, "sflow5", 6343);
+  SFLOW5(4, "sflow5", 6343),
+
+  /**
+   * Port counters that a connector has polled. They have no datagram, and their sequence number is
+   * their age in milliseconds.
+   */
+  POLLED_COUNTERS(5, "polled_counters", 0);
+
+  /** The domain of a host's {@link #POLLED_COUNTERS}; that of a switch's is 0. */
+  public static final int POLLED_HOST_DOMAIN = 1;
 
   private static final ExportProtocol[] VALUES = values();
 

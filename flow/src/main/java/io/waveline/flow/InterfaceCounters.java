@@ -42,6 +42,9 @@ public record InterfaceCounters(
   /** A lane of the optical module receives less power than the module's own lower limit. */
   public static final int LOW_RECEIVE_POWER = 8;
 
+  /** The sample is from a monitoring system, whose counters can differ from those in sFlow. */
+  public static final int POLLED = 16;
+
   public void encode(BinaryWriter writer) {
     writer.writeInt(ifindex).writeInt(sequence).writeLong(speedBps).writeByte(status);
     writer.writeLong(inputOctets).writeInt(inputPackets);

@@ -1,5 +1,6 @@
 package io.waveline.window;
 
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -11,12 +12,22 @@ public final class MessageList {
   private final IntArrayList offsets = new IntArrayList();
   private final IntArrayList exporterSwitches = new IntArrayList();
 
+  private final IntArrayList polledIndexes = new IntArrayList();
+
+  /** Returns the indexes of the messages of {@link ExportProtocol#POLLED_COUNTERS}. */
+  public int[] listPolledIndexes() {
+    return polledIndexes.toIntArray();
+  }
+
   public int size() {
     return offsets.size();
   }
 
   /** Appends {@code message} without copying it. */
   public void addMessage(FlowMessage message, int exporterSwitch) {
+    if (message.getProtocol() == ExportProtocol.POLLED_COUNTERS) {
+      polledIndexes.add(size());
+    }
     batches.add(message.getData());
     offsets.add(message.getOffset());
     exporterSwitches.add(exporterSwitch);

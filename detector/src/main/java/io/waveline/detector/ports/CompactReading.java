@@ -3,11 +3,11 @@ package io.waveline.detector.ports;
 import io.waveline.flow.InterfaceCounters;
 
 /**
- * The time and the octet counters of a sample in 42 bits, small enough to keep for every port. It
+ * The time and the octet counters of a sample in 43 bits, small enough to keep for every port. It
  * gives a link's load at the first sample after the link becomes a candidate.
  *
  * <pre>
- * 1 | time in 250 ms u9 | input octets u16 | output octets u16
+ * polled u1 | 1 | time in 250 ms u9 | input octets u16 | output octets u16
  * </pre>
  *
  * The unit of octets is what the port's speed carries in 1/256 s. All three fields wrap.
@@ -21,12 +21,19 @@ final class CompactReading {
   private static final int OCTET_MASK = 0xffff;
   private static final int OCTET_UNITS_PER_SECOND = 256;
 
+  private static final long POLLED_BIT = 1L << 42;
+
   private CompactReading() {}
+
+  static boolean isPolled(long encoded) {
+    return (encoded & POLLED_BIT) != 0;
+  }
 
   static long encode(PortReading reading) {
     InterfaceCounters counters = reading.counters();
     long unit = getOctetUnit(counters);
-    return (TIME_MASK + 1 + ((reading.timeMs() / TIME_UNIT_MS) & TIME_MASK)) << Integer.SIZE
+    return (reading.isPolled() ? POLLED_BIT : 0)
+        | (TIME_MASK + 1 + ((reading.timeMs() / TIME_UNIT_MS) & TIME_MASK)) << Integer.SIZE
         | (Long.divideUnsigned(counters.inputOctets(), unit) & OCTET_MASK) << Short.SIZE
         | (Long.divideUnsigned(counters.outputOctets(), unit) & OCTET_MASK);
   }
@@ -36,7 +43,7 @@ final class CompactReading {
    * fields of {@code later}.
    */
   static PortReading decode(long encoded, int errorCount, PortReading later) {
-    if (encoded == NONE) {
+    if (encoded == NONE || isPolled(encoded) != later.isPolled()) {
       return later;
     }
     InterfaceCounters counters = later.counters();

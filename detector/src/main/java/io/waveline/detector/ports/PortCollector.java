@@ -1,8 +1,10 @@
 package io.waveline.detector.ports;
 
 import io.waveline.fabric.Topology;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.window.MessageList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,13 +20,32 @@ public final class PortCollector {
 
   /** Ignores switches and interfaces that are not in the inventory. */
   public void addMessage(FlowMessage message, int exporter) {
+    addReadings(message, exporter, message.getExportTimeMs());
+  }
+
+  /** Adds the messages of {@link ExportProtocol#POLLED_COUNTERS}, which may be those of hosts. */
+  public void addPolledMessages(MessageList messages) {
+    FlowMessage message = new FlowMessage();
+    for (int index : messages.listPolledIndexes()) {
+      long ageMs = messages.getMessage(index, message).getSequence();
+      int device =
+          message.getDomain() == ExportProtocol.POLLED_HOST_DOMAIN
+              ? topology.findHost(message.getExporter())
+              : messages.getExporterSwitch(index);
+      if (ageMs <= PortMonitor.MAX_SAMPLE_AGE_MS) {
+        addReadings(message, device, message.getExportTimeMs() - ageMs);
+      }
+    }
+  }
+
+  private void addReadings(FlowMessage message, int exporter, long timeMs) {
     if (!message.hasCounters() || exporter == Topology.NONE) {
       return;
     }
     for (InterfaceCounters counters : message.getCounters()) {
       int port = topology.findEgressLink(exporter, counters.ifindex());
       if (port != Topology.NONE) {
-        readings.add(new PortReading(port, message.getExportTimeMs(), counters));
+        readings.add(new PortReading(port, timeMs, counters));
       }
     }
   }
@@ -35,7 +56,7 @@ public final class PortCollector {
    */
   public PortSummary createSummary(int[] candidateLinks) {
     PortSummary summary = new PortSummary();
-    for (PortReading reading : readings) {
+    for (PortReading reading : PolledReadings.selectInWindow(readings)) {
       if (PortMonitor.hasFullSpeed(reading, topology)) {
         summary.fullSpeedPorts.add(
             new PortSummary.FullSpeedPort(reading.port(), CompactReading.encode(reading)));

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 public final class PortMonitor {
   /** Outlasts one lost sample at the longest supported polling interval, 30 s. */
-  private static final long MAX_SAMPLE_AGE_MS = 65_000;
+  static final long MAX_SAMPLE_AGE_MS = 65_000;
 
   private static final int MAX_TRACKED_PORT_COUNT = 8192;
 
@@ -80,6 +80,9 @@ public final class PortMonitor {
     nowMs = endMs;
     BitSet reportedPorts = new BitSet();
     summary.sortEntries();
+    summary.readings.removeIf(
+        reading -> isRedundant(reading.port(), CompactReading.encode(reading)));
+    summary.fullSpeedPorts.removeIf(entry -> isRedundant(entry.port(), entry.reading()));
     for (PortReading reading : summary.readings) {
       int port = reading.port();
       reportedPorts.set(port);
@@ -92,7 +95,11 @@ public final class PortMonitor {
           && isActiveLink.test(port >> 1)) {
         statedSpeeds.putSpeed(reading);
       }
-      TrackedPort tracked = trackedPorts.get(port);
+      // The counters of two sources cannot be subtracted.
+      TrackedPort tracked =
+          trackedPorts.computeIfPresent(
+              port,
+              (_, former) -> former.latest().isPolled() == reading.isPolled() ? former : null);
       boolean isAbnormal =
           errorCount - previousErrorCount > 0
               || (hasReducedSpeed(reading, topology)
@@ -124,7 +131,9 @@ public final class PortMonitor {
     }
     for (PortSummary.FullSpeedPort entry : summary.fullSpeedPorts) {
       int port = entry.port();
-      if (!isCandidateLink.test(port >> 1)) {
+      if (!isCandidateLink.test(port >> 1)
+          && CompactReading.isPolled(fullSpeedReadings[port])
+              == CompactReading.isPolled(entry.reading())) {
         usualLoads.learnInterval(port, fullSpeedReadings[port], entry.reading());
       }
       fullSpeedReadings[port] = entry.reading();
@@ -146,6 +155,16 @@ public final class PortMonitor {
     return (tracked == null || !reading.hasSameSpeed(tracked.latest()))
         ? trackedPorts.size() < MAX_TRACKED_PORT_COUNT / 2
         : reading.timeMs() - tracked.speedSinceMs() <= IDLE_PORT_TIMEOUT_MS;
+  }
+
+  private boolean isRedundant(int port, long reading) {
+    if (!CompactReading.isPolled(reading)) {
+      return false;
+    }
+    TrackedPort tracked = trackedPorts.get(port);
+    return PolledReadings.isRedundant(
+        tracked == null ? getFullSpeedReading(port) : CompactReading.encode(tracked.latest()),
+        reading);
   }
 
   private void allocatePorts(int portCount) {

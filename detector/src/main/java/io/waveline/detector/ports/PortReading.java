@@ -16,6 +16,10 @@ record PortReading(int port, long timeMs, InterfaceCounters counters) {
     return (counters.status() & InterfaceCounters.OPERATIONAL_UP) != 0;
   }
 
+  boolean isPolled() {
+    return (counters.status() & InterfaceCounters.POLLED) != 0;
+  }
+
   boolean hasSameSpeed(PortReading other) {
     return counters.speedBps() == other.counters.speedBps() && isUp() == other.isUp();
   }

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,10 @@ final class DomainMessages {
    * accepts.
    */
   Collection<StreamTally> computeTallies(IntPredicate isCounted) {
+    // They say nothing about the export of flows.
+    if (protocol == ExportProtocol.POLLED_COUNTERS) {
+      return List.of();
+    }
     Int2ObjectMap<StreamTally> talliesByPort = new Int2ObjectOpenHashMap<>(2);
     for (long sortKey : sortEntries()) {
       if (isCounted.test(getField((int) sortKey, MESSAGE_INDEX))) {

@@ -54,6 +54,8 @@ public abstract sealed class ExportEncoder permits TemplateEncoder, Netflow5Enco
     return switch (format.protocol()) {
       case IPFIX, NETFLOW9 -> new TemplateEncoder(format, endpoint);
       case NETFLOW5 -> new Netflow5Encoder(format, endpoint);
+      case POLLED_COUNTERS ->
+          throw new IllegalArgumentException("polled_counters is no export protocol");
       case SFLOW5 -> new Sflow5Encoder(format, endpoint);
     };
   }

@@ -72,6 +72,7 @@ public final class Sender {
   private int remainingPredecessorHeartbeatCount;
   private boolean hasFlowInput;
   private boolean isInputIdle;
+  private boolean isInputOptional;
   private boolean closed;
 
   /**
@@ -155,6 +156,16 @@ public final class Sender {
 
   public void subscribeToExporters() {
     exportersRequest = new Frame.ExportersRequest(Frame.Exporters.NONE.version());
+  }
+
+  /** Suppresses all heartbeats, so that no window ever waits for this sender's messages. */
+  public void setInputOptional() {
+    isInputOptional = true;
+  }
+
+  /** Sends the added messages without waiting for the watermark. */
+  public void flushMessages() {
+    builder.flushAll();
   }
 
   /** While the input is idle and delivered, no window waits for this sender. */
@@ -326,7 +337,7 @@ public final class Sender {
     }
     boolean isComplete =
         finishCallback != null && backlog.getByteCount() == 0 && routes.isIdle() && isPublished();
-    if (hasFlowInput && current != null) {
+    if (hasFlowInput && current != null && !isInputOptional) {
       sendHeartbeat(current, isComplete);
     }
     if (isComplete && leaveDeadlineTick == Long.MAX_VALUE) {

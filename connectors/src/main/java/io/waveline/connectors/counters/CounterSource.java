@@ -1,0 +1,22 @@
+package io.waveline.connectors.counters;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** A monitoring system that has the port counters of devices, which it calls targets. */
+interface CounterSource {
+  /** One port's values, as far as the source has them. The port has an ifindex, or else a name. */
+  record PortSample(
+      String target,
+      String port,
+      boolean hasIfindex,
+      long timeMs,
+      Map<PortMetric, Double> values) {}
+
+  /** Returns the time of each target's latest sample up to {@code timeMs}. */
+  Map<String, Long> listTargets(long timeMs) throws IOException;
+
+  /** Returns the latest sample up to {@code timeMs} of each port of {@code targets}. */
+  List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException;
+}

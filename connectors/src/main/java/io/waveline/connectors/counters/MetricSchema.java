@@ -1,0 +1,70 @@
+package io.waveline.connectors.counters;
+
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * How an exporter names its metrics and labels. {@code speedUnitBps} is the unit of its speed
+ * metric.
+ */
+record MetricSchema(
+    String targetLabel,
+    String portLabel,
+    boolean isPortIfindex,
+    double speedUnitBps,
+    Map<PortMetric, String> names) {
+  /** The usual exporters. Names are in the order of {@link PortMetric}. */
+  enum Preset {
+    SNMP_EXPORTER,
+    NODE_EXPORTER,
+    GNMIC,
+    TELEGRAF_GNMI;
+
+    MetricSchema createSchema() {
+      String openConfigCounters =
+          "in_octets in_unicast_pkts in_discards in_errors out_octets out_unicast_pkts out_discards out_errors";
+      return switch (this) {
+        case SNMP_EXPORTER ->
+            new MetricSchema(
+                "instance",
+                "ifIndex",
+                true,
+                1e6,
+                mapNames(
+                    "if",
+                    "HCInOctets HCInUcastPkts InDiscards InErrors HCOutOctets HCOutUcastPkts OutDiscards OutErrors HighSpeed OperStatus"));
+        case NODE_EXPORTER ->
+            new MetricSchema(
+                "instance",
+                "device",
+                false,
+                Byte.SIZE,
+                mapNames(
+                    "node_network_",
+                    "receive_bytes_total receive_packets_total receive_drop_total receive_frame_total transmit_bytes_total"
+                        + " transmit_packets_total transmit_drop_total transmit_errs_total speed_bytes up"));
+        case GNMIC ->
+            new MetricSchema(
+                "source",
+                "interface_name",
+                false,
+                1,
+                mapNames("interfaces_interface_state_counters_", openConfigCounters));
+        case TELEGRAF_GNMI ->
+            new MetricSchema(
+                "source", "name", false, 1, mapNames("ifcounters_", openConfigCounters));
+      };
+    }
+
+    private static Map<PortMetric, String> mapNames(String prefix, String suffixes) {
+      Iterator<PortMetric> metrics = List.of(PortMetric.values()).iterator();
+      Map<PortMetric, String> names = new EnumMap<>(PortMetric.class);
+      Stream.of(suffixes.split(" ", -1))
+          .forEachOrdered(suffix -> names.put(metrics.next(), prefix + suffix));
+      return names;
+    }
+  }
+}

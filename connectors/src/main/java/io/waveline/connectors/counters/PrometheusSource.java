@@ -1,0 +1,165 @@
+package io.waveline.connectors.counters;
+
+import io.waveline.common.Json;
+import io.waveline.connectors.JsonApi;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads raw counters, with the times of their scrapes, through Prometheus' instant queries. */
+final class PrometheusSource implements CounterSource, AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  /** Distinguishes the series of scrape times, because the operator "or" ignores metric names. */
+  private static final String TIME_LABEL = "waveline_time";
+
+  /** {@code value} is the evaluation time and the value. */
+  record Series(Map<String, String> metric, List<String> value) {
+    double parseValue() {
+      return Double.parseDouble(value.getLast().replace("Inf", "Infinity"));
+    }
+  }
+
+  record Vector(List<Series> result) {}
+
+  record Response(@Nullable Vector data) {}
+
+  private final JsonApi api;
+  private final MetricSchema schema;
+  private final String labelMatchers;
+  private final String octetsName;
+
+  PrometheusSource(PrometheusConfig config, Path configFile) throws IOException {
+    api =
+        new JsonApi(
+            config, configFile, token -> token.contains(" ") ? token : "Bearer " + token, TIMEOUT);
+    schema = config.resolveSchema();
+    octetsName = Objects.requireNonNull(schema.names().get(PortMetric.INPUT_OCTETS));
+    labelMatchers =
+        Stream.ofNullable(config.labels())
+            .flatMap(labels -> labels.entrySet().stream())
+            .map(label -> "," + label.getKey() + "=" + quoteString(label.getValue()))
+            .collect(Collectors.joining());
+  }
+
+  @Override
+  public Map<String, Long> listTargets(long timeMs) throws IOException {
+    return runQuery(
+            "max by (%s) (timestamp({__name__=%s%s}))"
+                .formatted(schema.targetLabel(), quoteString(octetsName), labelMatchers),
+            timeMs)
+        .stream()
+        .collect(
+            Collectors.toMap(this::getTarget, series -> Math.round(1000 * series.parseValue())));
+  }
+
+  /**
+   * One query sees each scrape entirely or not at all. Of several jobs that scrape a port, the
+   * latest counts.
+   */
+  @Override
+  public List<PortSample> readSamples(List<String> targets, long timeMs) throws IOException {
+    String matchers = schema.targetLabel() + "=~" + quoteAlternatives(targets) + labelMatchers;
+    List<Series> result =
+        runQuery(
+            "{__name__=~%s,%s} or label_replace(timestamp({__name__=%s,%s}),\"%s\",\"1\",\"\",\"\")"
+                .formatted(
+                    quoteAlternatives(schema.names().values()),
+                    matchers,
+                    quoteString(octetsName),
+                    matchers,
+                    TIME_LABEL),
+            timeMs);
+    Map<List<String>, Map<String, Double>> valuesByScrape = new HashMap<>();
+    for (Series series : result) {
+      Map<String, String> labels = series.metric();
+      valuesByScrape
+          .computeIfAbsent(
+              List.of(
+                  getTarget(series),
+                  labels.getOrDefault(schema.portLabel(), ""),
+                  labels.getOrDefault("job", ""),
+                  labels.getOrDefault("instance", "")),
+              _ -> new HashMap<>())
+          .put(
+              labels.containsKey(TIME_LABEL) ? TIME_LABEL : labels.getOrDefault("__name__", ""),
+              series.parseValue());
+    }
+    Map<List<String>, PortSample> samples = new HashMap<>();
+    valuesByScrape.forEach(
+        (key, valuesByName) -> {
+          Map<PortMetric, Double> values = new EnumMap<>(PortMetric.class);
+          schema
+              .names()
+              .forEach(
+                  (metric, name) ->
+                      values.put(
+                          metric,
+                          valuesByName.getOrDefault(name, Double.NaN)
+                              * (metric == PortMetric.SPEED ? schema.speedUnitBps() : 1)));
+          values.values().removeIf(value -> !Double.isFinite(value) || value < 0);
+          Double timeS = valuesByName.get(TIME_LABEL);
+          if (timeS != null) {
+            samples.merge(
+                key.subList(0, 2),
+                new PortSample(
+                    key.get(0),
+                    key.get(1),
+                    schema.isPortIfindex(),
+                    Math.round(1000 * timeS),
+                    values),
+                BinaryOperator.maxBy(Comparator.comparingLong(PortSample::timeMs)));
+          }
+        });
+    return List.copyOf(samples.values());
+  }
+
+  @Override
+  public void close() {
+    api.close();
+  }
+
+  private List<Series> runQuery(String query, long timeMs) throws IOException {
+    Vector data =
+        api.postForm(
+                "/api/v1/query",
+                List.of(
+                    Map.entry("query", query),
+                    Map.entry("time", BigDecimal.valueOf(timeMs, 3).toPlainString())),
+                Response.class)
+            .data();
+    if (data == null || data.result() == null) {
+      throw new IOException(
+          "/api/v1/query: the response has no result; url must be Prometheus' base URL");
+    }
+    return data.result();
+  }
+
+  private String getTarget(Series series) {
+    return series.metric().getOrDefault(schema.targetLabel(), "");
+  }
+
+  private static String quoteAlternatives(Collection<String> values) {
+    return quoteString(
+        values.stream()
+            .map(value -> value.replaceAll("[\\\\.+*?()|\\[\\]{}^$]", "\\\\$0"))
+            .collect(Collectors.joining("|")));
+  }
+
+  /** A JSON string is a valid PromQL string. */
+  private static String quoteString(String value) {
+    return Json.MAPPER.writeValueAsString(value);
+  }
+}

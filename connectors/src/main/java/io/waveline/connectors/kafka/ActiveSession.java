@@ -1,0 +1,198 @@
+package io.waveline.connectors.kafka;
+
+import io.waveline.common.Windows;
+import io.waveline.flow.Datagram;
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.Refusal;
+import io.waveline.protocol.sender.OutcomeCounts;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of the active consumer, for as long as its assignment does not change. */
+final class ActiveSession {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ActiveSession.class);
+  private static final long PROBE_INTERVAL_MS = 250;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final long PROBLEM_LOG_INTERVAL_MS = 60_000;
+
+  /** A topic has ended, or its producers have stopped, after this many idle timeouts. */
+  private static final int IDLE_TIMEOUTS_BEFORE_FLUSH = 10;
+
+  /** Each holds a copy of all templates. */
+  private static final int MAX_PENDING_POINT_COUNT = 8;
+
+  private record PendingPoint(ResumePoint point, long pendingUntilMs) {}
+
+  private final KafkaConsumer<?, ?> consumer;
+  private final String topic;
+  private final AdmissionSettings settings;
+  private final GroupProgress progress;
+  private final DatagramForwarder forwarder;
+  private final OutcomeCounts counts;
+  private final PartitionMerger merger;
+  private final List<PendingPoint> pendingPoints = new ArrayList<>();
+  private PendingPoint latestPoint;
+  private long lastActiveMs = getMonotonicMs();
+  private long nextProbeMs = lastActiveMs;
+  private long nextPointMs = lastActiveMs;
+  private long nextProblemLogMs = lastActiveMs + PROBLEM_LOG_INTERVAL_MS;
+  private boolean hasLoggedRefusal;
+
+  ActiveSession(
+      KafkaConfig config,
+      KafkaConsumer<?, ?> consumer,
+      GroupProgress progress,
+      Map<Integer, Long> startOffsets,
+      DatagramForwarder forwarder,
+      OutcomeCounts counts) {
+    this.consumer = consumer;
+    this.progress = progress;
+    this.forwarder = forwarder;
+    this.counts = counts;
+    topic = config.topic();
+    settings = config.resolveAdmissionSettings();
+    merger = new PartitionMerger(startOffsets, settings.reorderToleranceMs());
+    latestPoint =
+        new PendingPoint(forwarder.createResumePoint(startOffsets), forwarder.getPendingUntilMs());
+    progress.storePoint(latestPoint.point());
+  }
+
+  void processRecords(Iterable<ConsumerRecord<byte[], byte[]>> records) {
+    long maxTimeUs = 1000 * (System.currentTimeMillis() + settings.allowedClockOffsetMs());
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      merger.addRecord(record.partition(), record.offset(), decodeRecord(record, maxTimeUs));
+    }
+    boolean isProbeDue = getMonotonicMs() >= nextProbeMs;
+    if (isProbeDue) {
+      probeSilentPartitions();
+      nextProbeMs = getMonotonicMs() + PROBE_INTERVAL_MS;
+    }
+    if (forwarder.isReady()) {
+      merger.releaseDatagrams(forwarder::forwardDatagram);
+      if (isProbeDue) {
+        runPeriodicWork(nextProbeMs - PROBE_INTERVAL_MS);
+      }
+    }
+    Map<Boolean, List<TopicPartition>> partitionsByFullness =
+        consumer.assignment().stream()
+            .collect(Collectors.partitioningBy(partition -> merger.isFull(partition.partition())));
+    consumer.pause(partitionsByFullness.get(true));
+    consumer.resume(partitionsByFullness.get(false));
+  }
+
+  private void runPeriodicWork(long probeTimeMs) {
+    if (!merger.isIdle()) {
+      lastActiveMs = probeTimeMs;
+    } else if (probeTimeMs - lastActiveMs
+        >= (IDLE_TIMEOUTS_BEFORE_FLUSH - 1) * settings.reorderToleranceMs()) {
+      forwarder.flushWindows();
+    }
+    if (probeTimeMs >= nextPointMs) {
+      nextPointMs = probeTimeMs + Windows.LENGTH_MS;
+      addPendingPoint();
+    }
+    storeResolvedPoint();
+    if (probeTimeMs >= nextProblemLogMs) {
+      nextProblemLogMs = probeTimeMs + PROBLEM_LOG_INTERVAL_MS;
+      hasLoggedRefusal = false;
+      forwarder.logProblems();
+    }
+  }
+
+  private void addPendingPoint() {
+    Map<Integer, Long> offsets = merger.getReleasedOffsets();
+    if (offsets.equals(latestPoint.point().offsets())
+        && forwarder.getPendingUntilMs() == latestPoint.pendingUntilMs()) {
+      return;
+    }
+    if (pendingPoints.size() == MAX_PENDING_POINT_COUNT) {
+      pendingPoints.removeLast();
+    }
+    latestPoint =
+        new PendingPoint(forwarder.createResumePoint(offsets), forwarder.getPendingUntilMs());
+    pendingPoints.add(latestPoint);
+  }
+
+  private void storeResolvedPoint() {
+    long resolvedMs = forwarder.getResolvedMs();
+    for (int index = pendingPoints.size() - 1; index >= 0; index--) {
+      if (pendingPoints.get(index).pendingUntilMs() <= resolvedMs) {
+        progress.storePoint(pendingPoints.get(index).point());
+        pendingPoints.subList(0, index + 1).clear();
+        return;
+      }
+    }
+  }
+
+  /**
+   * The consumer's own lag is cached, so it would take an unreachable broker for an idle partition.
+   */
+  private void probeSilentPartitions() {
+    List<TopicPartition> silent =
+        merger.takeSilentPartitions().stream()
+            .map(index -> new TopicPartition(topic, index))
+            .toList();
+    try {
+      if (!silent.isEmpty()) {
+        consumer
+            .endOffsets(silent, PROBE_TIMEOUT)
+            .forEach(
+                (partition, endOffset) ->
+                    merger.recordProbe(
+                        partition.partition(),
+                        consumer.position(partition, PROBE_TIMEOUT) >= endOffset,
+                        getMonotonicMs()));
+      }
+    } catch (TimeoutException _) {
+      silent.forEach(
+          partition -> merger.recordProbe(partition.partition(), false, getMonotonicMs()));
+    }
+  }
+
+  private @Nullable Datagram decodeRecord(ConsumerRecord<byte[], byte[]> record, long maxTimeUs) {
+    try {
+      Datagram datagram =
+          RawFlows.decodeDatagram(Objects.requireNonNullElseGet(record.value(), () -> new byte[0]));
+      if (datagram.captureTimeUs <= maxTimeUs) {
+        return datagram;
+      }
+      refuseRecord(
+          record,
+          Refusal.Reason.CLOCK_OFFSET,
+          "its time_received is ahead of this machine's clock");
+    } catch (IOException failure) {
+      refuseRecord(
+          record, Refusal.Reason.MALFORMED, "it is no RawFlow message: " + failure.getMessage());
+    }
+    return null;
+  }
+
+  private void refuseRecord(ConsumerRecord<?, ?> record, Refusal.Reason reason, String detail) {
+    counts.add(reason.getLabel(), 1, 0);
+    if (!hasLoggedRefusal) {
+      hasLoggedRefusal = true;
+      LOGGER.warn(
+          "skipped offset {} of partition {}, because {}",
+          record.offset(),
+          record.partition(),
+          detail);
+    }
+  }
+
+  private static long getMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -1,0 +1,185 @@
+package io.waveline.connectors.kafka;
+
+import io.waveline.common.IpAddress;
+import io.waveline.common.Windows;
+import io.waveline.connectors.OutcomeCounter;
+import io.waveline.flow.Datagram;
+import io.waveline.flow.FlowMessage;
+import io.waveline.flow.SflowAgents;
+import io.waveline.flow.admission.Admission;
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.flow.admission.AdmissionSink;
+import io.waveline.flow.admission.ProblemSummary;
+import io.waveline.flow.admission.Refusal;
+import io.waveline.protocol.Frame;
+import io.waveline.protocol.sender.BlockingSender;
+import io.waveline.protocol.sender.OutcomeCounts;
+import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.EventLoop;
+import io.waveline.runtime.system.SystemRuntime;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Admits datagrams by their capture times, and sends the messages of the fabric's switches to the
+ * cluster.
+ */
+final class DatagramForwarder implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DatagramForwarder.class);
+
+  private final EventLoop loop;
+  private final AdmissionSettings settings;
+  private final Admission admission;
+  private final BlockingSender sender;
+  private final OutcomeCounts counts;
+  private ProblemSummary problems = new ProblemSummary();
+  private volatile @Nullable Map<IpAddress, Long> fromMsByExporter;
+  private long latestCaptureMs;
+  private long latestExportMs;
+  private boolean isFlushed;
+
+  DatagramForwarder(
+      SystemRuntime runtime,
+      List<Endpoint> seeds,
+      AdmissionSettings settings,
+      ResumePoint start,
+      OutcomeCounts counts) {
+    this.settings = settings;
+    this.counts = counts;
+    loop = runtime.getLoop();
+    admission = new Admission(settings, new MessageFilter());
+    if (start.templates().length > 0) {
+      admission.restoreTemplates(start.templates());
+    }
+    sender =
+        new BlockingSender(
+            loop,
+            runtime.getNetwork(),
+            seeds,
+            BlockingSender.getDefaultBufferBytes(),
+            new OutcomeCounter(counts) {
+              @Override
+              public void onExporters(Frame.Exporters exporters) {
+                fromMsByExporter = exporters.fromMsByExporter();
+              }
+            });
+    loop.execute(
+        () -> {
+          sender.getSender().subscribeToExporters();
+          if (start.senderId() != 0) {
+            sender.getSender().replaceSender(start.senderId());
+          }
+          sender.getSender().advanceWatermark(Frame.NO_TIME);
+        });
+  }
+
+  /** Returns whether the cluster has listed its switches, which must precede the first datagram. */
+  boolean isReady() {
+    return fromMsByExporter != null;
+  }
+
+  /** Blocks while the cluster has no capacity. */
+  void forwardDatagram(Datagram datagram) {
+    if (isFlushed) {
+      isFlushed = false;
+      loop.execute(() -> sender.getSender().setInputIdle(false));
+    }
+    SflowAgents.resolveExporter(
+        datagram, (high, low) -> getListedFromMs(new IpAddress(high, low)) != Long.MAX_VALUE);
+    latestCaptureMs = Math.max(latestCaptureMs, datagram.captureTimeUs / 1000);
+    admission.accept(datagram);
+    sender.advanceWatermark(admission.getWatermarkMs());
+  }
+
+  /**
+   * Closes the window of the latest message, and lets the cluster go on without this sender until
+   * the next datagram.
+   */
+  void flushWindows() {
+    if (isFlushed) {
+      return;
+    }
+    isFlushed = true;
+    admission.finish();
+    if (latestExportMs > 0) {
+      for (long timeMs = latestCaptureMs;
+          admission.getWatermarkMs() < Windows.getEndMs(latestExportMs);
+          timeMs += 1000) {
+        admission.advanceTo(1000 * timeMs);
+      }
+      sender.advanceWatermark(admission.getWatermarkMs());
+    }
+    loop.execute(() -> sender.getSender().setInputIdle(true));
+  }
+
+  /**
+   * Returns a value of {@link #getResolvedMs} from which all datagrams so far have a final status.
+   */
+  long getPendingUntilMs() {
+    if (isFlushed) {
+      return latestExportMs == 0 ? Frame.NO_TIME : latestExportMs + 1;
+    }
+    return latestCaptureMs + settings.allowedClockOffsetMs() + 1;
+  }
+
+  long getResolvedMs() {
+    return CompletableFuture.supplyAsync(sender.getSender()::getResolvedMs, loop).join();
+  }
+
+  long getLatestCaptureMs() {
+    return latestCaptureMs;
+  }
+
+  ResumePoint createResumePoint(Map<Integer, Long> offsets) {
+    return new ResumePoint(offsets, admission.saveTemplates(), sender.getSender().getSenderId());
+  }
+
+  /** Logs the problems since the previous call. */
+  void logProblems() {
+    problems.formatLines().forEach(LOGGER::warn);
+    problems = new ProblemSummary();
+  }
+
+  /** Any thread may call it. A blocked call then throws a {@link CancellationException}. */
+  @Override
+  public void close() {
+    sender.close();
+  }
+
+  private long getListedFromMs(IpAddress exporter) {
+    return Objects.requireNonNull(fromMsByExporter).getOrDefault(exporter, Long.MAX_VALUE);
+  }
+
+  /**
+   * Other exporters are decoded too, so that the templates of a switch are known when it is added.
+   */
+  private final class MessageFilter implements AdmissionSink {
+    @Override
+    public void onMessage(FlowMessage message) {
+      if (getListedFromMs(message.getExporter()) > message.getExportTimeMs()) {
+        counts.add("unknown_exporter", 1, message.getRecordCount());
+        return;
+      }
+      latestExportMs = Math.max(latestExportMs, message.getExportTimeMs());
+      problems.onMessage(message);
+      sender.add(message);
+    }
+
+    @Override
+    public void onRefusal(Refusal refusal) {
+      counts.add(refusal.reason().getLabel(), 1, refusal.recordCount());
+      problems.onRefusal(refusal);
+    }
+
+    @Override
+    public void onWarning(IpAddress exporter, String warning) {
+      problems.onWarning(exporter, warning);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.waveline.connectors.kafka;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores a group's progress in its state topic, and then as committed offsets. The state topic
+ * decides where to resume, unless an operator has reset the offsets.
+ */
+final class GroupProgress {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupProgress.class);
+
+  /** Kafka's tools commit offsets without metadata. */
+  private static final String OWN_METADATA = "waveline";
+
+  private final KafkaConfig config;
+  private final KafkaConsumer<?, ?> consumer;
+  private final StateTopic stateTopic;
+
+  GroupProgress(KafkaConfig config, KafkaConsumer<?, ?> consumer, StateTopic stateTopic) {
+    this.config = config;
+    this.consumer = consumer;
+    this.stateTopic = stateTopic;
+  }
+
+  /** Moves the consumer to the point from which nothing is lost, and returns that point. */
+  ResumePoint seekToResumePoint() {
+    ResumePoint saved = stateTopic.readLatest().orElse(new ResumePoint(Map.of(), new byte[0], 0));
+    Map<TopicPartition, OffsetAndMetadata> commits = consumer.committed(consumer.assignment());
+    for (TopicPartition partition : consumer.assignment()) {
+      OffsetAndMetadata commit = commits.get(partition);
+      Long savedOffset = saved.offsets().get(partition.partition());
+      if (savedOffset != null && (commit == null || commit.metadata().equals(OWN_METADATA))) {
+        consumer.seek(partition, savedOffset);
+      } else if (commit != null) {
+        consumer.seek(partition, commit.offset());
+      } else if (saved.offsets().isEmpty() && config.start() != KafkaConfig.Start.EARLIEST) {
+        consumer.seekToEnd(List.of(partition));
+      } else {
+        consumer.seekToBeginning(List.of(partition));
+      }
+    }
+    return new ResumePoint(
+        consumer.assignment().stream()
+            .collect(Collectors.toMap(TopicPartition::partition, consumer::position)),
+        saved.templates(),
+        saved.senderId());
+  }
+
+  /**
+   * A former owner may store an older point afterwards. That only repeats records, which the
+   * cluster counts once.
+   */
+  void storePoint(ResumePoint point) {
+    stateTopic.writePoint(point);
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    point
+        .offsets()
+        .forEach(
+            (index, offset) ->
+                offsets.put(
+                    new TopicPartition(config.topic(), index),
+                    new OffsetAndMetadata(offset, OWN_METADATA)));
+    consumer.commitAsync(
+        offsets,
+        (_, failure) -> {
+          if (failure != null) {
+            LOGGER.warn(
+                "cannot commit the offsets of group {}: {}",
+                config.resolveGroupId(),
+                failure.getMessage());
+          }
+        });
+  }
+}

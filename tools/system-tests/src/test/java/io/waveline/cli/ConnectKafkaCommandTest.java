@@ -1,0 +1,197 @@
+package io.waveline.cli;
+
+import static io.waveline.cli.Commands.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.CodedOutputStream;
+import io.waveline.common.Json;
+import io.waveline.flow.Datagram;
+import io.waveline.protocol.client.ClusterClient;
+import io.waveline.window.verdict.AlarmEvent;
+import io.waveline.window.verdict.WindowLine;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(400)
+class ConnectKafkaCommandTest {
+  private static final String TOPIC = "flows-v5";
+  private static final String GROUP = "waveline-flows-v5";
+  private static final int PARTITION_COUNT = 4;
+
+  @TempDir Path directory;
+  private final List<Process> connectors = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @AfterEach
+  void killConnectors() {
+    connectors.forEach(Process::destroyForcibly);
+  }
+
+  @Test
+  void publishesTheOfflineResultsAcrossKillsAndRebalances() throws Exception {
+    Path dataset = directory.resolve("dataset");
+    runCommand(0, "simulate", "demo", "--seed", 2, "--output", dataset);
+    List<Datagram> datagrams = reduceToRawFlowPrecision(dataset);
+    runCommand(0, "analyze", dataset, "--output", directory.resolve("expected"));
+    List<WindowLine> expected =
+        Json.MAPPER
+            .readerFor(WindowLine.class)
+            .<WindowLine>readValues(directory.resolve("expected/windows.jsonl"))
+            .readAll();
+    int third = datagrams.size() / 3;
+
+    try (KafkaBroker broker = new KafkaBroker(directory);
+        TemporaryCluster cluster = new TemporaryCluster();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
+        KafkaProducer<byte[], byte[]> producer =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", broker.getAddress(), "compression.type", "lz4"),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
+      admin.createTopics(List.of(new NewTopic(TOPIC, PARTITION_COUNT, (short) 1))).all().get();
+      Path clusterDirectory = cluster.start(3, dataset);
+      Files.writeString(
+          dataset.resolve("routes.jsonl"),
+          "{\"time_ms\":%d,\"watermark\":true}\n".formatted(expected.getLast().endMs() + 20_000),
+          StandardOpenOption.APPEND);
+      runCommand(
+          0, "routes", "send", dataset.resolve("routes.jsonl"), "--cluster", clusterDirectory);
+      Path config =
+          Files.writeString(
+              directory.resolve("kafka.yaml"),
+              "{cluster: '%s', bootstrap_servers: '%s', topic: %s, start: earliest}"
+                  .formatted(clusterDirectory, broker.getAddress(), TOPIC));
+      Callable<Long> committedCount =
+          () ->
+              admin
+                  .listConsumerGroupOffsets(GROUP)
+                  .partitionsToOffsetAndMetadata()
+                  .get()
+                  .values()
+                  .stream()
+                  .mapToLong(OffsetAndMetadata::offset)
+                  .sum();
+      Iterator<Datagram> remaining = datagrams.iterator();
+
+      producer
+          .send(new ProducerRecord<>(TOPIC, "no protobuf".getBytes(StandardCharsets.UTF_8)))
+          .get();
+      produceDatagrams(producer, remaining, third);
+      startConnector(config);
+      produceUntil(producer, remaining, () -> committedCount.call() > third);
+      startConnector(config);
+      produceUntil(producer, remaining, () -> countMembers(admin) == 2);
+      connectors.get(0).destroyForcibly().waitFor();
+      long countAtKill = committedCount.call();
+      produceUntil(producer, remaining, () -> countMembers(admin) == 1);
+      startConnector(config);
+      produceUntil(producer, remaining, () -> countMembers(admin) == 2);
+      produceDatagrams(producer, remaining, datagrams.size());
+      connectors.get(1).destroy();
+      assertThat(countAtKill).isLessThan(datagrams.size());
+      produceUntil(producer, remaining, () -> committedCount.call() == datagrams.size() + 1);
+
+      try (ClusterClient client = ClusterClient.open(clusterDirectory.toString(), null)) {
+        produceUntil(
+            producer,
+            remaining,
+            () ->
+                client.getJsonLines("/api/v1/windows", WindowLine.class).size() >= expected.size());
+        assertThat(
+                client.getJsonLines("/api/v1/windows?limit=" + expected.size(), WindowLine.class))
+            .map(window -> window.withPublishedMs(null))
+            .isEqualTo(expected);
+        assertThat(client.getJsonLines("/api/v1/alarms", AlarmEvent.class)).hasSize(1);
+      }
+    }
+  }
+
+  private static int countMembers(Admin admin) throws Exception {
+    return admin.describeConsumerGroups(List.of(GROUP)).all().get().get(GROUP).members().size();
+  }
+
+  private void startConnector(Path config) throws IOException {
+    connectors.add(
+        Commands.startJvm(
+            List.of("-Xmx512m"),
+            Waveline.class,
+            "connect",
+            "kafka",
+            "--config",
+            config.toString()));
+  }
+
+  /** Produces the datagrams in real time until {@code condition} holds. */
+  private void produceUntil(
+      KafkaProducer<byte[], byte[]> producer,
+      Iterator<Datagram> remaining,
+      Callable<Boolean> condition)
+      throws Exception {
+    while (!condition.call()) {
+      long secondUs = produceDatagrams(producer, remaining, 1);
+      while (remaining.hasNext() && produceDatagrams(producer, remaining, 1) == secondUs) {
+        assertThat(connectors.getLast().isAlive()).isTrue();
+      }
+      Thread.sleep(1000);
+    }
+  }
+
+  /** Returns the capture time of the last datagram. The last partition stays empty. */
+  private long produceDatagrams(
+      KafkaProducer<byte[], byte[]> producer, Iterator<Datagram> remaining, int count)
+      throws IOException {
+    long timeUs = 0;
+    for (int index = 0; index < count && remaining.hasNext(); index++) {
+      Datagram datagram = remaining.next();
+      timeUs = datagram.captureTimeUs;
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+      output.writeUInt64(1, timeUs / 1_000_000);
+      output.writeByteArray(2, datagram.data);
+      output.writeByteArray(
+          3,
+          ByteBuffer.allocate(16).putLong(datagram.sourceHigh).putLong(datagram.sourceLow).array());
+      output.writeEnum(5, 1);
+      output.flush();
+      var _ =
+          producer.send(
+              new ProducerRecord<>(
+                  TOPIC, random.nextInt(PARTITION_COUNT - 1), null, bytes.toByteArray()));
+    }
+    return timeUs;
+  }
+
+  /** Rewrites the captures without source ports and with whole seconds. */
+  private List<Datagram> reduceToRawFlowPrecision(Path dataset) throws IOException {
+    List<Datagram> datagrams = new ArrayList<>();
+    Captures.rewriteCaptures(
+        dataset,
+        datagram -> {
+          datagram.sourcePort = 0;
+          datagram.captureTimeUs -= datagram.captureTimeUs % 1_000_000;
+          return datagrams.add(datagram.copy());
+        });
+    return datagrams;
+  }
+}
