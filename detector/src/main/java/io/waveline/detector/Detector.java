@@ -8,11 +8,11 @@ import io.waveline.detector.baseline.ExportProfile;
 import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.baseline.LearnedWindow;
 import io.waveline.detector.baseline.NullModel;
+import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.exporters.SliceLatencies;
 import io.waveline.detector.inference.Inference;
 import io.waveline.detector.inference.Reports;
-import io.waveline.detector.inference.Watchlist;
 import io.waveline.detector.lifecycle.Lifecycle;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Capacities;
@@ -362,19 +362,20 @@ public final class Detector {
             switches.ports(),
             window.headers.joinHops(switches.sampledHops()),
             state.exports().findDistrustedSwitches(),
-            state.watchlist(),
+            state.watchlist().ports.findContradictedSwitches().keySet(),
+            state.watchlist()::containsLink,
             observation);
     Lifecycle lifecycle = new Lifecycle(state.watchlist(), observation, positions, isComplete);
     Map.Entry<Inference, Diagnostics> results =
         parallelism.combineResults(
             () ->
-                new Inference(
+                Inference.runStages(
                     state.watchlist(), lifecycle, policy, observation, window.query, summary),
             () -> createDiagnostics(true, window),
             Map::entry);
     Inference inference = results.getKey();
-    inference.clearHostBaselines();
-    Reports reports = inference.createReports();
+    inference.freezer().clearHostBaselines();
+    Reports reports = inference.reports();
     BitSet slowHostLinks = listSlowHostLinks();
     Findings allFindings = reports.createFindings(slowHostLinks);
     Findings findings = allFindings.truncateLists(Findings.MAX_LINE_COUNT);
@@ -392,7 +393,7 @@ public final class Detector {
     // The fault of a link that left the inventory may go on under another id or on a wrong path.
     if (!isComplete
         || state.exports().getExporters().hasOverstatedLoad()
-        || !state.watchlist().removedAlarms.listLinkIds().isEmpty()) {
+        || !state.watchlist().getRemovedAlarms().listLinkIds().isEmpty()) {
       return result;
     }
     window.histograms.removeRecords(summary.getExcludedHistograms());
@@ -408,7 +409,8 @@ public final class Detector {
               window.histograms, 1 - FabricRates.getLearningRate(state.rates().getAge() + 1));
     }
     if (state.rates().getAge() > 0 || scoredCount > 0 || window.histograms.isEmpty()) {
-      LearnedWindow learned = inference.describeLearning(state.hosts());
+      LearnedWindow learned =
+          inference.freezer().describeLearning(state.hosts(), inference.healthyOffsets());
       lifecycle.getAdvisedLinks().stream()
           .filter(lifecycle::keepsBaseline)
           .forEach(learned.frozenLinks()::set);

@@ -88,9 +88,6 @@ public record Attribution(
   /** Packet sampling gives a slow flow less evidence, of which another cause needs this share. */
   private static final double MIN_DECISIVE_SAMPLED_SHARE = 0.03;
 
-  /** Odds of 20, which suffice for an advisory: journal/decisions/naming-probable-faults.md. */
-  private static final double MIN_PROBABLE_LOG_ODDS = 3;
-
   /** One cause and how it compares with the fault. */
   public record Alternative(Cause cause, Comparison comparison) {
     /** Returns the log of the posterior odds of the link fault against the cause. */
@@ -239,13 +236,13 @@ public record Attribution(
         && !fault.blocksFlows();
   }
 
-  public boolean isLinkFault() {
-    return alternatives.stream().allMatch(Alternative::isRuledOut);
+  /** Returns whether the fault has not won, and a cause of {@code category} is reported instead. */
+  public boolean hasObjection(Category category) {
+    return !isLinkFault() && findLeadingAlternative().comparison.category() == category;
   }
 
-  /** Returns whether the impairment is certain, and the fault has high odds against each cause. */
-  public boolean isProbableFault() {
-    return isImpairmentCertain() && computeLogOdds() >= MIN_PROBABLE_LOG_ODDS;
+  public boolean isLinkFault() {
+    return alternatives.stream().allMatch(Alternative::isRuledOut);
   }
 
   /** Returns whether only the links that are slow alike keep the fault from winning. */

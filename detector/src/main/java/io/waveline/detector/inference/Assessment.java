@@ -2,16 +2,19 @@ package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.Attribution.Alternative;
-import io.waveline.detector.attribution.causes.Cause;
 import io.waveline.detector.attribution.causes.Cause.Category;
-import io.waveline.detector.attribution.causes.CountCause;
 import io.waveline.detector.attribution.causes.LinkFault;
-import io.waveline.detector.attribution.causes.UnexportedLoad;
-import io.waveline.detector.lifecycle.Conclusion;
+import io.waveline.detector.attribution.model.FlowSelection;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.Episode;
+import io.waveline.detector.candidate.HostSlowdown;
+import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.Decision;
+import io.waveline.detector.policy.NamingRules;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.LinkExplanation;
 import io.waveline.window.verdict.Symptom;
@@ -28,6 +31,7 @@ import java.util.Optional;
  * @param decision of the alarm policy, once the link fault has won
  */
 record Assessment(
+    Candidate candidate,
     WindowEvidence evidence,
     Optional<Attribution> attribution,
     boolean isThinned,
@@ -36,41 +40,43 @@ record Assessment(
     Optional<HostSlowdown> slowdown,
     Optional<Decision> decision) {
 
-  /** In an episode's first windows, a cause wins only for want of evidence against it. */
-  private static final int UNSETTLED_WINDOWS = 2;
-
-  private static final int MAX_OBJECTION_COUNT = 5;
-
-  /** A queue on a host link looks like latency whenever the sample lacks its large flows. */
-  private static final int MAX_DELAY_OBJECTION_COUNT = 12;
-
-  /** A window in which the fault wins by multiples of this counts as that many. */
-  private static final double LOG_ODDS_PER_OBJECTION = 5;
-
   static Assessment create(
-      WindowEvidence evidence, Optional<Attribution> attribution, boolean isThinned) {
-    Episode episode = evidence.candidate.episode;
+      Candidate candidate,
+      WindowEvidence evidence,
+      Optional<Attribution> attribution,
+      boolean isThinned) {
+
     return new Assessment(
+        candidate,
         evidence,
         attribution,
         isThinned,
-        episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE,
+        candidate.getEpisode().getCoverage() >= LocalCoverage.MIN_LINK_COVERAGE,
         Optional.empty(),
         Optional.empty(),
         Optional.empty());
   }
 
   Assessment withSlowdown(Optional<HostSlowdown> fitted) {
-    return new Assessment(evidence, attribution, isThinned, isCovered, revision, fitted, decision);
+    return new Assessment(
+        candidate, evidence, attribution, isThinned, isCovered, revision, fitted, decision);
   }
 
   Assessment withDecision(Decision result) {
     return new Assessment(
-        evidence, attribution, isThinned, isCovered, revision, slowdown, Optional.of(result));
+        candidate,
+        evidence,
+        attribution,
+        isThinned,
+        isCovered,
+        revision,
+        slowdown,
+        Optional.of(result));
   }
 
   Assessment addSwitchEvidence(SwitchEvidence switches, Observation observation) {
     return new Assessment(
+        candidate,
         evidence,
         attribution,
         isThinned,
@@ -81,8 +87,9 @@ record Assessment(
         decision);
   }
 
-  Candidate getCandidate() {
-    return evidence.candidate;
+  /** Returns the fitted flows, if {@link #slowdown} explains them. */
+  Optional<FlowSelection> findSlowedFlows() {
+    return attribution.filter(_ -> slowdown.isPresent()).map(result -> result.fault().flows());
   }
 
   /** Returns the cause that is reported in place of a link fault. */
@@ -93,58 +100,19 @@ record Assessment(
   }
 
   boolean hasObjection(Category category) {
-    return findObjection().filter(other -> other.comparison().category() == category).isPresent();
-  }
-
-  /**
-   * The causes are compared anew in every window, so one that has been the more probable for a
-   * while must be beaten for a while too. Call this once, before {@link #createConclusion}.
-   */
-  void trackObjections() {
-    Episode episode = getCandidate().episode;
-    attribution.ifPresent(
-        result -> {
-          List<Cause> winners =
-              result.alternatives().stream()
-                  .filter(
-                      other ->
-                          episode.windowCount > UNSETTLED_WINDOWS
-                              && other.computeLogOdds() < 0
-                              && !(other.cause() instanceof UnexportedLoad))
-                  .map(Alternative::cause)
-                  .toList();
-          // A part of the sample can uphold a fitted cause, but neither establish nor beat one.
-          episode.isObjected =
-              (!isThinned || episode.isObjected)
-                  && winners.stream().anyMatch(cause -> !(cause instanceof CountCause));
-          boolean isObjected =
-              episode.isObjected || winners.stream().anyMatch(CountCause.class::isInstance);
-          if (isThinned && !isObjected) {
-            return;
-          }
-          int limit = result.mayBeHostQueue() ? MAX_DELAY_OBJECTION_COUNT : MAX_OBJECTION_COUNT;
-          episode.hysteresisCount =
-              Math.clamp(
-                  Math.min(episode.hysteresisCount, limit)
-                      + (isObjected
-                          ? 1L
-                          : -Math.max(
-                              1, (long) (result.computeLogOdds() / LOG_ODDS_PER_OBJECTION))),
-                  0,
-                  limit);
-        });
+    return attribution.filter(result -> result.hasObjection(category)).isPresent();
   }
 
   /** Returns whether only a load that the records do not show keeps the link fault from winning. */
   boolean isFaultOrUnknownLoad() {
     return isCovered
         && revision.isEmpty()
-        && getCandidate().episode.hysteresisCount == 0
+        && candidate.getEpisode().getHysteresis().count() == 0
         && attribution.filter(Attribution::isFaultOrUnknownLoad).isPresent();
   }
 
   private boolean isDebouncing() {
-    return findObjection().isEmpty() && getCandidate().episode.hysteresisCount > 0;
+    return findObjection().isEmpty() && candidate.getEpisode().getHysteresis().count() > 0;
   }
 
   /** A disputed delay of a host link can stay so for minutes, and gets an advisory meanwhile. */
@@ -190,7 +158,11 @@ record Assessment(
    */
   Optional<Conclusion> findProbableFault() {
     return attribution
-        .filter(result -> result.isProbableFault() && (!result.isLinkFault() || isDebouncing()))
+        .filter(
+            result ->
+                result.isImpairmentCertain()
+                    && NamingRules.isProbable(result.computeLogOdds())
+                    && (!result.isLinkFault() || isDebouncing()))
         .filter(_ -> isCovered && !isThinned && revision.isEmpty())
         .map(Attribution::fault)
         .map(
@@ -214,13 +186,13 @@ record Assessment(
   private boolean isSwitchFault(Attribution result) {
     Symptom symptom = result.fault().getSymptom();
     return result.isWiderFault()
-        && !((getCandidate().episode.hasShiftedTraffic || !result.fault().hurtsMostFlows())
+        && !((candidate.getEpisode().hasShiftedTraffic() || !result.fault().hurtsMostFlows())
             && (symptom == Symptom.LATENCY || symptom == Symptom.REDUCED_RATE));
   }
 
   /** The episode's onset is a time at which slow flows had ended; the sample has their starts. */
   private long findOnsetMs(LinkFault fault) {
-    long onsetMs = getCandidate().episode.onsetMs;
+    long onsetMs = candidate.getEpisode().getOnsetMs();
     long sampledMs = fault.findOnsetMs().orElse(onsetMs);
     return onsetMs == Episode.NO_TIME ? sampledMs : Math.min(onsetMs, sampledMs);
   }

@@ -10,8 +10,16 @@ import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.baseline.HostOffsets;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.HostAudit;
+import io.waveline.detector.candidate.HostAudits;
+import io.waveline.detector.candidate.HostSlowdown;
+import io.waveline.detector.candidate.PendingSlices;
+import io.waveline.detector.candidate.SlowHosts;
+import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.inference.FitBudget.FitPriority;
 import io.waveline.detector.lifecycle.OpenAlarm;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.LocalCoverage;
 import io.waveline.detector.observation.Observation;
@@ -36,28 +44,32 @@ final class Assessor {
   private static final int REVIEW_INTERVAL_WINDOWS = 6;
 
   private record SampledSuspect(
-      WindowEvidence evidence, AttributionInput suspect, List<LinkFlow> flows) {
+      Candidate candidate,
+      WindowEvidence evidence,
+      AttributionInput suspect,
+      List<LinkFlow> flows) {
     FitBudget.Demand createDemand() {
-      return new FitBudget.Demand(evidence.candidate.link, findProspect(), flows.size());
+      return new FitBudget.Demand(evidence.link, findProspect(), flows.size());
     }
 
     private FitPriority findProspect() {
-      Candidate candidate = evidence.candidate;
-      if (candidate.hasSwitchEvidence && !candidate.isCongested) {
+      if (candidate.hasSwitchEvidence() && !candidate.isCongested()) {
         return FitPriority.ALARM;
       }
       Set<CountCause> causes = CountCause.findPossibleCauses(suspect);
       if (causes.isEmpty()) {
-        return candidate.episode.isObjected ? FitPriority.CONTESTED_ALARM : FitPriority.ALARM;
+        return candidate.getEpisode().getHysteresis().hasBetterFit()
+            ? FitPriority.CONTESTED_ALARM
+            : FitPriority.ALARM;
       }
       boolean isShared = causes.remove(CountCause.SHARED_TRAFFIC);
-      if (causes.equals(EnumSet.of(CountCause.SWITCH)) && !candidate.isCongested) {
+      if (causes.equals(EnumSet.of(CountCause.SWITCH)) && !candidate.isCongested()) {
         return FitPriority.SWITCH_ADVISORY;
       }
       if (!isShared && !causes.contains(CountCause.NEARBY_CONGESTION)) {
         return FitPriority.UNDECIDED;
       }
-      return candidate.episode.hysteresisCount >= MIN_SETTLED_OBJECTION_COUNT
+      return candidate.getEpisode().getHysteresis().count() >= MIN_SETTLED_OBJECTION_COUNT
           ? FitPriority.SETTLED
           : FitPriority.EXPLAINED;
     }
@@ -68,13 +80,14 @@ final class Assessor {
   /** Returns an assessment for each of {@code evidences}, which are ordered strongest first. */
   static List<Assessment> assessCandidates(
       List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
-    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
+    NearbyQueues queues = new NearbyQueues(watchlist.listCandidates(), observation);
     List<SampledSuspect> suspects =
         observation
             .parallelism()
             .mapElements(
                 evidences.stream()
-                    .filter(evidence -> isSuspect(evidence.candidate, observation))
+                    .filter(
+                        evidence -> isSuspect(watchlist.getCandidate(evidence.link), observation))
                     .toList(),
                 evidence -> sampleSuspect(evidence, queues, watchlist, observation));
     Map<Integer, Integer> flowCounts =
@@ -89,17 +102,21 @@ final class Assessor {
             sampled ->
                 assessSuspect(
                     sampled,
-                    Objects.requireNonNull(flowCounts.get(sampled.evidence.candidate.link)),
+                    Objects.requireNonNull(flowCounts.get(sampled.candidate.getLink())),
                     watchlist.slowHosts,
                     observation))
-        .forEach(assessment -> assessments.put(assessment.getCandidate().link, assessment));
+        .forEach(assessment -> assessments.put(assessment.candidate().getLink(), assessment));
     return evidences.stream()
         .map(
             evidence ->
                 assessments
                     .getOrDefault(
-                        evidence.candidate.link,
-                        Assessment.create(evidence, Optional.empty(), false))
+                        evidence.link,
+                        Assessment.create(
+                            watchlist.getCandidate(evidence.link),
+                            evidence,
+                            Optional.empty(),
+                            false))
                     .addSwitchEvidence(watchlist.switches, observation))
         .toList();
   }
@@ -108,18 +125,15 @@ final class Assessor {
   static void reviewAlarms(
       List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
     long windowIndex = observation.context().startMs() / Windows.LENGTH_MS;
-    NearbyQueues queues = new NearbyQueues(watchlist.candidates.values(), observation);
+    NearbyQueues queues = new NearbyQueues(watchlist.listCandidates(), observation);
     observation
         .parallelism()
         .forEachElement(
             evidences.stream()
                 .filter(
                     evidence ->
-                        evidence.candidate.alarm != null
-                            && evidence.candidate.alarm.needsReview()
-                            && evidence.candidate.sample != null
-                            && (windowIndex + evidence.candidate.link) % REVIEW_INTERVAL_WINDOWS
-                                == 0)
+                        needsReview(watchlist.getCandidate(evidence.link))
+                            && (windowIndex + evidence.link) % REVIEW_INTERVAL_WINDOWS == 0)
                 .toList(),
             evidence ->
                 reviewAlarm(sampleSuspect(evidence, queues, watchlist, observation), observation));
@@ -129,15 +143,15 @@ final class Assessor {
    * Advances the audits, and returns the healthy offsets of the links in which one found a fault.
    */
   static Map<Integer, HostOffsets.Pair> auditHosts(
-      List<WindowEvidence> evidences, Watchlist watchlist, Observation observation) {
+      List<Assessment> assessments, Watchlist watchlist, Observation observation) {
     List<WindowEvidence> dueEvidences = new ArrayList<>();
-    for (WindowEvidence evidence : evidences) {
-      Candidate candidate = evidence.candidate;
-      HostAudit audit = watchlist.audits.findAudit(candidate.link);
-      if (candidate.sample == null || candidate.alarm != null || candidate.isChanging) {
-        watchlist.audits.cancelAudit(candidate.link);
+    for (Assessment assessment : assessments) {
+      Candidate candidate = assessment.candidate();
+      HostAudit audit = watchlist.audits.findAudit(candidate.getLink());
+      if (candidate.getSample() == null || candidate.hasAlarm() || candidate.isChanging()) {
+        watchlist.audits.cancelAudit(candidate.getLink());
       } else if (audit != null && audit.isReviewDue(observation.context().getEndMs())) {
-        dueEvidences.add(evidence);
+        dueEvidences.add(assessment.evidence());
       }
     }
     NearbyQueues queues = new NearbyQueues(List.of(), observation);
@@ -153,7 +167,7 @@ final class Assessor {
                         observation));
     Map<Integer, HostOffsets.Pair> healthyOffsets = new TreeMap<>();
     for (int index = 0; index < results.size(); index++) {
-      int link = dueEvidences.get(index).candidate.link;
+      int link = dueEvidences.get(index).link;
       switch (results.get(index)) {
         case FAULT -> healthyOffsets.put(link, watchlist.audits.completeAudit(link).offsets());
         case NO_FAULT -> watchlist.audits.completeAudit(link);
@@ -165,7 +179,7 @@ final class Assessor {
 
   private static HostAudit.Result auditHost(
       SampledSuspect sampled, HostAudits audits, Observation observation) {
-    int link = sampled.evidence.candidate.link;
+    int link = sampled.candidate.getLink();
     HostAudit audit = Objects.requireNonNull(audits.findAudit(link));
     return audit.reviewFlows(
         sampled.suspect,
@@ -176,14 +190,14 @@ final class Assessor {
   }
 
   private static void reviewAlarm(SampledSuspect sampled, Observation observation) {
-    OpenAlarm alarm = Objects.requireNonNull(sampled.evidence.candidate.alarm);
+    OpenAlarm alarm = Objects.requireNonNull(sampled.candidate.getAlarm());
     FlowSelection flows = selectFlows(sampled.flows, sampled, observation);
     Impairment harm = alarm.getHarm();
     if (harm == null) {
       alarm.setHarmIfAbsent(Attribution.attributeCause(sampled.suspect, flows));
     } else {
       alarm.addReview(
-          sampled.evidence.candidate.episode.coverage >= LocalCoverage.MIN_LINK_COVERAGE
+          sampled.candidate.getEpisode().getCoverage() >= LocalCoverage.MIN_LINK_COVERAGE
               ? RepairEvidence.reviewFlows(sampled.suspect, flows, harm)
               : RepairEvidence.Review.PRESENT);
     }
@@ -191,25 +205,32 @@ final class Assessor {
 
   private static SampledSuspect sampleSuspect(
       WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
+    Candidate candidate = watchlist.getCandidate(evidence.link);
     return new SampledSuspect(
+        candidate,
         evidence,
         AttributionInputs.describeSuspect(evidence, queues, watchlist, observation),
-        Objects.requireNonNull(evidence.candidate.sample).listFlows());
+        Objects.requireNonNull(candidate.getSample()).listFlows());
+  }
+
+  private static boolean needsReview(Candidate candidate) {
+    OpenAlarm alarm = candidate.getAlarm();
+    return alarm != null && alarm.needsReview() && candidate.getSample() != null;
   }
 
   private static boolean isSuspect(Candidate candidate, Observation observation) {
-    return candidate.sample != null
-        && candidate.alarm == null
+    return candidate.getSample() != null
+        && !candidate.hasAlarm()
         && candidate.getScore() >= Hypotheses.computeSuspectScore(observation.getTopology())
-        && (candidate.quietWindowCount
-                <= (candidate.episode.isRecurring ? MAX_RECURRING_QUIET_WINDOWS : 0)
+        && (candidate.getQuietWindowCount()
+                <= (candidate.getEpisode().isRecurring() ? MAX_RECURRING_QUIET_WINDOWS : 0)
             || PendingSlices.holdsEvidence(candidate, observation));
   }
 
   private static Assessment assessSuspect(
       SampledSuspect sampled, int flowCount, SlowHosts slowHosts, Observation observation) {
     if (flowCount == 0 && !sampled.flows.isEmpty()) {
-      return Assessment.create(sampled.evidence, Optional.empty(), true);
+      return Assessment.create(sampled.candidate, sampled.evidence, Optional.empty(), true);
     }
     List<LinkFlow> flows =
         IntStream.range(0, flowCount)
@@ -217,7 +238,7 @@ final class Assessor {
                 index -> sampled.flows.get((int) ((long) index * sampled.flows.size() / flowCount)))
             .toList();
     FlowSelection selection = selectFlows(flows, sampled, observation);
-    int link = sampled.evidence.candidate.link;
+    int link = sampled.candidate.getLink();
     HostSlowdown.Result result =
         sampled.suspect.isHostLink()
             ? HostSlowdown.attributeCause(
@@ -230,7 +251,10 @@ final class Assessor {
     // The attributions of all suspects stay in memory until the end of the step.
     result.attribution().fault().flows().model().clearCache();
     return Assessment.create(
-            sampled.evidence, Optional.of(result.attribution()), flowCount < sampled.flows.size())
+            sampled.candidate,
+            sampled.evidence,
+            Optional.of(result.attribution()),
+            flowCount < sampled.flows.size())
         .withSlowdown(result.slowdown());
   }
 
@@ -240,7 +264,7 @@ final class Assessor {
         new FlowModel(
             flows,
             observation.peers()::findDistribution,
-            observation.model().getBandRate(sampled.evidence.candidate.link, Severity.STALLED));
+            observation.model().getBandRate(sampled.candidate.getLink(), Severity.STALLED));
     return FlowSelection.selectAll(model);
   }
 }

@@ -3,8 +3,18 @@ package io.waveline.detector.inference;
 import io.waveline.common.Windows;
 import io.waveline.detector.attribution.causes.AttributionInput;
 import io.waveline.detector.attribution.causes.AttributionInput.SiblingGroup;
-import io.waveline.detector.inference.SiblingEvidence.Vote;
+import io.waveline.detector.candidate.BaselineChange;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.Episode;
+import io.waveline.detector.candidate.LoadSums;
+import io.waveline.detector.candidate.SiblingEvidence.Vote;
+import io.waveline.detector.candidate.Siblings;
+import io.waveline.detector.candidate.SlowTiers;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.measurement.PortLoad;
+import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.scoring.Severity;
@@ -41,16 +51,17 @@ final class AttributionInputs {
   private AttributionInputs(Candidate candidate, Observation observation) {
     this.candidate = candidate;
     this.observation = observation;
-    episode = candidate.episode;
+    episode = candidate.getEpisode();
     topology = observation.getTopology();
-    link = candidate.link;
+    link = candidate.getLink();
   }
 
   static AttributionInput describeSuspect(
       WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
-    AttributionInputs builder = new AttributionInputs(evidence.candidate, observation);
+    AttributionInputs builder =
+        new AttributionInputs(watchlist.getCandidate(evidence.link), observation);
     long nowMs = observation.context().getEndMs();
-    long onsetMs = builder.episode.onsetMs;
+    long onsetMs = builder.episode.getOnsetMs();
     return new AttributionInput(
         builder.topology.isHostLink(builder.link),
         observation.capacities().getSpeedGbps(builder.link),
@@ -60,20 +71,20 @@ final class AttributionInputs {
         builder.describeLoad(evidence, watchlist),
         builder.describeSiblings(),
         queues.findQueue(evidence),
-        builder.episode.siblings.countVotes(Siblings.PARALLEL_GROUP).slowCount() == 0
-            && new BaselineChange(evidence.candidate, observation).hasHealthyParallelLinks());
+        builder.episode.getSiblings().countVotes(Siblings.PARALLEL_GROUP).slowCount() == 0
+            && new BaselineChange(builder.candidate, observation).hasHealthyParallelLinks());
   }
 
   private AttributionInput.Counts describeCounts() {
     BaselineChange change = new BaselineChange(candidate, observation);
     double spreadEvidence = 0;
     for (int band = 0; band < Severity.BAND_COUNT; band++) {
-      double expected = episode.hostPairs.getExpectedCount(band);
+      double expected = episode.getHostPairs().getExpectedCount(band);
       spreadEvidence +=
           episode.computeEvidence(
               candidate.getPattern(),
               band,
-              episode.hostPairs.countWithoutMainPair(band) - expected,
+              episode.getHostPairs().countWithoutMainPair(band) - expected,
               expected);
     }
     return new AttributionInput.Counts(
@@ -81,7 +92,7 @@ final class AttributionInputs {
         change.isStartUpFault() ? candidate.getScore() : change.computeChangeEvidence(),
         change.computeExcessEvidence(),
         spreadEvidence,
-        episode.impairedSlots.size() * Timing.SLOT_MS,
+        episode.getImpairedMs(),
         computeStalledShare());
   }
 
@@ -105,15 +116,15 @@ final class AttributionInputs {
 
   private AttributionInput.Load describeLoad(WindowEvidence evidence, Watchlist watchlist) {
     boolean hasSpareCapacity =
-        episode.onsetMs != Episode.NO_TIME
-            && PortLoad.create(link, episode.onsetMs, watchlist, observation)
+        episode.getOnsetMs() != Episode.NO_TIME
+            && PortLoad.create(link, episode.getOnsetMs(), watchlist.switches, observation)
                 .hasSpareCapacity(episode.getImpairedUntilMs());
     long sliceLatencyMs = observation.getSliceLatencyMs(link);
     return new AttributionInput.Load(
         List.of(describeDirection(0), describeDirection(1)),
         sliceLatencyMs,
         isLoadKnown(candidate, watchlist, observation),
-        watchlist.queueDepths,
+        watchlist.getQueueDepths(),
         hasSpareCapacity
             ? 1
             : evidence.members.stream()
@@ -125,12 +136,12 @@ final class AttributionInputs {
   /** Returns whether the link's exported load is trusted, and no record of it can be missing. */
   static boolean isLoadKnown(Candidate candidate, Watchlist watchlist, Observation observation) {
     return !isLoadDoubted(candidate, watchlist, observation)
-        && observation.context().getEndMs() - candidate.episode.lastUncoveredMs
-            >= observation.getSliceLatencyMs(candidate.link);
+        && observation.context().getEndMs() - candidate.getEpisode().getLastUncoveredMs()
+            >= observation.getSliceLatencyMs(candidate.getLink());
   }
 
   static boolean isLoadDoubted(Candidate candidate, Watchlist watchlist, Observation observation) {
-    return !observation.capacities().isLoadTrusted(candidate.link)
+    return !observation.capacities().isLoadTrusted(candidate.getLink())
         || hasUnconfirmedRise(candidate, watchlist, observation);
   }
 
@@ -141,7 +152,7 @@ final class AttributionInputs {
   private static boolean hasUnconfirmedRise(
       Candidate candidate, Watchlist watchlist, Observation observation) {
     Topology topology = observation.getTopology();
-    int link = candidate.link;
+    int link = candidate.getLink();
     return (hasRisenLoad(candidate, 0, observation) || hasRisenLoad(candidate, 1, observation))
         && !observation.capacities().isScaleVerified(link)
         && watchlist.switches.describePorts(link, topology).equals(LinkPorts.UNKNOWN);
@@ -151,25 +162,25 @@ final class AttributionInputs {
    * Leaves out the part that more flows explain, because a surge of arrivals is a cause of its own.
    */
   private static boolean hasRisenLoad(Candidate candidate, int direction, Observation observation) {
-    int directedLink = 2 * candidate.link + direction;
+    int directedLink = 2 * candidate.getLink() + direction;
     if (observation.baselines().getMeanArrivalCount(directedLink) < 1) {
       // The link was drained or idle, so new flows account for all of its load.
       return false;
     }
-    LoadSums loads = candidate.episode.loads.get(direction);
-    long episodeMs = candidate.episode.windowCount * Windows.LENGTH_MS;
-    if (episodeMs > 2 * observation.getSliceLatencyMs(candidate.link)
+    LoadSums loads = candidate.getEpisode().getLoad(direction);
+    long episodeMs = candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS;
+    if (episodeMs > 2 * observation.getSliceLatencyMs(candidate.getLink())
         && Math.round(loads.countEffectiveRecords()) < 2) {
       // A flow that had filled the link since the onset would have been exported twice by now.
       return false;
     }
     double usual = observation.capacities().getUsualUtilization(directedLink);
 
-    double rise = loads.computeMeanRise(candidate.episode.windowCount);
+    double rise = loads.computeMeanRise(candidate.getEpisode().getWindowCount());
     double arrivalRatio =
         (observation.counts().getArrivalCount(directedLink) + 1.0)
             / (observation.baselines().getMeanArrivalCount(directedLink) + 1.0);
-    double fabric = observation.capacities().getFabricUtilization(candidate.link);
+    double fabric = observation.capacities().getFabricUtilization(candidate.getLink());
     // In a surge of arrivals, the ratio of load to arrivals is too noisy for the lower factor.
     double minCapacity =
         arrivalRatio > BUSY_LOAD_FACTOR
@@ -185,9 +196,9 @@ final class AttributionInputs {
   }
 
   private AttributionInput.Direction describeDirection(int direction) {
-    LoadSums sums = episode.loads.get(direction);
+    LoadSums sums = episode.getLoad(direction);
     return new AttributionInput.Direction(
-        Objects.requireNonNull(candidate.sample).getLoad(direction),
+        Objects.requireNonNull(candidate.getSample()).getLoad(direction),
         observation.capacities().getUsualUtilization(2 * link + direction),
         sums.countEffectiveRecords(),
         sums.hasArrivalSurge(),
@@ -212,11 +223,11 @@ final class AttributionInputs {
 
   /** The few links between two regions are taken to fail independently, except in a surge. */
   private void addParallelLinks(List<SiblingGroup> groups) {
-    Vote vote = episode.siblings.countVotes(Siblings.PARALLEL_GROUP);
+    Vote vote = episode.getSiblings().countVotes(Siblings.PARALLEL_GROUP);
     boolean mayFailTogether =
         Siblings.isInterRegion(topology, link)
             && vote.siblingCount() < MIN_REGION_SIBLING_COUNT
-            && !episode.hasShiftedTraffic;
+            && !episode.hasShiftedTraffic();
     if ((vote.isMostlySlow() || vote.slowCount() > 1) && !mayFailTogether) {
       groups.add(createGroup(Topology.NONE, "parallel links", vote));
     }
@@ -230,7 +241,7 @@ final class AttributionInputs {
   private void addSwitch(int end, List<SiblingGroup> groups) {
     int device = Siblings.getEndDevice(topology, link, end);
     int neighborTier = topology.getTier(Siblings.getEndDevice(topology, link, 1 - end));
-    Vote vote = episode.siblings.countVotes(end);
+    Vote vote = episode.getSiblings().countVotes(end);
     Vote peers = SlowTiers.countVotes(candidate, end, true, topology);
     String name = topology.getDeviceName(device);
     if (peers.hasHealthyMinority() && !topology.isHostLink(link)) {

@@ -7,9 +7,12 @@ import io.waveline.detector.attribution.causes.QueueLoss;
 import io.waveline.detector.attribution.model.Impairment;
 import io.waveline.detector.attribution.model.Parameter;
 import io.waveline.detector.attribution.sample.HostActivity;
-import io.waveline.detector.lifecycle.Conclusion;
-import io.waveline.detector.lifecycle.LocatedConclusion;
-import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.LocatedConclusion;
+import io.waveline.detector.conclusion.Measurement;
+import io.waveline.detector.measurement.PortLoad;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence;
 import io.waveline.detector.policy.FaultEvidence.PortState;
@@ -25,34 +28,34 @@ import java.util.TreeMap;
 record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
   FaultEvidence createEvidence(Assessment assessment, LocatedConclusion located) {
     Topology topology = observation.getTopology();
-    Candidate candidate = assessment.getCandidate();
+    Candidate candidate = assessment.candidate();
     Conclusion conclusion = located.conclusion();
     long endMs = observation.context().getEndMs();
     return new FaultEvidence(
-        topology.getLinkId(candidate.link),
+        topology.getLinkId(candidate.getLink()),
         endMs,
-        endMs - candidate.episode.windowCount * Windows.LENGTH_MS,
+        endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
         conclusion.onsetMs(),
         located.canAlarm(),
-        topology.isHostLink(candidate.link),
+        topology.isHostLink(candidate.getLink()),
         conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
         conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
         conclusion.symptom(),
         describeLoad(assessment, conclusion.onsetMs()),
         assessment
             .attribution()
-            .map(result -> describeFlows(candidate.link, conclusion.onsetMs(), result))
+            .map(result -> describeFlows(candidate.getLink(), conclusion.onsetMs(), result))
             .orElse(null));
   }
 
   private FaultEvidence.Load describeLoad(Assessment assessment, long onsetMs) {
-    int link = assessment.getCandidate().link;
+    int link = assessment.candidate().getLink();
     PortState portState =
-        PortLoad.create(link, onsetMs, watchlist, observation)
-            .findState(assessment.getCandidate().episode.getImpairedUntilMs());
+        PortLoad.create(link, onsetMs, watchlist.switches, observation)
+            .findState(assessment.candidate().getEpisode().getImpairedUntilMs());
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
-        AttributionInputs.isLoadKnown(assessment.getCandidate(), watchlist, observation)
+        AttributionInputs.isLoadKnown(assessment.candidate(), watchlist, observation)
             && observation.context().getEndMs() - watchlist.lastEmptyWindowEndMs
                 > 2 * observation.getSliceLatencyMs(link) + Windows.LENGTH_MS,
         assessment.attribution().filter(Attribution::isWaitingForLoad).isPresent(),
@@ -90,9 +93,10 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         BreadthMeasurement.measureBreadth(fault, isHostLink),
         RoundTripMeasurement.measureRoundTrips(fault, onsetMs, observation.peers()),
         new FaultEvidence.Queues(
-            watchlist.queueDepths.sumOtherWeights(link),
-            watchlist.queueDepths.sumSimilarWeights(
-                link, delayMs, observation.capacities().getSpeedGbps(link))),
+            watchlist.getQueueDepths().sumOtherWeights(link),
+            watchlist
+                .getQueueDepths()
+                .sumSimilarWeights(link, delayMs, observation.capacities().getSpeedGbps(link))),
         (isHostLink && fault.blocksFlows())
             ? new HostActivity(fault.flows().model().getFlows()).computeEvidence()
             : 0,

@@ -1,8 +1,10 @@
 package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.causes.AttributionInput;
+import io.waveline.detector.candidate.Candidate;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.OutlierFlow;
@@ -53,12 +55,12 @@ final class NearbyQueues {
     topology = observation.getTopology();
     for (Candidate candidate : candidates) {
       for (int direction = 0; direction < 2; direction++) {
-        fullLinks.set(2 * candidate.link + direction, candidate.isCongested());
-        if (candidate.isCongested() && !topology.isHostLink(candidate.link)) {
-          maxSlowShare = Math.max(maxSlowShare, getOutlierShare(candidate.link, direction));
+        fullLinks.set(2 * candidate.getLink() + direction, candidate.isCongested());
+        if (candidate.isCongested() && !topology.isHostLink(candidate.getLink())) {
+          maxSlowShare = Math.max(maxSlowShare, getOutlierShare(candidate.getLink(), direction));
           queues.merge(
-              getStage(2 * candidate.link + direction),
-              new Queue(candidate.link, getOutlierShare(candidate.link, direction)),
+              getStage(2 * candidate.getLink() + direction),
+              new Queue(candidate.getLink(), getOutlierShare(candidate.getLink(), direction)),
               (first, second) -> first.slowShare >= second.slowShare ? first : second);
         }
       }
@@ -74,7 +76,7 @@ final class NearbyQueues {
   }
 
   Optional<AttributionInput.NearbyQueue> findQueue(WindowEvidence evidence) {
-    int ownLink = evidence.candidate.link;
+    int ownLink = evidence.link;
     double slowShare = Math.max(getOutlierShare(ownLink, 0), getOutlierShare(ownLink, 1));
     double totalWeight = 0;
     double congestedWeight = 0;

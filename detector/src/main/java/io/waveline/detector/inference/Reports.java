@@ -2,6 +2,10 @@ package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.causes.Cause.Category;
 import io.waveline.detector.attribution.causes.CountCause;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.Siblings;
+import io.waveline.detector.candidate.Watchlist;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.observation.Incasts;
@@ -71,24 +75,25 @@ public final class Reports {
     Set<Set<Integer>> publishedSets = new HashSet<>();
     Map<Integer, Integer> linkCountsBySwitch = new LinkedHashMap<>();
     for (Assessment assessment : observation.isWarmingUp() ? List.<Assessment>of() : assessments) {
-      Candidate candidate = assessment.getCandidate();
+      Candidate candidate = assessment.candidate();
       Status status = getStatus(assessment);
       int subject = assessment.findObjection().map(other -> other.comparison().subject()).orElse(0);
       if (status == Status.CONGESTED) {
-        floodedLinks.remove(candidate.link);
+        floodedLinks.remove(candidate.getLink());
         congestion.add(
-            new Findings.Congestion(topology.getLinkId(candidate.link), getUtilization(candidate)));
+            new Findings.Congestion(
+                topology.getLinkId(candidate.getLink()), getUtilization(candidate)));
       } else if (status == Status.EXPLAINED && assessment.hasObjection(Category.SWITCH)) {
         linkCountsBySwitch.merge(subject, 1 + countSlowSiblings(candidate, subject), Math::max);
       } else if (status == Status.EXPLAINED && assessment.hasObjection(Category.SERVICE)) {
         services.add(
             new Findings.SlowService(
-                topology.getDeviceName(Siblings.getEndDevice(topology, candidate.link, 0)),
+                topology.getDeviceName(Siblings.getEndDevice(topology, candidate.getLink(), 0)),
                 subject));
       } else if (status == Status.EXPLAINED) {
         slowHosts.add(
             new Findings.Suspect(
-                List.of(topology.getLinkId(candidate.link)), describeStatus(assessment)));
+                List.of(topology.getLinkId(candidate.getLink())), describeStatus(assessment)));
       } else if (status == Status.SUSPECT) {
         List<Integer> links =
             assessment.evidence().findLocation().links().stream()
@@ -146,9 +151,9 @@ public final class Reports {
   }
 
   private List<String> listConfirmedAlarms() {
-    return watchlist.candidates.values().stream()
-        .filter(candidate -> candidate.alarm != null && candidate.alarm.isConfirmed())
-        .map(candidate -> topology.getLinkId(candidate.link))
+    return watchlist.listCandidates().stream()
+        .filter(candidate -> candidate.hasAlarm() && candidate.getAlarm().isConfirmed())
+        .map(candidate -> topology.getLinkId(candidate.getLink()))
         .sorted()
         .toList();
   }
@@ -165,7 +170,7 @@ public final class Reports {
             .filter(
                 assessment ->
                     getStatus(assessment) != Status.WATCHED
-                        || assessment.getCandidate().sample != null)
+                        || assessment.candidate().getSample() != null)
             // A link that has just got its alarm comes first, so that it is not truncated.
             .sorted(
                 Comparator.comparing(this::getStatus)
@@ -178,10 +183,10 @@ public final class Reports {
         assessments.stream()
             .filter(
                 assessment ->
-                    assessment.getCandidate().alarm == null
-                        && assessment.getCandidate().quietWindowCount == 0
+                    !assessment.candidate().hasAlarm()
+                        && assessment.candidate().getQuietWindowCount() == 0
                         && assessment.findObjection().isEmpty())
-            .mapToDouble(assessment -> assessment.getCandidate().getScore())
+            .mapToDouble(assessment -> assessment.candidate().getScore())
             .max()
             .orElse(0);
     return new Details(
@@ -201,14 +206,14 @@ public final class Reports {
   }
 
   private Status getStatus(Assessment assessment) {
-    Candidate candidate = assessment.getCandidate();
-    if (candidate.alarm != null) {
+    Candidate candidate = assessment.candidate();
+    if (candidate.hasAlarm()) {
       return Status.ALARM;
     }
-    if (observation.isExcluded(candidate.link)) {
+    if (observation.isExcluded(candidate.getLink())) {
       return Status.WATCHED;
     }
-    if (candidate.isCongested() && candidate.isCause) {
+    if (candidate.isCongested() && candidate.isCause()) {
       return Status.CONGESTED;
     }
     if (assessment.attribution().isEmpty()
@@ -231,13 +236,13 @@ public final class Reports {
   }
 
   private int countSlowSiblings(Candidate candidate, int device) {
-    int end = Siblings.getEndDevice(topology, candidate.link, 0) == device ? 0 : 1;
-    return candidate.episode.siblings.countVotes(end).slowCount();
+    int end = Siblings.getEndDevice(topology, candidate.getLink(), 0) == device ? 0 : 1;
+    return candidate.getEpisode().getSiblings().countVotes(end).slowCount();
   }
 
   private static String describeStatus(Assessment assessment) {
-    Candidate candidate = assessment.getCandidate();
-    if (candidate.alarm == null) {
+    Candidate candidate = assessment.candidate();
+    if (!candidate.hasAlarm()) {
       Location location = assessment.evidence().findLocation();
       return assessment.describeConclusion()
           + (location.isSingleLink() ? "" : "; " + location.description());
@@ -245,14 +250,14 @@ public final class Reports {
     if (candidate.countQuietWindows() > 0 && assessment.attribution().isEmpty()) {
       return "the alarm stays open until the link has proved healthy";
     }
-    return candidate.alarmReason.isEmpty()
+    return candidate.getAlarmReason().isEmpty()
         ? "the link's flows are still slow"
-        : candidate.alarmReason;
+        : candidate.getAlarmReason();
   }
 
   private LinkExplanation explainLink(Assessment assessment) {
-    Candidate candidate = assessment.getCandidate();
-    int link = candidate.link;
+    Candidate candidate = assessment.candidate();
+    int link = candidate.getLink();
     List<SampleFlow> samples =
         assessment.evidence().members.stream()
             .sorted(Comparator.comparingDouble((Member member) -> -member.responsibility))
@@ -270,9 +275,11 @@ public final class Reports {
         candidate.summarizeEvidence(),
         getUtilization(candidate),
         Rounding.roundFigure(observation.coverage().getSubtreeCoverage(link)),
-        List.copyOf(candidate.history),
+        List.copyOf(candidate.getHistory()),
         samples,
-        candidate.alarm == null ? assessment.describeAlternatives() : candidate.alarmAlternatives);
+        !candidate.hasAlarm()
+            ? assessment.describeAlternatives()
+            : candidate.getAlarmAlternatives());
   }
 
   /**
@@ -281,15 +288,15 @@ public final class Reports {
    * both directions can also be one direction's data and ACKs.
    */
   private String describeDirection(Candidate candidate) {
-    boolean isUpward = hasExcessLoad(candidate, 2 * candidate.link);
-    boolean isDownward = hasExcessLoad(candidate, 2 * candidate.link + 1);
-    if (candidate.alarm != null || !(isUpward || isDownward || candidate.isCongested())) {
+    boolean isUpward = hasExcessLoad(candidate, 2 * candidate.getLink());
+    boolean isDownward = hasExcessLoad(candidate, 2 * candidate.getLink() + 1);
+    if (candidate.hasAlarm() || !(isUpward || isDownward || candidate.isCongested())) {
       isUpward = Hypotheses.hasDirection(candidate.getPattern(), 0);
       isDownward = Hypotheses.hasDirection(candidate.getPattern(), 1);
     } else if (!isUpward && !isDownward) {
       return "unknown";
     }
-    int directedLink = 2 * candidate.link + (isUpward ? 0 : 1);
+    int directedLink = 2 * candidate.getLink() + (isUpward ? 0 : 1);
     return isUpward && isDownward
         ? "both"
         : topology.getDeviceName(topology.getSourceDevice(directedLink))
@@ -325,8 +332,8 @@ public final class Reports {
 
   private double getUtilization(Candidate candidate) {
     return Rounding.roundFigure(
-        candidate.isCongested
-            ? candidate.peakUtilization
-            : observation.getHigherUtilization(candidate.link));
+        candidate.isCongested()
+            ? candidate.getPeakUtilization()
+            : observation.getHigherUtilization(candidate.getLink()));
   }
 }

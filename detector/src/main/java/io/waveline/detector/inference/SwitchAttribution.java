@@ -3,13 +3,18 @@ package io.waveline.detector.inference;
 import static io.waveline.detector.attribution.causes.NumberFormatter.formatNumber;
 
 import io.waveline.detector.attribution.causes.Cause.Category;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.Conclusion.Kind;
+import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.deficit.PacketLoss;
-import io.waveline.detector.lifecycle.Conclusion;
-import io.waveline.detector.lifecycle.Conclusion.Kind;
-import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.Location;
+import io.waveline.detector.measurement.PortLoad;
+import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence.Source;
+import io.waveline.detector.policy.NamingRules;
 import io.waveline.detector.ports.LinkPorts;
 import io.waveline.detector.ports.PortTraffic;
 import io.waveline.detector.scoring.FabricLayout;
@@ -30,9 +35,6 @@ final class SwitchAttribution {
   /** A port's interval only overlaps a loss, so this share of the loss rate counts as all of it. */
   private static final double MIN_DISCARDED_SHARE = 0.2;
 
-  /** A conclusion waits this long after the onset for the samples that could settle its cause. */
-  private static final long SAMPLE_TIMEOUT_MS = 40_000;
-
   private final Assessment assessment;
   private final SwitchEvidence switches;
   private final Observation observation;
@@ -47,8 +49,8 @@ final class SwitchAttribution {
     this.switches = switches;
     this.observation = observation;
     topology = observation.getTopology();
-    candidate = assessment.getCandidate();
-    ports = switches.describePorts(candidate.link, topology);
+    candidate = assessment.candidate();
+    ports = switches.describePorts(candidate.getLink(), topology);
     flowConclusion = assessment.createConclusion();
   }
 
@@ -64,11 +66,10 @@ final class SwitchAttribution {
         .or(
             () ->
                 switches
-                    .findLoss(attribution.candidate.link)
+                    .findLoss(attribution.candidate.getLink())
                     .filter(attribution::isFault)
                     .map(attribution::concludeFromLoss))
-        .or(attribution::concludeFromMissingTraffic)
-        .or(() -> switches.findSampledFault(attribution.candidate.link))
+        .or(attribution::concludeFromSources)
         .or(attribution::concludeOtherCause);
   }
 
@@ -102,21 +103,29 @@ final class SwitchAttribution {
                     Hypotheses.hasDirection(candidate.getPattern(), 0) ? 0 : 1,
                     "the port's speed has fallen from %s to %s Gbit/s"
                         .formatted(
-                            formatNumber(observation.capacities().getSpeedGbps(candidate.link)),
+                            formatNumber(
+                                observation.capacities().getSpeedGbps(candidate.getLink())),
                             formatNumber(speed.speedGbps()))));
   }
 
-  private Optional<Conclusion> concludeFromMissingTraffic() {
-    return switches
-        .findBlackhole(candidate.link)
-        .filter(
-            blackhole ->
-                flowConclusion.kind() != Kind.LINK_FAULT
-                    && (blackhole.kind() == Kind.LINK_FAULT || !ports.isDown()));
+  private Optional<Conclusion> concludeFromSources() {
+    return switches.getSources().stream()
+        .flatMap(
+            source ->
+                source
+                    .findConclusion(candidate.getLink())
+                    .filter(conclusion -> source.overridesDurations() || addsEvidence(conclusion))
+                    .stream())
+        .findFirst();
+  }
+
+  private boolean addsEvidence(Conclusion conclusion) {
+    return flowConclusion.kind() != Kind.LINK_FAULT
+        && (conclusion.kind() == Kind.LINK_FAULT || !ports.isDown());
   }
 
   private boolean hasUsualFlowsSince(long timeMs) {
-    int link = candidate.link;
+    int link = candidate.getLink();
     return observation.context().startMs() - timeMs >= observation.getSliceLatencyMs(link)
         && observation.hasUsualFlowsBothWays(link);
   }
@@ -124,7 +133,7 @@ final class SwitchAttribution {
   private Conclusion createPortFault(
       Symptom symptom, long onsetMs, int direction, String description) {
     Location location =
-        new Location(List.of(candidate.link), Double.POSITIVE_INFINITY, description);
+        new Location(List.of(candidate.getLink()), Double.POSITIVE_INFINITY, description);
     return new Conclusion(
         Kind.LINK_FAULT,
         symptom,
@@ -154,7 +163,7 @@ final class SwitchAttribution {
                 traffic ->
                     describeLoadSince(loss.onsetMs()).isFull(traffic)
                         || traffic.computeDiscardRate() >= MIN_DISCARDED_SHARE * loss.lossRate())
-        || lowLoadMs < observation.getSliceLatencyMs(candidate.link)
+        || lowLoadMs < observation.getSliceLatencyMs(candidate.getLink())
         || loss.latestMs() < switches.getLowLoadStartMs(loss)
         || candidate.isCongested()
         || hasSymptom(Symptom.LATENCY)
@@ -165,7 +174,7 @@ final class SwitchAttribution {
   private boolean mayBeUnsampledLoad() {
     return (hasSymptom(Symptom.REDUCED_RATE) || hasSymptom(Symptom.LATENCY))
         && observation.context().getEndMs() - flowConclusion.onsetMs()
-            >= observation.getSliceLatencyMs(candidate.link);
+            >= observation.getSliceLatencyMs(candidate.getLink());
   }
 
   private boolean hasSymptom(Symptom symptom) {
@@ -176,7 +185,7 @@ final class SwitchAttribution {
   }
 
   private PortLoad describeLoadSince(long onsetMs) {
-    return PortLoad.create(candidate.link, onsetMs, ports, observation.capacities());
+    return PortLoad.create(candidate.getLink(), onsetMs, ports, observation.capacities());
   }
 
   private Conclusion concludeFromLoss(PacketLoss loss) {
@@ -236,8 +245,8 @@ final class SwitchAttribution {
     boolean isSilent = assessment.hasObjection(Category.SILENT_HOST);
     if ((isSilent ? ports.latestSampleMs() <= onsetMs : intervals.isEmpty())
         && (!isFault || mayBeUnsampledLoad())
-        && switches.ports.isPolled(candidate.link)
-        && observation.context().getEndMs() - onsetMs < SAMPLE_TIMEOUT_MS) {
+        && switches.ports.isPolled(candidate.getLink())
+        && NamingRules.awaitsCounters(observation.context().getEndMs() - onsetMs)) {
       return Optional.of(
           replaceCause(
               Kind.UNDECIDED, flowConclusion.description() + "; waiting for the port's counters"));

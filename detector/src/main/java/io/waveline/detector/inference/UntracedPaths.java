@@ -2,9 +2,12 @@ package io.waveline.detector.inference;
 
 import io.waveline.detector.attribution.causes.Cause.Category;
 import io.waveline.detector.attribution.causes.CountCause;
-import io.waveline.detector.lifecycle.Conclusion;
-import io.waveline.detector.lifecycle.Conclusion.Kind;
-import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.candidate.Candidate;
+import io.waveline.detector.candidate.Siblings;
+import io.waveline.detector.candidate.SlowTiers;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.Conclusion.Kind;
+import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence.Source;
@@ -24,13 +27,13 @@ final class UntracedPaths {
   /** Returns the conclusion that replaces the blame of a rack switch, if there is one. */
   static Optional<Conclusion> reviseConclusion(Assessment assessment, Observation observation) {
     Topology topology = observation.getTopology();
-    Candidate candidate = assessment.getCandidate();
-    if (!topology.isHostLink(candidate.link) || !assessment.hasObjection(Category.SWITCH)) {
+    Candidate candidate = assessment.candidate();
+    if (!topology.isHostLink(candidate.getLink()) || !assessment.hasObjection(Category.SWITCH)) {
       return Optional.empty();
     }
     double uplinkEvidence = SlowTiers.countVotes(candidate, 1, false, topology).evidence();
     int[] untracedLinks =
-        findUntracedUplinks(Siblings.getEndDevice(topology, candidate.link, 1), observation)
+        findUntracedUplinks(Siblings.getEndDevice(topology, candidate.getLink(), 1), observation)
             .toArray();
     if (uplinkEvidence < 0 || untracedLinks.length == 0) {
       return Optional.empty();

@@ -1,2 +1,2 @@
-/** Competition among the causes of outliers, the alarm gate and the alarm life cycle. */
+/** Runs the stages of a window in order: localize, accumulate, attribute, decide and report. */
 package io.waveline.detector.inference;

@@ -168,7 +168,7 @@ final class Advisory {
   /** Any excluded link of a set may be the faulty one, while a switch shows on its other links. */
   private boolean isUnobservable(@Nullable WindowEvidence evidence, Observation observation) {
     return (subject.cause() == AdvisoryCause.SWITCH && evidence != null
-            ? IntStream.of(evidence.candidate.link)
+            ? IntStream.of(evidence.link)
             : subject.listLinks(observation.getTopology()))
         .anyMatch(
             link ->

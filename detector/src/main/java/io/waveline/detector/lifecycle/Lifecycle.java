@@ -1,9 +1,11 @@
 package io.waveline.detector.lifecycle;
 
-import io.waveline.detector.inference.Candidate;
-import io.waveline.detector.inference.Hypotheses;
-import io.waveline.detector.inference.Watchlist;
-import io.waveline.detector.lifecycle.Conclusion.Kind;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.Conclusion.Kind;
+import io.waveline.detector.conclusion.LocatedConclusion;
+import io.waveline.detector.conclusion.Measurement;
+import io.waveline.detector.localization.CandidateView;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.localization.WindowEvidence;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +41,7 @@ public final class Lifecycle {
   /** The advisory of a slow host outlasts this many windows of congestion. */
   private static final int MAX_CONGESTED_WINDOWS = 360;
 
-  private final Watchlist watchlist;
+  private final WatchedLinks watchlist;
   private final Observation observation;
   private final Topology topology;
   private final Positions positions;
@@ -55,66 +58,67 @@ public final class Lifecycle {
   private final BitSet otherCauseLinks = new BitSet();
 
   public Lifecycle(
-      Watchlist watchlist, Observation observation, Positions positions, boolean isComplete) {
+      WatchedLinks watchlist, Observation observation, Positions positions, boolean isComplete) {
     this.positions = positions;
     this.watchlist = watchlist;
     this.observation = observation;
     this.isComplete = isComplete;
     topology = observation.getTopology();
-    advisedLinks = watchlist.advisories.findNamedLinks(topology);
+    advisedLinks = watchlist.getAdvisories().findNamedLinks(topology);
     if (isComplete) {
-      alarmChanges.addAll(watchlist.removedAlarms.advanceWindow());
+      alarmChanges.addAll(watchlist.getRemovedAlarms().advanceWindow());
     }
   }
 
-  /**
-   * Adds the window to the candidate's open alarm, if it has one. Returns whether the candidate's
-   * evidence is obsolete, because the alarm has ended.
-   */
-  public boolean advanceCandidate(WindowEvidence evidence) {
-    Candidate candidate = evidence.candidate;
-    evidenceByLink.put(candidate.link, evidence);
+  /** Adds the window to the candidate's open alarm, if it has one. */
+  public void advanceCandidate(WindowEvidence evidence) {
+    evidenceByLink.put(evidence.link, evidence);
+    OpenAlarm alarm = watchlist.findAlarm(evidence.link);
+    if (alarm == null || !isComplete) {
+      return;
+    }
     AlarmReason reason =
-        (candidate.alarm != null && isComplete)
-            ? candidate.alarm.advanceWindow(
-                evidence, watchlist.switches.describePorts(candidate.link, topology), observation)
-            : null;
+        alarm.advanceWindow(
+            evidence, watchlist.describePorts(evidence.link, topology), observation);
     if (reason != null) {
       alarmChanges.add(
           AlarmChange.supersede(
-              topology.getLinkId(candidate.link), reason, getLatestEvidence(candidate)));
-      candidate.alarm = null;
-      watchlist.switches.ports.discardSamples(candidate.link);
+              topology.getLinkId(evidence.link), reason, evidence.candidate.getLatestEvidence()));
+      watchlist.closeAlarm(evidence.link);
     }
-    return reason != null;
   }
 
   /**
    * Returns what can be published of a conclusion. Call it for every candidate, from the strongest.
+   *
+   * @param spreadDirections as for {@link Positions#widenLocation}
    */
   public Optional<LocatedConclusion> locateConclusion(
-      WindowEvidence evidence, Conclusion conclusion) {
-    Candidate candidate = evidence.candidate;
+      WindowEvidence evidence, Conclusion conclusion, Supplier<IntStream> spreadDirections) {
+    CandidateView candidate = evidence.candidate;
     Kind kind = conclusion.kind();
-    otherCauseLinks.set(candidate.link, kind == Kind.OTHER_CAUSE && canShowOtherCause(evidence));
+    otherCauseLinks.set(
+        candidate.getLink(), kind == Kind.OTHER_CAUSE && canShowOtherCause(evidence));
     if (kind == Kind.OTHER_CAUSE
         || kind == Kind.UNDECIDED
-        || candidate.alarm != null
+        || candidate.hasAlarm()
         || observation.isWarmingUp()
-        || observation.isExcluded(candidate.link)
-        || !observation.isRouted(candidate.link)) {
+        || observation.isExcluded(candidate.getLink())
+        || !observation.isRouted(candidate.getLink())) {
       return Optional.empty();
     }
     Location location =
         conclusion.measurement().map(Measurement::location).orElseGet(evidence::findLocation);
     boolean isTiedWithFault =
-        location.links().stream().anyMatch(link -> link != candidate.link && hasNamedFault(link));
+        location.links().stream()
+            .anyMatch(link -> link != candidate.getLink() && hasNamedFault(link));
     if (conclusion.isTraced()) {
-      Location widened = positions.widenLocation(location, evidence, evidenceByLink);
+      Location widened =
+          positions.widenLocation(location, evidence, spreadDirections, evidenceByLink);
       // Wrong paths spread one link's slow flows over the links of a healthy switch.
       kind = (kind == Kind.SWITCH && !widened.equals(location)) ? Kind.LINK_FAULT : kind;
       location = widened;
-      if (kind == Kind.LINK_FAULT && positions.hasUnlistedAlternative(candidate.link)) {
+      if (kind == Kind.LINK_FAULT && positions.hasUnlistedAlternative(candidate.getLink())) {
         kind = Kind.HOST_OR_LINK;
         conclusion =
             conclusion.withDescription(
@@ -140,9 +144,9 @@ public final class Lifecycle {
   }
 
   /** Proposes an advisory for a result of {@link #locateConclusion} that gets no alarm. */
-  public void proposeAdvisory(Candidate candidate, LocatedConclusion located) {
+  public void proposeAdvisory(CandidateView candidate, LocatedConclusion located) {
     if (located.canAlarm()) {
-      suspectedLinks.set(candidate.link);
+      suspectedLinks.set(candidate.getLink());
     }
     proposals.add(Proposal.create(candidate, located, topology));
   }
@@ -155,14 +159,15 @@ public final class Lifecycle {
    * Returns whether a recent set with the candidate still stands: one with an alarmed link, which
    * only wrong inputs give, or any if this window has too few slow flows to refute it.
    */
-  private boolean wasPossibleCopy(Candidate candidate) {
-    return watchlist.advisories.entries.stream()
+  private boolean wasPossibleCopy(CandidateView candidate) {
+    return watchlist.getAdvisories().entries.stream()
         .anyMatch(
             advisory ->
                 advisory.subject.cause() == AdvisoryCause.LINK_SET
-                    && advisory.proposedSubject.containsLink(topology.getLinkId(candidate.link))
+                    && advisory.proposedSubject.containsLink(
+                        topology.getLinkId(candidate.getLink()))
                     && advisory.wasProposedWithin(COPY_WINDOWS)
-                    && (!candidate.isCause
+                    && (!candidate.isCause()
                         || advisory
                             .proposedSubject
                             .listLinks(topology)
@@ -171,7 +176,7 @@ public final class Lifecycle {
 
   /** Peers that give up on an unreachable host say nothing about the cause, but its port does. */
   private boolean canShowOtherCause(WindowEvidence evidence) {
-    return watchlist.switches.describePorts(evidence.candidate.link, topology).isDown()
+    return watchlist.describePorts(evidence.link, topology).isDown()
         || IntStream.range(0, 2)
             .noneMatch(direction -> Recovery.hasLostFlows(evidence, direction, observation));
   }
@@ -179,7 +184,7 @@ public final class Lifecycle {
   /** Returns whether {@code link} must stay a candidate and keep its baseline unchanged. */
   public boolean keepsBaseline(int link) {
     return watchlist.hasOpenAlarm(link)
-        || (advisedLinks.get(link) && !watchlist.slowHosts.hasLearnedAdvisory(link));
+        || (advisedLinks.get(link) && !watchlist.hasLearnedAdvisory(link));
   }
 
   /** Returns whether {@code link} has an open alarm or advisory. */
@@ -190,7 +195,7 @@ public final class Lifecycle {
   /** Returns whether the impairment of {@code link} may be that of another ECMP member. */
   public boolean isPositionUnverified(int link) {
     WindowEvidence evidence = evidenceByLink.get(link);
-    LinkPorts ports = watchlist.switches.describePorts(link, topology);
+    LinkPorts ports = watchlist.describePorts(link, topology);
     return evidence != null
         && ports.lastingErrors().isEmpty()
         && ports.reducedSpeed().isEmpty()
@@ -210,25 +215,25 @@ public final class Lifecycle {
   public List<AdvisoryChange> advanceAdvisories() {
     List<AdvisoryChange> changes =
         new ArrayList<>(
-            watchlist.advisories.applyProposals(proposals, observation.context().getEndMs()));
-    for (Advisory advisory : List.copyOf(watchlist.advisories.entries)) {
+            watchlist.getAdvisories().applyProposals(proposals, observation.context().getEndMs()));
+    for (Advisory advisory : List.copyOf(watchlist.getAdvisories().entries)) {
       WindowEvidence evidence = selectLeadingLink(advisory);
       AdvisoryReason reason =
           (isAlarmed(advisory.subject) && (advisory.isOpen || !advisory.wasProposedWithin(0)))
               ? AdvisoryReason.ALARMED
               : advanceAdvisory(advisory, evidence);
       if (reason != null) {
-        watchlist.advisories.entries.remove(advisory);
+        watchlist.getAdvisories().entries.remove(advisory);
         if (advisory.isOpen) {
           if (reason == AdvisoryReason.RECOVERED && evidence != null) {
-            evidence.candidate.resetFrozenWindowCount();
+            watchlist.recordRecovery(evidence.link);
           }
           changes.add(
               advisory.createSupersession(
                   reason,
                   evidence == null
                       ? new Evidence(0, 0, 0)
-                      : getLatestEvidence(evidence.candidate)));
+                      : evidence.candidate.getLatestEvidence()));
         }
       }
     }
@@ -241,26 +246,26 @@ public final class Lifecycle {
       return advisory.advanceWindow(
           null, /* hasOtherCause= */ false, /* isHidden= */ false, observation);
     }
-    Candidate candidate = evidence.candidate;
+    CandidateView candidate = evidence.candidate;
     // A queue slows the flows of a slow and of a fast host alike, so it refutes no slowdown.
     boolean mayHideSlowHost =
         candidate.isCongested()
             && advisory.subject.cause() == AdvisoryCause.HOST_OR_LINK
-            && watchlist.slowHosts.hasSlowdown(candidate.link);
+            && watchlist.hasHostSlowdown(candidate.getLink());
     if (mayHideSlowHost && !advisory.wasProposedWithin(MAX_CONGESTED_WINDOWS)) {
       return AdvisoryReason.INCONCLUSIVE;
     }
     return advisory.advanceWindow(
         evidence,
-        otherCauseLinks.get(candidate.link) && !mayHideSlowHost,
+        otherCauseLinks.get(candidate.getLink()) && !mayHideSlowHost,
         hidesImpairment(candidate),
         observation);
   }
 
   /** Returns whether flows that fit the candidate's baseline are no sign of recovery. */
-  private boolean hidesImpairment(Candidate candidate) {
-    return watchlist.slowHosts.hasLearnedAdvisory(candidate.link)
-        || candidate.outages.isRecurring(observation.context().getEndMs());
+  private boolean hidesImpairment(CandidateView candidate) {
+    return watchlist.hasLearnedAdvisory(candidate.getLink())
+        || watchlist.hasRecurringOutages(candidate.getLink(), observation.context().getEndMs());
   }
 
   /** An alarm on one link does not account for the other links of a switch. */
@@ -278,13 +283,13 @@ public final class Lifecycle {
         .mapToObj(evidenceByLink::get)
         .filter(Objects::nonNull)
         .map(evidence -> evidence.candidate)
-        .filter(candidate -> candidate.alarm == null)
-        .max(Comparator.comparingDouble(candidate -> candidate.priority))
-        .ifPresent(candidate -> advisory.leadingLinkId = topology.getLinkId(candidate.link));
+        .filter(candidate -> !candidate.hasAlarm())
+        .max(Comparator.comparingDouble(candidate -> candidate.getPriority()))
+        .ifPresent(candidate -> advisory.leadingLinkId = topology.getLinkId(candidate.getLink()));
     return evidenceByLink.get(topology.findLink(advisory.leadingLinkId));
   }
 
-  private OpenAlarm createAlarm(Candidate candidate, Conclusion conclusion) {
+  private OpenAlarm createAlarm(CandidateView candidate, Conclusion conclusion) {
     return new OpenAlarm(
         conclusion
             .measurement()
@@ -295,13 +300,13 @@ public final class Lifecycle {
 
   /** Raises the alarm of a conclusion that {@link LocatedConclusion#canAlarm}. */
   public OpenAlarm raiseAlarm(WindowEvidence evidence, Conclusion conclusion) {
-    Candidate candidate = evidence.candidate;
+    CandidateView candidate = evidence.candidate;
     OpenAlarm alarm = createAlarm(candidate, conclusion);
-    candidate.alarm = alarm;
-    raisedLinks.set(candidate.link);
+    watchlist.openAlarm(candidate.getLink(), alarm);
+    raisedLinks.set(candidate.getLink());
     AlarmChange change =
         AlarmChange.raise(
-                topology.getLinkId(candidate.link), conclusion.selectCounts(candidate), false)
+                topology.getLinkId(candidate.getLink()), conclusion.selectCounts(candidate), false)
             .withSymptom(conclusion.symptom(), conclusion.onsetMs());
     alarmChanges.add(
         positions
@@ -310,10 +315,5 @@ public final class Lifecycle {
             .map(change::withCaveat)
             .orElse(change));
     return alarm;
-  }
-
-  private static Evidence getLatestEvidence(Candidate candidate) {
-    var counts = candidate.history.getLast();
-    return new Evidence(counts.flows(), counts.outlierFlows(), counts.expectedOutlierFlows());
   }
 }

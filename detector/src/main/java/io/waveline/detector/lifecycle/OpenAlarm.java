@@ -5,7 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.RepairEvidence.Review;
 import io.waveline.detector.attribution.model.Impairment;
-import io.waveline.detector.inference.Hypotheses;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.ports.LinkPorts;
@@ -98,14 +98,14 @@ public final class OpenAlarm {
   @Nullable AlarmReason advanceWindow(
       WindowEvidence evidence, LinkPorts ports, Observation observation) {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
-    if (observation.unknownRoutes().containsLink(evidence.candidate.link)
+    if (observation.unknownRoutes().containsLink(evidence.link)
         || !isWithdrawn(evidence, observation)) {
       drainedWindowCount = 0;
-      if (observation.hidesRecovery(evidence.candidate.link)) {
+      if (observation.hidesRecovery(evidence.link)) {
         return null;
       }
-      boolean isUnobserved = isAwaitingCounts(evidence.candidate.link, observation);
-      boolean hasSwitchEvidence = evidence.candidate.hasSwitchEvidence;
+      boolean isUnobserved = isAwaitingCounts(evidence.link, observation);
+      boolean hasSwitchEvidence = evidence.candidate.hasSwitchEvidence();
       if (!hasSwitchEvidence && !isUnobserved) {
         if (lostReviewCount >= MIN_LOST_REVIEW_COUNT) {
           return AlarmReason.RELOCALIZED;
@@ -123,7 +123,7 @@ public final class OpenAlarm {
       return reason;
     }
     RoutingView routing = observation.context().routing();
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     boolean isRerouted = isRerouted(routing, 2 * link) || isRerouted(routing, 2 * link + 1);
     drainedWindowCount++;
     return drainedWindowCount >= (isRerouted ? DRAIN_WINDOWS : GRACE_WINDOWS)
@@ -147,7 +147,7 @@ public final class OpenAlarm {
   boolean isWithdrawn(WindowEvidence evidence, Observation observation) {
     boolean isWithdrawn = false;
     for (int direction = 0; direction < 2; direction++) {
-      if (!observation.context().routing().isRouted(2 * evidence.candidate.link + direction)) {
+      if (!observation.context().routing().isRouted(2 * evidence.link + direction)) {
         isWithdrawn = true;
       } else if (recovery.isImpaired(evidence, direction)
           && Recovery.hasFlows(evidence, direction, observation)) {

@@ -1,6 +1,8 @@
 package io.waveline.detector.lifecycle;
 
-import io.waveline.detector.inference.Candidate;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.LocatedConclusion;
+import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.Location;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.AdvisoryCause;
@@ -14,8 +16,12 @@ import java.util.stream.IntStream;
  * @param linkId the id of the candidate's link
  */
 record Proposal(
-    Subject subject, String linkId, Candidate candidate, Conclusion conclusion, String summary) {
-  static Proposal create(Candidate candidate, LocatedConclusion located, Topology topology) {
+    Subject subject,
+    String linkId,
+    CandidateView candidate,
+    Conclusion conclusion,
+    String summary) {
+  static Proposal create(CandidateView candidate, LocatedConclusion located, Topology topology) {
     Conclusion conclusion = located.conclusion();
     Conclusion.Kind kind = conclusion.kind();
     Location location = located.location();
@@ -35,8 +41,8 @@ record Proposal(
       reason = location.description();
     } else if (kind == Conclusion.Kind.HOST_OR_LINK) {
       cause = AdvisoryCause.HOST_OR_LINK;
-      if (topology.isHostLink(candidate.link)) {
-        device = topology.getDeviceName(topology.getSourceDevice(2 * candidate.link));
+      if (topology.isHostLink(candidate.getLink())) {
+        device = topology.getDeviceName(topology.getSourceDevice(2 * candidate.getLink()));
       }
     } else if (located.canAlarm()) {
       cause = AdvisoryCause.SUSPECTED_FAULT;
@@ -47,7 +53,7 @@ record Proposal(
     }
     return new Proposal(
         new Subject(cause, links.stream().map(topology::getLinkId).toList(), device),
-        topology.getLinkId(candidate.link),
+        topology.getLinkId(candidate.getLink()),
         candidate,
         conclusion,
         "The records show " + conclusion.symptom().getDescription() + "; " + reason + ".");

@@ -2,9 +2,9 @@ package io.waveline.detector.lifecycle;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.detector.inference.Candidate;
-import io.waveline.detector.inference.Hypotheses;
+import io.waveline.detector.localization.CandidateView;
 import io.waveline.detector.localization.EffectEvidence;
+import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.Codecs;
@@ -89,11 +89,12 @@ final class Recovery {
    */
   @Nullable AlarmReason advanceWindow(
       WindowEvidence evidence, boolean isUnobserved, Observation observation) {
-    Candidate candidate = evidence.candidate;
+    CandidateView candidate = evidence.candidate;
     if (candidate.isCongested()) {
       return null;
     }
-    if (updateQuietScores(evidence, observation) >= ACTIVITY_SCORE || candidate.hasSwitchEvidence) {
+    if (updateQuietScores(evidence, observation) >= ACTIVITY_SCORE
+        || candidate.hasSwitchEvidence()) {
       longestGap = isRecovering() ? Math.max(longestGap, quietWindowCount) : longestGap;
       faultyWindowCount += quietWindowCount + 1;
       quietWindowCount = 0;
@@ -103,7 +104,7 @@ final class Recovery {
       return null;
     }
     if (isUnobserved
-        || !observation.coverage().isCovered(candidate.link)
+        || !observation.coverage().isCovered(candidate.getLink())
         || !hasFlows(evidence, observation)) {
       return null;
     }
@@ -141,7 +142,7 @@ final class Recovery {
 
   /** Returns the highest of the sums. */
   private double updateQuietScores(WindowEvidence evidence, Observation observation) {
-    int count = Hypotheses.getCount(observation.getTopology().isHostLink(evidence.candidate.link));
+    int count = Hypotheses.getCount(observation.getTopology().isHostLink(evidence.link));
     double maxScore = 0;
     for (int index = 0; index < count; index++) {
       quietScores[index] =
@@ -172,8 +173,7 @@ final class Recovery {
 
   /** Routes can avoid a link without being withdrawn, so this is not the same as being routed. */
   static boolean hasFlows(WindowEvidence evidence, int direction, Observation observation) {
-    return observation.counts().getExposure(evidence.candidate.link, direction, Severity.STALLED)
-            > 0
+    return observation.counts().getExposure(evidence.link, direction, Severity.STALLED) > 0
         && !hasLostFlows(evidence, direction, observation);
   }
 
@@ -182,7 +182,7 @@ final class Recovery {
    * has.
    */
   static boolean hasLostFlows(WindowEvidence evidence, int direction, Observation observation) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     double usualExposure =
         observation.baselines().getMeanExposure(2 * link + direction, Severity.STALLED)
             * Math.min(1, observation.model().getArrivalFactor());

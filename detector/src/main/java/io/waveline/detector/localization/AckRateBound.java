@@ -2,7 +2,6 @@ package io.waveline.detector.localization;
 
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
-import io.waveline.detector.inference.Episode;
 import io.waveline.detector.scoring.Severity;
 
 /**
@@ -34,15 +33,15 @@ final class AckRateBound {
     double nullRate = 0;
     double ackRate = 0;
     for (int band = firstBand; band < BAND_COUNT; band++) {
-      dataRate += rates[Episode.getCell(direction, band)];
-      ackRate += rates[Episode.getCell(2 + direction, band)];
+      dataRate += rates[Cells.getCell(direction, band)];
+      ackRate += rates[Cells.getCell(2 + direction, band)];
       nullRate += nullRates[band];
     }
-    double exposure = Math.max(1, exposures[Episode.getCell(direction, Severity.STALLED)]);
+    double exposure = Math.max(1, exposures[Cells.getCell(direction, Severity.STALLED)]);
     double error = Math.sqrt((dataRate + nullRate + 1 / exposure) / exposure);
     double maxRate = MAX_RATE_RATIO * (dataRate + OpaqueExposures.CONFIDENCE_DEVIATIONS * error);
     for (int band = firstBand; band < BAND_COUNT && ackRate > maxRate; band++) {
-      rates[Episode.getCell(2 + direction, band)] *= maxRate / ackRate;
+      rates[Cells.getCell(2 + direction, band)] *= maxRate / ackRate;
     }
   }
 }

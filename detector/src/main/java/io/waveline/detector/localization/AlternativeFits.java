@@ -1,6 +1,5 @@
 package io.waveline.detector.localization;
 
-import io.waveline.detector.inference.Hypotheses;
 import io.waveline.detector.localization.LocationEvidence.Comparison;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.observation.Observation;
@@ -74,7 +73,7 @@ final class AlternativeFits {
   void compareCandidates(List<WindowEvidence> evidences) {
     int comparisonCount = 0;
     for (WindowEvidence evidence : evidences) {
-      if (evidence.candidate.alarm == null && comparisonCount < MAX_COMPARISON_COUNT) {
+      if (!evidence.candidate.hasAlarm() && comparisonCount < MAX_COMPARISON_COUNT) {
         compareRivals(evidence);
         comparisonCount += evidence.comparisons.size();
         if (evidence.isSelected()) {
@@ -96,7 +95,7 @@ final class AlternativeFits {
       addUnwatchedRivals(evidence, shares, gain);
       for (WindowEvidence rival : findRivals(evidence, shares)) {
         evidence.comparisons.add(
-            compareRival(evidence, gain, hurtCount, rival, shares.get(rival.candidate.link)));
+            compareRival(evidence, gain, hurtCount, rival, shares.get(rival.link)));
       }
       compareRivalPair(evidence, gain);
     }
@@ -109,12 +108,12 @@ final class AlternativeFits {
    */
   private void compareRivalPair(WindowEvidence evidence, double gain) {
     if (evidence.isOpaque()
-        || observation.getTopology().isHostLink(evidence.candidate.link)
+        || observation.getTopology().isHostLink(evidence.link)
         || computeInterRegionShare(evidence) < COVERING_SHARE) {
       return;
     }
     List<WindowEvidence> pair =
-        evidence.candidate.location.rankRivals().stream()
+        evidence.candidate.getLocation().rankRivals().stream()
             .map(comparison -> evidenceByLink.get(comparison.link()))
             .filter(rival -> rival != null && computeInterRegionShare(rival) < COVERING_SHARE)
             .limit(2)
@@ -129,7 +128,7 @@ final class AlternativeFits {
     pair.forEach(WindowEvidence::restoreRates);
     float sharedGain = (float) (gain - remainingGain + computeMarginError(gain));
     for (WindowEvidence rival : pair) {
-      int link = rival.candidate.link;
+      int link = rival.link;
       Comparison single =
           evidence.comparisons.stream()
               .filter(comparison -> comparison.link() == link)
@@ -169,10 +168,10 @@ final class AlternativeFits {
   /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
   private Comparison compareRival(
       WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival, double share) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     if (observation.maskedLinks().get(link) && !observation.getTopology().isHostLink(link)) {
       // The rival's counts lack the masked flows, so only the flows that avoid it give a margin.
-      return new Comparison(rival.candidate.link, (float) ((share + MARGIN_ERROR) * gain), 0);
+      return new Comparison(rival.link, (float) ((share + MARGIN_ERROR) * gain), 0);
     }
     rival.removeRates();
     boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || rival.isOpaque());
@@ -194,8 +193,7 @@ final class AlternativeFits {
     // The rival's fitted rate ignores its normal flows, which the difference of the gains counts.
     double tolerance =
         hurtCount * FastLog.log(isJoint ? JOINT_RATE_FACTOR : WindowEvidence.CAUSE_RATE_FACTOR);
-    boolean isUncertain =
-        rival.isOpaque() && !observation.getTopology().isHostLink(evidence.candidate.link);
+    boolean isUncertain = rival.isOpaque() && !observation.getTopology().isHostLink(evidence.link);
     double maxMargin =
         isUncertain
             ? Math.min(
@@ -216,7 +214,7 @@ final class AlternativeFits {
       margin = Math.min(margin, LocationEvidence.MARGIN - MIN_TESTED_GAIN);
     }
     return new Comparison(
-        rival.candidate.link,
+        rival.link,
         (float) (gain - margin),
         (float) (isJoint && advantage > 0 ? Math.max(0, advantage - tolerance) : advantage));
   }
@@ -255,7 +253,7 @@ final class AlternativeFits {
    * to a better one, and the order persists through the priorities. So the two are exchanged here.
    */
   private void replaceByBetterRival(WindowEvidence evidence) {
-    LocationEvidence earlier = evidence.candidate.location;
+    LocationEvidence earlier = evidence.candidate.getLocation();
     evidence.comparisons.stream()
         .filter(
             comparison ->
@@ -267,7 +265,7 @@ final class AlternativeFits {
         .ifPresent(
             rival -> {
               exchangeCauses(evidence, rival);
-              if (rival.candidate.alarm == null) {
+              if (!rival.candidate.hasAlarm()) {
                 compareRivals(rival);
               }
             });
@@ -280,10 +278,10 @@ final class AlternativeFits {
     rival.addRates();
     evidence.fitRates();
     evidence.addRates();
-    float priority = evidence.candidate.priority;
-    if (priority > rival.candidate.priority) {
-      evidence.candidate.priority = rival.candidate.priority;
-      rival.candidate.priority = priority;
+    float priority = evidence.candidate.getPriority();
+    if (priority > rival.candidate.getPriority()) {
+      evidence.candidate.getCauseHistory().priority = rival.candidate.getPriority();
+      rival.candidate.getCauseHistory().priority = priority;
     }
   }
 
@@ -310,7 +308,7 @@ final class AlternativeFits {
       }
     }
     Int2DoubleOpenHashMap shares = new Int2DoubleOpenHashMap();
-    for (int link : evidence.candidate.location.findTiedLinks()) {
+    for (int link : evidence.candidate.getLocation().findTiedLinks()) {
       if (lastMembers[link] != 0) {
         shares.put(link, weightSums[link] / total);
       }
@@ -331,7 +329,7 @@ final class AlternativeFits {
    */
   private void addUnwatchedRivals(WindowEvidence evidence, Int2DoubleMap shares, double gain) {
     Topology topology = observation.getTopology();
-    if (topology.isHostLink(evidence.candidate.link)) {
+    if (topology.isHostLink(evidence.link)) {
       return;
     }
     IntStream sharedLinks =
@@ -354,8 +352,8 @@ final class AlternativeFits {
             shares
                 .keySet()
                 .intStream()
-                .filter(link -> link != evidence.candidate.link && shares.get(link) >= RIVAL_SHARE),
-            evidence.candidate.location.findTiedLinks().stream().mapToInt(Integer::intValue))
+                .filter(link -> link != evidence.link && shares.get(link) >= RIVAL_SHARE),
+            evidence.candidate.getLocation().findTiedLinks().stream().mapToInt(Integer::intValue))
         .distinct()
         .filter(evidenceByLink::containsKey)
         .sorted()

@@ -63,12 +63,7 @@ final class Detours {
         .filter(entry -> 2 * entry.getValue().size() > members.size())
         .flatMapToInt(
             entry ->
-                testSwitch(
-                    evidence.candidate.link,
-                    entry.getKey(),
-                    entry.getValue(),
-                    members,
-                    faultyLinks));
+                testSwitch(evidence.link, entry.getKey(), entry.getValue(), members, faultyLinks));
   }
 
   private Map<Integer, List<PathSegment>> groupBySwitch(List<Member> members) {

@@ -4,8 +4,6 @@ import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 import static io.waveline.detector.scoring.Severity.LEVEL_COUNT;
 
-import io.waveline.detector.inference.Episode;
-import io.waveline.detector.inference.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.FastLog;
@@ -67,7 +65,7 @@ public record EffectEvidence(
 
   /** Adds {@code count} outliers like {@code member}. */
   private void addOutliers(Member member, int count) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     int level = member.flow.record.level();
     double levelRate = observation.model().getLevelRate(link, level);
     double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
@@ -90,7 +88,7 @@ public record EffectEvidence(
   private double getEvidenceLimit(Member member) {
     return !member.isRepeat
         ? Double.MAX_VALUE
-        : member.isSameFlow && evidence.candidate.alarm == null
+        : member.isSameFlow && !evidence.candidate.hasAlarm()
             ? MAX_SAME_FLOW_EVIDENCE
             : MAX_REPEAT_EVIDENCE;
   }
@@ -98,14 +96,14 @@ public record EffectEvidence(
   private void addNormalFlows(int channel) {
     double outlierCount = 0;
     for (int band = 0; band < Severity.STALLED; band++) {
-      outlierCount += evidence.getOutlierCount(Episode.getCell(channel, band));
+      outlierCount += evidence.getOutlierCount(Cells.getCell(channel, band));
     }
     for (int band = 0; band < BAND_COUNT; band++) {
       if (band == Severity.STALLED) {
-        outlierCount += evidence.getOutlierCount(Episode.getCell(channel, band));
+        outlierCount += evidence.getOutlierCount(Cells.getCell(channel, band));
       }
       double normalCount =
-          Math.max(0, evidence.getTestedCount(Episode.getCell(channel, band)) - outlierCount)
+          Math.max(0, evidence.getTestedCount(Cells.getCell(channel, band)) - outlierCount)
               * evidence.getEfficiency(band);
       for (int effect = 0; effect < Hypotheses.EFFECT_COUNT && normalCount > 0; effect++) {
         logRatios[channel * Hypotheses.EFFECT_COUNT + effect] -=

@@ -2,7 +2,6 @@ package io.waveline.detector.localization;
 
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
-import io.waveline.detector.inference.Candidate;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.localization.WindowEvidence.SlowFlow;
 import io.waveline.detector.observation.Observation;
@@ -33,7 +32,7 @@ public final class Explainer {
 
   private static final Comparator<WindowEvidence> STRONGEST_FIRST =
       Comparator.comparingDouble((WindowEvidence evidence) -> -getStrength(evidence))
-          .thenComparingInt(evidence -> evidence.candidate.link);
+          .thenComparingInt(evidence -> evidence.link);
 
   private static final int MAX_FLOWS_PER_HOST_PAIR = 4;
   private static final float LONG_FLOW_MS = 4000;
@@ -45,7 +44,7 @@ public final class Explainer {
    * first.
    */
   public static List<WindowEvidence> explainOutliers(
-      List<Candidate> candidates,
+      List<CandidateView> candidates,
       EvidenceQuery query,
       EvidenceSummary summary,
       List<OutlierFlow> records,
@@ -54,7 +53,7 @@ public final class Explainer {
     List<WindowEvidence> evidences = new ArrayList<>();
     Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink = new Int2ObjectOpenHashMap<>();
     TunnelReturns tunnels = new TunnelReturns(observation.getTopology());
-    for (Candidate candidate : candidates) {
+    for (CandidateView candidate : candidates) {
       WindowEvidence evidence = new WindowEvidence(candidate, tunnels, observation);
       for (int band = 0; band < BAND_COUNT; band++) {
         int hashLimit =
@@ -63,7 +62,7 @@ public final class Explainer {
         evidence.fractions[band] = (double) hashLimit / OutlierFlow.HASH_RANGE;
       }
       evidences.add(evidence);
-      evidenceByLink.put(candidate.link, evidence);
+      evidenceByLink.put(candidate.getLink(), evidence);
     }
 
     records.stream()
@@ -80,7 +79,7 @@ public final class Explainer {
             evidence -> {
               markRepeats(evidence);
               evidence.fitAlone(reportedHops);
-              evidence.candidate.priority *= PRIORITY_RETENTION;
+              evidence.candidate.getCauseHistory().priority *= PRIORITY_RETENTION;
             });
     List<WindowEvidence> causes = selectCauses(evidences);
     // A cause that was selected early has the rates of later ones until it is refitted.
@@ -108,8 +107,8 @@ public final class Explainer {
     evidence.assignResponsibilities();
     new EffectEvidence(evidence, observation).testEffects();
     evidence.restoreRates();
-    evidence.candidate.location.isOpaque = evidence.isOpaque();
-    evidence.candidate.priority += (float) evidence.conditionalEvidence;
+    evidence.candidate.getLocation().isOpaque = evidence.isOpaque();
+    evidence.candidate.getCauseHistory().priority += (float) evidence.conditionalEvidence;
   }
 
   /**
@@ -147,9 +146,9 @@ public final class Explainer {
   }
 
   private static double getStrength(WindowEvidence evidence) {
-    return evidence.candidate.priority
+    return evidence.candidate.getPriority()
         + evidence.conditionalEvidence
-        + (evidence.candidate.alarm == null ? 0 : ALARM_STRENGTH);
+        + (!evidence.candidate.hasAlarm() ? 0 : ALARM_STRENGTH);
   }
 
   /**
@@ -194,7 +193,7 @@ public final class Explainer {
         long pair =
             ((long) record.sourceHost() << Integer.SIZE | record.destinationHost()) * BAND_COUNT
                 + record.getBand();
-        member.isSameFlow = evidence.candidate.longSlowFlows.contains(record.hash());
+        member.isSameFlow = evidence.candidate.getCauseHistory().hasLongSlowFlow(record.hash());
         member.isRepeat =
             countsByHostPair.addTo(pair, 1) >= MAX_FLOWS_PER_HOST_PAIR || member.isSameFlow;
       }
@@ -202,7 +201,7 @@ public final class Explainer {
     }
     for (Member member : evidence.members) {
       if (member.flow.record.durationMs() >= LONG_FLOW_MS) {
-        evidence.candidate.addLongSlowFlow(member.flow.record.hash());
+        evidence.candidate.getCauseHistory().addLongSlowFlow(member.flow.record.hash());
       }
     }
   }

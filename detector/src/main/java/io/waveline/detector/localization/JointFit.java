@@ -52,9 +52,7 @@ final class JointFit {
       gains[cell % BAND_COUNT] -= rates[cell] * evidence.getTestedCount(cell);
     }
     for (int band = 0; band < BAND_COUNT; band++) {
-      gain +=
-          Math.max(0, gains[band])
-              / observation.model().getDispersion(evidence.candidate.link, band);
+      gain += Math.max(0, gains[band]) / observation.model().getDispersion(evidence.link, band);
     }
     return gain;
   }

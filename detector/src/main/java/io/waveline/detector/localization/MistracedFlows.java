@@ -1,7 +1,5 @@
 package io.waveline.detector.localization;
 
-import io.waveline.detector.inference.Candidate;
-import io.waveline.detector.inference.Hypotheses;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
@@ -36,8 +34,8 @@ record MistracedFlows(
     int[] faultyLinks =
         evidenceByLink.values().stream()
             .filter(this::mayBeFaulty)
-            .mapToInt(other -> other.candidate.link)
-            .filter(link -> link != evidence.candidate.link && !topology.isHostLink(link))
+            .mapToInt(other -> other.link)
+            .filter(link -> link != evidence.link && !topology.isHostLink(link))
             .sorted()
             .toArray();
     return IntStream.concat(
@@ -47,16 +45,16 @@ record MistracedFlows(
 
   private IntStream findSimilarFaults(
       WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
-    Candidate candidate = evidence.candidate;
+    CandidateView candidate = evidence.candidate;
     return IntStream.range(0, 2)
         .filter(
             direction ->
-                isUnconfirmedUplink(2 * candidate.link + direction)
-                    && candidate.location.isMainDirection(direction))
+                isUnconfirmedUplink(2 * candidate.getLink() + direction)
+                    && candidate.getLocation().isMainDirection(direction))
         .flatMap(
             direction ->
                 findReachableLinks(evidence, direction)
-                    .filter(link -> link != candidate.link)
+                    .filter(link -> link != candidate.getLink())
                     .mapToObj(evidenceByLink::get)
                     .filter(Objects::nonNull)
                     .filter(this::mayBeFaulty)
@@ -65,14 +63,18 @@ record MistracedFlows(
   }
 
   /** A sibling without an alarm may have a copy too, of a fault on any of the switch's uplinks. */
-  private IntStream listOrigins(Candidate candidate, int direction, Candidate other) {
-    int uplink = 2 * candidate.link + direction;
-    boolean isSibling = listSiblings(uplink).anyMatch(link -> link == other.link);
-    if (!candidate.location.mayBeCopyOf(
-        other.location, direction, isSibling ? MAX_SIBLING_RATE_RATIO : MAX_REMOTE_RATE_RATIO)) {
+  private IntStream listOrigins(CandidateView candidate, int direction, CandidateView other) {
+    int uplink = 2 * candidate.getLink() + direction;
+    boolean isSibling = listSiblings(uplink).anyMatch(link -> link == other.getLink());
+    if (!candidate
+        .getLocation()
+        .mayBeCopyOf(
+            other.getLocation(),
+            direction,
+            isSibling ? MAX_SIBLING_RATE_RATIO : MAX_REMOTE_RATE_RATIO)) {
       return IntStream.empty();
     }
-    return (isSibling && other.alarm == null) ? listSiblings(uplink) : IntStream.of(other.link);
+    return (isSibling && !other.hasAlarm()) ? listSiblings(uplink) : IntStream.of(other.getLink());
   }
 
   private boolean isUnconfirmedUplink(int directedLink) {
@@ -88,7 +90,7 @@ record MistracedFlows(
         PossiblePaths.sampleSlowMembers(evidence).stream()
             .filter(member -> (member.channel & 1) == direction)
             .toList();
-    int uplink = 2 * evidence.candidate.link + direction;
+    int uplink = 2 * evidence.link + direction;
     return IntStream.concat(
             listSiblings(uplink),
             paths.findUncertainLinks(
@@ -103,7 +105,7 @@ record MistracedFlows(
   }
 
   private boolean mayBeFaulty(WindowEvidence evidence) {
-    Candidate candidate = evidence.candidate;
+    CandidateView candidate = evidence.candidate;
     return evidence.isSelected()
         && !candidate.isCongested()
         && candidate.getScore() >= Hypotheses.computeSuspectScore(topology);

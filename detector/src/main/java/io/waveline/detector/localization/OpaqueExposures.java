@@ -28,9 +28,9 @@ final class OpaqueExposures {
    */
   static double computeExclusiveGain(
       WindowEvidence evidence, WindowEvidence rival, Observation observation) {
-    return !evidence.hasKnownDataPaths() && hasLostFlows(evidence.candidate.link, observation)
+    return !evidence.hasKnownDataPaths() && hasLostFlows(evidence.link, observation)
         ? 0
-        : computeAvoidingGain(evidence, rival.candidate.link, observation)
+        : computeAvoidingGain(evidence, rival.link, observation)
             + computeCrossingGain(evidence, rival, observation);
   }
 
@@ -53,7 +53,7 @@ final class OpaqueExposures {
    */
   private static double computeCrossingGain(
       WindowEvidence evidence, WindowEvidence rival, Observation observation) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     double[] rivalRates = estimateMaxRates(rival);
     double gain = 0;
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
@@ -65,12 +65,12 @@ final class OpaqueExposures {
         double slowCount =
             member.channel == channel ? member.responsibility * evidence.getScale(member) : 0;
         ownRate += slowCount / Math.max(1, evidence.getTestedCount(member.getCell()));
-        if (slowCount > 0 && mayCross(member, rival.candidate.link)) {
+        if (slowCount > 0 && mayCross(member, rival.link)) {
           int band = member.flow.record.getBand();
           double weight = slowCount / observation.model().getDispersion(link, band);
           count += weight;
           nullRateSum += weight * observation.model().getBandRate(link, band);
-          rivalRateSum += weight * computeMaxRate(member, rival.candidate.link, rivalRates);
+          rivalRateSum += weight * computeMaxRate(member, rival.link, rivalRates);
         }
       }
       double ownRateSum = count * Math.min(1, ownRate);
@@ -104,7 +104,7 @@ final class OpaqueExposures {
 
   private static double computeAvoidingGain(
       WindowEvidence evidence, int rivalLink, Observation observation) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     double[] counts = new double[CHANNEL_COUNT * BAND_COUNT];
     double[] unexplainedCounts = new double[counts.length];
     double[] squaredCounts = new double[counts.length];
@@ -177,7 +177,7 @@ final class OpaqueExposures {
     double scale = 1 / Math.max(1e-6, evidence.fractions[Severity.MILD]);
     double mildCount = counts[offset + Severity.MILD] + scale;
     return (mildCount + CONFIDENCE_DEVIATIONS * Math.sqrt(scale * mildCount))
-            / observation.model().getBandRate(evidence.candidate.link, Severity.MILD)
+            / observation.model().getBandRate(evidence.link, Severity.MILD)
         + counts[offset + Severity.MEDIUM]
         + counts[offset + Severity.SEVERE];
   }

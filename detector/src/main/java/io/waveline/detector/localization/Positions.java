@@ -1,7 +1,5 @@
 package io.waveline.detector.localization;
 
-import io.waveline.detector.inference.Candidate;
-import io.waveline.detector.inference.SlowTiers;
 import io.waveline.detector.localization.WindowEvidence.Member;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.PortCheck;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,10 +45,17 @@ public final class Positions {
     contradictedSwitches = ports.findContradictedSwitches();
   }
 
-  /** Returns {@code location} with the links that wrong inputs may have hidden. */
+  /**
+   * Returns {@code location} with the links that wrong inputs may have hidden.
+   *
+   * @param spreadDirections the candidate's directed links whose whole ECMP group is slow
+   */
   public Location widenLocation(
-      Location location, WindowEvidence evidence, Map<Integer, WindowEvidence> evidenceByLink) {
-    int link = evidence.candidate.link;
+      Location location,
+      WindowEvidence evidence,
+      Supplier<IntStream> spreadDirections,
+      Map<Integer, WindowEvidence> evidenceByLink) {
+    int link = evidence.link;
     if (topology.isHostLink(link)) {
       // A host's address identifies its link, whatever the port is.
       return location;
@@ -62,7 +68,7 @@ public final class Positions {
     location =
         addLinks(
             location,
-            listGroups(SlowTiers.findSpreadDirections(evidence.candidate, topology)),
+            listGroups(spreadDirections.get()),
             "the links of one switch to one tier are slow alike, as one faulty link makes them if the switch's hash or routes are misstated");
     if (location.isSingleLink()) {
       location =
@@ -93,7 +99,7 @@ public final class Positions {
    * or on a port that the records contradict.
    */
   public Optional<String> findCaveat(WindowEvidence evidence) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     if (hosts.usesForeignPort(link)) {
       return Optional.of(
           "The host's flows enter its switch by a port that links.csv gives to another host, so the listed port is wrong.");
@@ -119,14 +125,14 @@ public final class Positions {
    * the candidate's. Without slow flows in this window, no other hop can imply the link.
    */
   public boolean isUnverified(WindowEvidence evidence) {
-    int link = evidence.candidate.link;
+    int link = evidence.link;
     return PossiblePaths.sampleSlowMembers(evidence).isEmpty()
         ? !topology.isHostLink(link) && !isVerified(2 * link)
         : findUnverifiedAlternatives(evidence).findAny().isPresent();
   }
 
   private IntStream findUnverifiedAlternatives(WindowEvidence evidence) {
-    return topology.isHostLink(evidence.candidate.link)
+    return topology.isHostLink(evidence.link)
         ? IntStream.empty()
         : findAlternatives(
             evidence, member -> PossiblePaths.listKnownHops(member).filter(this::isVerified));
@@ -234,8 +240,8 @@ public final class Positions {
   }
 
   private IntStream findCrossedLinks(
-      Candidate candidate, Map<Integer, WindowEvidence> evidenceByLink) {
-    return IntStream.of(2 * candidate.link, 2 * candidate.link + 1)
+      CandidateView candidate, Map<Integer, WindowEvidence> evidenceByLink) {
+    return IntStream.of(2 * candidate.getLink(), 2 * candidate.getLink() + 1)
         .flatMap(
             own ->
                 PossiblePaths.listGroupLinks(topology, own)
@@ -245,9 +251,11 @@ public final class Positions {
                           return other != own
                               && evidence != null
                               && evidence.isSelected()
-                              && evidence.candidate.alarm == null
-                              && candidate.location.isMirrorOf(
-                                  evidence.candidate.location, (own & 1) != (other & 1));
+                              && !evidence.candidate.hasAlarm()
+                              && candidate
+                                  .getLocation()
+                                  .isMirrorOf(
+                                      evidence.candidate.getLocation(), (own & 1) != (other & 1));
                         }))
         .map(directedLink -> directedLink >> 1);
   }

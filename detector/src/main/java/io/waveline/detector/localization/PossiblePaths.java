@@ -70,7 +70,7 @@ final class PossiblePaths {
    * {@code knownHops} of that path are known.
    */
   IntStream findAlternatives(WindowEvidence evidence, Member member, IntStream knownHops) {
-    int directedLink = 2 * evidence.candidate.link + (member.channel & 1);
+    int directedLink = 2 * evidence.link + (member.channel & 1);
     return traceFlow(member.flow, member.channel >> 1, knownHops).stream()
         .map(LinkBundle::directedLinks)
         .filter(links -> IntStream.of(links).anyMatch(link -> link == directedLink))

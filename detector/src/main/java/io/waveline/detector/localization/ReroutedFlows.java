@@ -1,7 +1,5 @@
 package io.waveline.detector.localization;
 
-import io.waveline.detector.inference.Candidate;
-import io.waveline.detector.inference.Episode;
 import io.waveline.detector.localization.WindowEvidence.SlowFlow;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.OutlierFlow;
@@ -57,20 +55,20 @@ final class ReroutedFlows {
    * Marks such flows of the selected {@code causes} as explained, within a bound on their number.
    */
   static void explainFlows(
-      List<WindowEvidence> causes, List<Candidate> candidates, Observation observation) {
+      List<WindowEvidence> causes, List<CandidateView> candidates, Observation observation) {
     BitSet faultyLinks = new BitSet();
-    for (Candidate candidate : candidates) {
-      if (!observation.getTopology().isHostLink(candidate.link)
-          && (candidate.alarm != null || candidate.priority >= MIN_FAULT_PRIORITY)) {
-        faultyLinks.set(candidate.link);
+    for (CandidateView candidate : candidates) {
+      if (!observation.getTopology().isHostLink(candidate.getLink())
+          && (candidate.hasAlarm() || candidate.getPriority() >= MIN_FAULT_PRIORITY)) {
+        faultyLinks.set(candidate.getLink());
       }
     }
     ReroutedFlows flows = new ReroutedFlows(observation, faultyLinks);
     for (WindowEvidence cause : causes) {
-      Candidate candidate = cause.candidate;
-      if (candidate.alarm == null
+      CandidateView candidate = cause.candidate;
+      if (!candidate.hasAlarm()
           && !candidate.isCongested()
-          && !observation.getTopology().isHostLink(candidate.link)) {
+          && !observation.getTopology().isHostLink(candidate.getLink())) {
         if (cause.isOpaque()) {
           flows.explainOpaqueCause(cause, causes);
         } else {
@@ -91,9 +89,9 @@ final class ReroutedFlows {
         .takeWhile(other -> other != cause)
         .filter(
             other ->
-                !observation.getTopology().isHostLink(other.candidate.link)
+                !observation.getTopology().isHostLink(other.link)
                     && sumBlockedRates(other) >= MIN_BLOCKED_RATE)
-        .forEach(other -> blackholes.set(other.candidate.link));
+        .forEach(other -> blackholes.set(other.link));
     for (WindowEvidence.Member member :
         blackholes.isEmpty() ? List.<WindowEvidence.Member>of() : cause.members) {
       OutlierFlow record = member.flow.record;
@@ -113,8 +111,8 @@ final class ReroutedFlows {
     return IntStream.range(0, 2)
         .mapToDouble(
             direction ->
-                cause.rates[Episode.getCell(direction, Severity.SEVERE)]
-                    + cause.rates[Episode.getCell(direction, Severity.STALLED)])
+                cause.rates[Cells.getCell(direction, Severity.SEVERE)]
+                    + cause.rates[Cells.getCell(direction, Severity.STALLED)])
         .reduce(0, Double::sum);
   }
 

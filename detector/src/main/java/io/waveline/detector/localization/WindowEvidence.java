@@ -4,9 +4,6 @@ import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
 import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 
 import io.waveline.detector.baseline.LinkBaselines;
-import io.waveline.detector.inference.Candidate;
-import io.waveline.detector.inference.Episode;
-import io.waveline.detector.inference.Hypotheses;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.LinkRows;
@@ -45,7 +42,8 @@ public final class WindowEvidence {
   /** The same for a flow that only may cross the cause, since that probability is an estimate. */
   private static final double UNCERTAIN_RATE_FACTOR = 1.7;
 
-  public final Candidate candidate;
+  public final CandidateView candidate;
+  public final int link;
   public final List<Member> members = new ArrayList<>();
 
   /**
@@ -65,13 +63,13 @@ public final class WindowEvidence {
   public final double[] logRatios = new double[CHANNEL_COUNT * Hypotheses.EFFECT_COUNT];
 
   /** By cell: the maximum-likelihood rate that the link adds, in the latest fit. */
-  public final double[] rates = new double[Episode.CELL_COUNT];
+  public final double[] rates = new double[Cells.COUNT];
 
   /** By cell: the number of outliers that a fetched one stands for. */
-  private final double[] scales = new double[Episode.CELL_COUNT];
+  private final double[] scales = new double[Cells.COUNT];
 
-  private final double[] exposures = new double[Episode.CELL_COUNT];
-  private final double[] outlierCounts = new double[Episode.CELL_COUNT];
+  private final double[] exposures = new double[Cells.COUNT];
+  private final double[] outlierCounts = new double[Cells.COUNT];
 
   /** By channel: the share of the link's flows that are known to cross it. */
   private final double[] certainShares = {1, 1, 1, 1};
@@ -94,7 +92,7 @@ public final class WindowEvidence {
   /**
    * By cell: the share of the link's excess in this and the adjacent bands that is in this band.
    */
-  private final double[] bandShares = new double[Episode.CELL_COUNT];
+  private final double[] bandShares = new double[Cells.COUNT];
 
   /** The comparisons with the links that could carry most of the slow flows. */
   final List<LocationEvidence.Comparison> comparisons = new ArrayList<>();
@@ -102,14 +100,16 @@ public final class WindowEvidence {
   /** The link's gain when it was compared, which later exchanges of causes can change. */
   double comparedGain;
 
-  WindowEvidence(Candidate candidate, TunnelReturns tunnels, Observation observation) {
+  WindowEvidence(CandidateView candidate, TunnelReturns tunnels, Observation observation) {
     this.tunnels = tunnels;
     this.candidate = candidate;
+    link = candidate.getLink();
     this.observation = observation;
     Arrays.setAll(
         exposures,
         cell ->
-            estimateTestedCount(observation, candidate.link, cell / BAND_COUNT, cell % BAND_COUNT));
+            estimateTestedCount(
+                observation, candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT));
   }
 
   /** An outlier and the rates that the baselines and the selected causes add to its band. */
@@ -165,7 +165,7 @@ public final class WindowEvidence {
     Member(SlowFlow flow, int hopIndex) {
       this.flow = flow;
       channel = (byte) (flow.record.hops()[hopIndex] & 3);
-      cell = (byte) Episode.getCell(channel, flow.record.getBand());
+      cell = (byte) Cells.getCell(channel, flow.record.getBand());
       countedWeight = (float) flow.record.weights()[hopIndex] / LinkRows.FULL_WEIGHT;
       weight = (double) flow.weights[hopIndex] / LinkRows.FULL_WEIGHT;
     }
@@ -224,7 +224,9 @@ public final class WindowEvidence {
   /** Returns the link's flows, corrected by the reported hops. */
   public double getExposure(int cell) {
     return exposureFactors[cell / BAND_COUNT]
-        * observation.counts().getExposure(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+        * observation
+            .counts()
+            .getExposure(candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT);
   }
 
   /** Returns the link's outliers, corrected by the reported hops. */
@@ -250,7 +252,7 @@ public final class WindowEvidence {
     return 1
         / (certainShares[channel]
             + (1 - certainShares[channel])
-                / observation.counts().getMultiplicity(candidate.link, channel));
+                / observation.counts().getMultiplicity(candidate.getLink(), channel));
   }
 
   /** Returns the flows to which {@link #rates} refers; see {@link #estimateTestedCount}. */
@@ -267,7 +269,7 @@ public final class WindowEvidence {
       outlierCounts[cell] =
           observation
               .counts()
-              .getOutlierCount(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT);
+              .getOutlierCount(candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT);
       scales[cell] = scales[cell] == 0 ? 0 : outlierCounts[cell] / scales[cell];
     }
   }
@@ -305,12 +307,12 @@ public final class WindowEvidence {
       }
     }
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
-      int mildCell = Episode.getCell(channel, Severity.MILD);
+      int mildCell = Cells.getCell(channel, Severity.MILD);
       double scoredCount = exposures[mildCell];
       boolean isReported = reportedWeights[channel] > 0 && scoredCount > 0;
       double imbalance =
           isReported
-              ? reportedHops.computeImbalance(candidate.link, channel, observation.counts())
+              ? reportedHops.computeImbalance(candidate.getLink(), channel, observation.counts())
               : 1;
       double weight = countedWeights[channel] + reportedWeights[channel] * (imbalance - 1);
       certainShares[channel] = weight > 0 ? Math.max(0, 1 - uncertainWeights[channel] / weight) : 0;
@@ -357,9 +359,9 @@ public final class WindowEvidence {
   /** Fits {@link #rates} given the flows' present added rates, and returns the gain in nats. */
   double fitRates() {
     double[] bandRates = new double[BAND_COUNT];
-    Arrays.setAll(bandRates, band -> observation.model().getBandRate(candidate.link, band));
+    Arrays.setAll(bandRates, band -> observation.model().getBandRate(candidate.getLink(), band));
     // Certain members without an added rate have equal terms, so they are only counted.
-    int[] plainCounts = new int[Episode.CELL_COUNT];
+    int[] plainCounts = new int[Cells.COUNT];
     List<Member> others = new ArrayList<>();
     for (Member member : members) {
       double addedRate = getAddedRate(member);
@@ -370,8 +372,8 @@ public final class WindowEvidence {
         others.add(member);
       }
     }
-    double[] gradients = new double[Episode.CELL_COUNT];
-    double[] curvatures = new double[Episode.CELL_COUNT];
+    double[] gradients = new double[Cells.COUNT];
+    double[] curvatures = new double[Cells.COUNT];
     Arrays.fill(rates, 0);
     // Newton's method on the reciprocal of the score equation, which is exact for equal flows.
     for (int iteration = 0; iteration < (others.isEmpty() ? 1 : FIT_ITERATIONS); iteration++) {
@@ -395,7 +397,7 @@ public final class WindowEvidence {
     if (isOpaque()) {
       AckRateBound.limitRates(rates, exposures, bandRates);
     }
-    double[] logSums = new double[Episode.CELL_COUNT];
+    double[] logSums = new double[Cells.COUNT];
     for (int cell = 0; cell < rates.length; cell++) {
       if (plainCounts[cell] > 0) {
         logSums[cell] =
@@ -413,10 +415,11 @@ public final class WindowEvidence {
 
   /** Sets each member's responsibility and unexplained share from the latest fit. */
   void assignResponsibilities() {
-    double[] nullRates = new double[Episode.CELL_COUNT];
+    double[] nullRates = new double[Cells.COUNT];
     Arrays.setAll(
         nullRates,
-        cell -> observation.model().getRate(candidate.link, cell / BAND_COUNT, cell % BAND_COUNT));
+        cell ->
+            observation.model().getRate(candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT));
     for (Member member : members) {
       double added = rates[member.cell] * member.weight;
       member.responsibility = added / (added + member.background);
@@ -453,9 +456,11 @@ public final class WindowEvidence {
     }
     // Switches see the replies in a tunnel as data.
     tunnels.forEachFlow(
-        2 * candidate.link, (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 0, sign));
+        2 * candidate.getLink(),
+        (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 0, sign));
     tunnels.forEachFlow(
-        2 * candidate.link + 1, (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 1, sign));
+        2 * candidate.getLink() + 1,
+        (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 1, sign));
   }
 
   private static void addRatesToFlow(
@@ -465,7 +470,7 @@ public final class WindowEvidence {
     }
     double factor = sign * Math.min(CAUSE_RATE_FACTOR, UNCERTAIN_RATE_FACTOR * weight);
     for (int band = 0; band < BAND_COUNT; band++) {
-      flow.causeRates[band] += factor * cellRates[Episode.getCell(channel, band)];
+      flow.causeRates[band] += factor * cellRates[Cells.getCell(channel, band)];
     }
   }
 
@@ -474,13 +479,13 @@ public final class WindowEvidence {
     return IntStream.range(0, CHANNEL_COUNT)
         .anyMatch(
             channel ->
-                observation.counts().getMultiplicity(candidate.link, channel)
+                observation.counts().getMultiplicity(candidate.getLink(), channel)
                     > OPAQUE_MULTIPLICITY);
   }
 
   /** Returns where the candidate's impairment is, once the window has been accumulated. */
   public Location findLocation() {
-    return candidate.location.findLocation(candidate.link, observation.getTopology());
+    return candidate.getLocation().findLocation(candidate.getLink(), observation.getTopology());
   }
 
   public boolean isSelected() {
@@ -495,7 +500,7 @@ public final class WindowEvidence {
    * Returns the factor by which thinning and overdispersion reduce the evidence of {@code band}.
    */
   public double getEfficiency(int band) {
-    return fractions[band] / observation.model().getDispersion(candidate.link, band);
+    return fractions[band] / observation.model().getDispersion(candidate.getLink(), band);
   }
 
   /** Returns whether the link has many slow flows, nearly all of which stronger causes explain. */
@@ -511,7 +516,8 @@ public final class WindowEvidence {
     double[] hurtCounts = new double[CHANNEL_COUNT];
     for (int cell = 0; cell < logSums.length; cell++) {
       if (rates[cell] > 0) {
-        double dispersion = observation.model().getDispersion(candidate.link, cell % BAND_COUNT);
+        double dispersion =
+            observation.model().getDispersion(candidate.getLink(), cell % BAND_COUNT);
         double count = rates[cell] * exposures[cell] / dispersion;
         double gain =
             scales[cell] * logSums[cell] / dispersion

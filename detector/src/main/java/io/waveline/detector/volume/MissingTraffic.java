@@ -3,8 +3,9 @@ package io.waveline.detector.volume;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
-import io.waveline.detector.lifecycle.Conclusion;
-import io.waveline.detector.lifecycle.Measurement;
+import io.waveline.detector.conclusion.Conclusion;
+import io.waveline.detector.conclusion.FaultSource;
+import io.waveline.detector.conclusion.Measurement;
 import io.waveline.detector.localization.Location;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence.Source;
@@ -18,13 +19,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds blackholes under packet sampling. A blocked connection sends only a few packets, so its
  * records disappear instead of becoming outliers. See {@link VolumeDrop} for the evidence.
  */
-public final class MissingTraffic {
+public final class MissingTraffic implements FaultSource {
   /** Collapses that begin within this time at one device have one cause. */
   private static final long MAX_ONSET_DIFFERENCE_MS = 10_000;
 
@@ -42,11 +42,19 @@ public final class MissingTraffic {
   /** By directed link. */
   private final TreeMap<Integer, VolumeDrop> collapses = new TreeMap<>();
 
-  /** Returns the links that may have a conclusion in the next window. */
-  public Stream<Integer> listBlockedLinks() {
+  /** By link, for the present window. */
+  private final Map<Integer, Conclusion> conclusions = new TreeMap<>();
+
+  @Override
+  public Optional<Conclusion> findConclusion(int link) {
+    return Optional.ofNullable(conclusions.get(link));
+  }
+
+  @Override
+  public IntStream listSuspectedLinks() {
     return collapses.entrySet().stream()
         .filter(entry -> entry.getValue().mayBeBlackhole())
-        .map(entry -> entry.getKey() >> 1);
+        .mapToInt(entry -> entry.getKey() >> 1);
   }
 
   /** Renumbers the collapses. Those of core links are forgotten unless {@code keepsPaths}. */
@@ -59,8 +67,7 @@ public final class MissingTraffic {
                 : Topology.NONE);
   }
 
-  /** Takes in one window, and returns the conclusions by link. */
-  public Map<Integer, Conclusion> advanceWindow(Observation observation) {
+  public void advanceWindow(Observation observation) {
 
     collapses.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
     for (int link = 0; link < observation.getTopology().getDirectedLinkCount(); link++) {
@@ -96,7 +103,7 @@ public final class MissingTraffic {
               : next);
     }
 
-    Map<Integer, Conclusion> conclusions = new TreeMap<>();
+    conclusions.clear();
     collapses.forEach(
         (link, collapse) -> {
           if (collapse.isBlackhole()
@@ -110,7 +117,6 @@ public final class MissingTraffic {
                             createConclusion(link, links, collapse, observation.getTopology())));
           }
         });
-    return conclusions;
   }
 
   /** Measures the routes from before each onset while the routing view still has them. */

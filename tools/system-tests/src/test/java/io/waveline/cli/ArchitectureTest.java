@@ -96,14 +96,6 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices()
-        .matching("io.waveline.(**)")
-        .that(
-            DescribedPredicate.describe(
-                "are not detector.inference or detector.volume",
-                slice -> !slice.getNamePart(1).matches("detector.(inference|volume)")))
-        .should()
-        .beFreeOfCycles()
-        .check(CLASSES);
+    slices().matching("io.waveline.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 }

@@ -1,0 +1,448 @@
+package io.waveline.detector.candidate;
+
+import static io.waveline.detector.rounds.LinkCounts.CHANNEL_COUNT;
+import static io.waveline.detector.scoring.Severity.BAND_COUNT;
+
+import io.waveline.detector.attribution.sample.LinkSample;
+import io.waveline.detector.localization.Cells;
+import io.waveline.detector.localization.Hypotheses;
+import io.waveline.detector.localization.WindowEvidence;
+import io.waveline.detector.localization.WindowEvidence.Member;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.LinkCounts;
+import io.waveline.detector.rounds.LinkRows;
+import io.waveline.detector.rounds.OutlierFlow;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Links that a cause wider than the candidate would slow too. Groups 0 and 1 are the links of the
+ * switch at that end of the candidate; group 2 is its {@link ParallelLinks}. Each sibling is tested
+ * by itself, without the slow flows of the candidate and of causes outside the group, so that a few
+ * siblings with faults of their own do not outweigh the healthy ones.
+ */
+public final class Siblings {
+  public static final int PARALLEL_GROUP = 2;
+  static final int GROUP_COUNT = 3;
+
+  /** The two hypotheses for a sibling, as shares of the candidate's excess rate. */
+  private static final double HEALTHY_RATE_SHARE = 0.07;
+
+  private static final double SLOW_RATE_SHARE = 0.5;
+
+  /** The share of a sibling's explained outliers that counts as its background, for their noise. */
+  private static final double EXPLAINED_NOISE_SHARE = 0.3;
+
+  /**
+   * The flows that a sibling shares with a cause are estimated from outliers, so with this reserve.
+   */
+  private static final double COVERED_FACTOR = 1.3;
+
+  /**
+   * A sibling is a cause itself if its own excess is this share of what its group's causes explain.
+   */
+  private static final double MIN_OWN_SHARE = 0.3;
+
+  /** A sibling with another kind of harm opposes a common cause by these nats in each window. */
+  private static final float OTHER_HARM_EVIDENCE = 8;
+
+  private static final double MIN_RATE_BOUND = 0.4;
+  private static final double MIN_COMPARED_GAIN = 1;
+  private static final double MIN_RESPONSIBILITY = 0.05;
+
+  private static final int MAX_SAMPLED_HOST_COUNT = 2000;
+
+  /** A sample of this many links decides the vote of a larger group, which bounds its cost. */
+  static final int MAX_GROUP_SIZE = 1024;
+
+  private final Watchlist watchlist;
+  private final Observation observation;
+  private final Topology topology;
+
+  /** By band: this window's share of outliers, those of all causes included. */
+  private final double[] fabricRates = new double[BAND_COUNT];
+
+  private final Int2ObjectOpenHashMap<WindowEvidence> evidenceByLink =
+      new Int2ObjectOpenHashMap<>();
+
+  /**
+   * By {@link #getOverlapKey}: what each selected cause without an alarm explains on a candidate.
+   */
+  private final Long2ObjectOpenHashMap<List<Overlap>> overlaps = new Long2ObjectOpenHashMap<>();
+
+  /** Of the selected causes on core links that have no alarm. */
+  private final Int2ObjectOpenHashMap<ImpairmentProfile> profileByLink =
+      new Int2ObjectOpenHashMap<>();
+
+  /** By cell of another link: the outliers that {@code cause} explains. */
+  private record Overlap(int causeLink, WindowEvidence cause, float[] counts) {}
+
+  /**
+   * A sibling's outliers by cell.
+   *
+   * @param unexplained the excess that counts against its health
+   * @param shared those that the candidate explains
+   * @param coveredByOthers those that it would have, at the candidate's rate, among the flows that
+   *     cross another cause of the group
+   */
+  private record SiblingExcess(float[] unexplained, float[] shared, float[] coveredByOthers) {}
+
+  Siblings(Watchlist watchlist, List<WindowEvidence> evidences, Observation observation) {
+    this.watchlist = watchlist;
+    this.observation = observation;
+    topology = observation.getTopology();
+    Arrays.setAll(fabricRates, this::estimateFabricRate);
+    BitSet candidateLinks = new BitSet();
+    for (WindowEvidence evidence : evidences) {
+      evidenceByLink.put(evidence.link, evidence);
+      candidateLinks.set(evidence.link);
+    }
+    for (WindowEvidence cause : evidences) {
+      if (cause.isSelected() && !cause.candidate.hasAlarm()) {
+        LinkSample sample = watchlist.getCandidate(cause.link).getSample();
+        if (sample != null && hasSelectedPeer(cause.link)) {
+          profileByLink.put(cause.link, ImpairmentProfile.create(sample, observation));
+        }
+        countOverlaps(cause, candidateLinks::get)
+            .forEach(
+                (link, counts) ->
+                    overlaps
+                        .computeIfAbsent(getOverlapKey(link, cause.link), _ -> new ArrayList<>())
+                        .add(new Overlap(cause.link, cause, counts)));
+      }
+    }
+  }
+
+  /** Returns whether a switch of the core link {@code link} has another cause in the same tier. */
+  private boolean hasSelectedPeer(int link) {
+    return !topology.isHostLink(link)
+        && IntStream.range(0, 2)
+            .flatMap(end -> IntStream.of(listSiblings(topology, link, end)))
+            .map(directedLink -> directedLink >> 1)
+            .filter(other -> other != link && sumTiers(other) == sumTiers(link))
+            .mapToObj(evidenceByLink::get)
+            .anyMatch(other -> other != null && other.isSelected());
+  }
+
+  private double estimateFabricRate(int band) {
+    double outlierCount = 0;
+    double exposure = 1;
+    int step = 1 + topology.getHostLinkCount() / MAX_SAMPLED_HOST_COUNT;
+    for (int link = 0; link < topology.getHostLinkCount(); link += step) {
+      outlierCount += observation.counts().getOutlierCount(link, 0, band);
+      exposure += observation.counts().getExposure(link, 0, band);
+    }
+    return outlierCount / exposure;
+  }
+
+  /** Returns the device at {@code end} 0 or 1 of {@code link}. */
+  public static int getEndDevice(Topology topology, int link, int end) {
+    return topology.getSourceDevice(2 * link + end);
+  }
+
+  public static boolean isInterRegion(Topology topology, int link) {
+    return topology.getRegionIndex(getEndDevice(topology, link, 0))
+        != topology.getRegionIndex(getEndDevice(topology, link, 1));
+  }
+
+  /** Returns the groups that {@code link} has. */
+  public static IntStream listGroups(Topology topology, int link) {
+    return topology.isHostLink(link) ? IntStream.of(1) : IntStream.range(0, GROUP_COUNT);
+  }
+
+  /**
+   * Returns the direction of each link of the group that corresponds to the candidate's direction
+   * 0: the parallel one on the same side of the switch, and the one that continues it on the other
+   * side.
+   */
+  static int[] listSiblings(Topology topology, int link, int group) {
+    if (group == PARALLEL_GROUP) {
+      int[] parallel = ParallelLinks.of(topology).getSet(2 * link);
+      return sampleIndexes(parallel.length).map(index -> parallel[index]).toArray();
+    }
+    int device = getEndDevice(topology, link, group);
+    int neighborTier = topology.getTier(getEndDevice(topology, link, 1 - group));
+    return sampleIndexes(topology.getPortCount(device))
+        .map(port -> topology.getEgressLink(device, port))
+        .map(
+            egress ->
+                egress
+                    ^ group
+                    ^ (topology.getTier(topology.getTargetDevice(egress)) == neighborTier ? 0 : 1))
+        .toArray();
+  }
+
+  /** Returns up to {@link #MAX_GROUP_SIZE} evenly spaced indexes below {@code count}. */
+  private static IntStream sampleIndexes(int count) {
+    int size = Math.min(count, MAX_GROUP_SIZE);
+    return IntStream.range(0, size).map(index -> (int) ((long) index * count / size));
+  }
+
+  /** Returns whether {@code sibling} takes part in the tests of {@code link}. */
+  private boolean isCompared(int link, int sibling) {
+    return sibling != link && !watchlist.hasOpenAlarm(sibling);
+  }
+
+  /** Adds this window's evidence on each sibling to the candidate's episode. */
+  void compareSiblings(WindowEvidence evidence) {
+    int link = evidence.link;
+    if (evidence.conditionalEvidence >= MIN_COMPARED_GAIN) {
+      IntSet siblingLinks =
+          IntOpenHashSet.toSet(
+              listGroups(topology, link)
+                  .flatMap(group -> IntStream.of(listSiblings(topology, link, group)))
+                  .map(directedLink -> directedLink >> 1));
+      Int2ObjectOpenHashMap<float[]> shared = countOverlaps(evidence, siblingLinks::contains);
+      listGroups(topology, link).forEach(group -> compareGroup(evidence, group, shared));
+    }
+  }
+
+  private void compareGroup(
+      WindowEvidence evidence, int group, Int2ObjectOpenHashMap<float[]> shared) {
+    Candidate candidate = watchlist.getCandidate(evidence.link);
+    int[] directedLinks = listSiblings(topology, candidate.getLink(), group);
+    // A cause between other tiers explains the candidate's flows as it does those of its peers.
+    IntSet links =
+        IntOpenHashSet.toSet(
+            IntStream.of(directedLinks)
+                .map(link -> link >> 1)
+                .filter(link -> sumTiers(link) == sumTiers(candidate.getLink())));
+    links.remove(candidate.getLink());
+    int pattern = candidate.getPattern();
+    int firstBand = findFirstBand(candidate.getEpisode(), pattern);
+    float[] increments = new float[directedLinks.length];
+    float[] noCounts = new float[Cells.COUNT];
+    for (int index = 0; index < increments.length; index++) {
+      int link = directedLinks[index] >> 1;
+      if (isCompared(candidate.getLink(), link)
+          && links.contains(link)
+          && hasOtherHarm(candidate.getLink(), link)) {
+        increments[index] = OTHER_HARM_EVIDENCE;
+      } else if (isCompared(candidate.getLink(), link)) {
+        SiblingExcess excess =
+            splitExcess(evidence, link, links, shared.getOrDefault(link, noCounts), firstBand);
+        increments[index] = testSibling(evidence, pattern, firstBand, directedLinks[index], excess);
+      } else {
+        increments[index] = SiblingEvidence.NOT_COMPARED;
+      }
+    }
+    candidate
+        .getEpisode()
+        .siblings
+        .addEvidence(
+            group,
+            increments,
+            index ->
+                sharesMostOutliers(
+                    directedLinks[index] >> 1,
+                    shared.getOrDefault(directedLinks[index] >> 1, noCounts),
+                    firstBand));
+  }
+
+  private boolean hasOtherHarm(int link, int sibling) {
+    ImpairmentProfile own = profileByLink.get(link);
+    ImpairmentProfile other = profileByLink.get(sibling);
+    return own != null
+        && other != null
+        && own.differsFrom(
+            other,
+            getEndDevice(topology, link, 0) == getEndDevice(topology, sibling, 0)
+                && !isInterRegion(topology, link));
+  }
+
+  private boolean sharesMostOutliers(int link, float[] shared, int firstBand) {
+    double balance = 0;
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      for (int band = firstBand; band < BAND_COUNT; band++) {
+        balance +=
+            2 * shared[Cells.getCell(channel, band)]
+                - observation.counts().getOutlierCount(link, channel, band);
+      }
+    }
+    return balance > 0;
+  }
+
+  /**
+   * Returns the Poisson log-likelihood ratio of a healthy over a slow sibling, for the outliers
+   * from {@code firstBand} on.
+   */
+  private float testSibling(
+      WindowEvidence evidence, int pattern, int firstBand, int directedLink, SiblingExcess excess) {
+    LinkCounts counts = observation.counts();
+    int link = directedLink >> 1;
+    double count = 0;
+    double background = 0;
+    double fullExcess = 0;
+    double otherCount = 0;
+    for (int ownChannel = 0; ownChannel < CHANNEL_COUNT; ownChannel++) {
+      double weight = Hypotheses.getChannelWeight(pattern, ownChannel);
+      int channel = ownChannel ^ (directedLink & 1);
+      for (int band = firstBand; band < BAND_COUNT && weight > 0; band++) {
+        int cell = Cells.getCell(channel, band);
+        double exposure = WindowEvidence.estimateTestedCount(observation, link, channel, band);
+        double outlierCount = counts.getOutlierCount(link, channel, band);
+        double expected = exposure * observation.model().getRate(link, channel, band);
+        double explained = Math.max(0, outlierCount - expected - excess.unexplained[cell]);
+        count += weight * (outlierCount - (1 - EXPLAINED_NOISE_SHARE) * explained);
+        background += weight * (expected + EXPLAINED_NOISE_SHARE * explained);
+        otherCount += weight * excess.coveredByOthers[cell];
+        double covered = excess.shared[cell] + excess.coveredByOthers[cell];
+        double otherExposure = Math.max(0, exposure - Math.max(0, explained - covered));
+        fullExcess +=
+            weight * (evidence.rates[Cells.getCell(ownChannel, band)] * otherExposure - covered);
+      }
+    }
+    if (fullExcess <= 0) {
+      // Without this, noise would make a sibling look healthy whose flows all cross other causes.
+      return (float) ((SLOW_RATE_SHARE - HEALTHY_RATE_SHARE) * Math.max(fullExcess, -otherCount));
+    }
+    // The candidate was selected for its high count, so its rate is taken at a lower bound.
+    fullExcess *= Math.max(MIN_RATE_BOUND, 1 - 1 / Math.sqrt(evidence.hurtCount));
+    double healthyCount = background + HEALTHY_RATE_SHARE * fullExcess;
+    double slowCount = background + SLOW_RATE_SHARE * fullExcess;
+    return (float)
+        ((slowCount - healthyCount - Math.max(0, count) * FastLog.log(slowCount / healthyCount))
+            / observation.model().getDispersion(link, firstBand));
+  }
+
+  /**
+   * Splits the outliers of the sibling {@code link}. If it is a cause itself, the flows that it
+   * shares with the other causes in {@code groupLinks} count as slow; otherwise they say nothing
+   * about it.
+   *
+   * @param shared by cell: the sibling's outliers that the candidate explains
+   */
+  private SiblingExcess splitExcess(
+      WindowEvidence evidence, int link, IntSet groupLinks, float[] shared, int firstBand) {
+    float[] own = countOwnExcess(link, shared);
+    float[] others = new float[Cells.COUNT];
+    float[] covered = new float[Cells.COUNT];
+    double rate = getHighestRate(evidence, firstBand);
+    for (Overlap overlap : overlaps.getOrDefault(getOverlapKey(link, evidence.link), List.of())) {
+      if (overlap.causeLink != link && groupLinks.contains(overlap.causeLink)) {
+        double rateRatio =
+            Math.min(1, rate / Math.max(1e-9, getHighestRate(overlap.cause, firstBand)));
+        for (int cell = 0; cell < others.length; cell++) {
+          others[cell] += overlap.counts[cell];
+          covered[cell] += (float) (COVERED_FACTOR * rateRatio * overlap.counts[cell]);
+        }
+      }
+    }
+    double balance = 0;
+    for (int cell = 0; cell < own.length; cell++) {
+      balance += cell % BAND_COUNT < firstBand ? 0 : own[cell] - MIN_OWN_SHARE * others[cell];
+    }
+    if (balance < 0) {
+      return new SiblingExcess(own, shared, covered);
+    }
+    for (int cell = 0; cell < own.length; cell++) {
+      own[cell] += others[cell];
+    }
+    return new SiblingExcess(own, shared, new float[Cells.COUNT]);
+  }
+
+  /** Only causes between the same tiers are ever read together. */
+  private long getOverlapKey(int link, int causeLink) {
+    return (long) sumTiers(causeLink) << Integer.SIZE | link;
+  }
+
+  private int sumTiers(int link) {
+    return topology.getTier(getEndDevice(topology, link, 0))
+        + topology.getTier(getEndDevice(topology, link, 1));
+  }
+
+  /** Returns the strongest band, or a lower deep one with much of the excess. */
+  private static int findFirstBand(Episode episode, int pattern) {
+    int band = episode.findStrongestBand(pattern);
+    while (band > Severity.MEDIUM
+        && episode.sumCounts(Episode.EXCESS, pattern, band - 1)
+            > Math.max(
+                episode.sumCounts(Episode.EXPECTED, pattern, band - 1),
+                episode.sumCounts(Episode.EXCESS, pattern, band) / 2)) {
+      band--;
+    }
+    return band;
+  }
+
+  /** Returns the fitted rate from {@code firstBand} on, in the channel where it is highest. */
+  private static double getHighestRate(WindowEvidence evidence, int firstBand) {
+    double highestRate = 0;
+    for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
+      double rate = 0;
+      for (int band = firstBand; band < BAND_COUNT; band++) {
+        rate += evidence.rates[Cells.getCell(channel, band)];
+      }
+      highestRate = Math.max(highestRate, rate);
+    }
+    return highestRate;
+  }
+
+  /**
+   * Returns, by cell, the excess of {@code link} that no other cause explains. A link that is not
+   * on the watchlist has no fit; it passed the screen, which expects the fabric's rates.
+   */
+  private float[] countOwnExcess(int link, float[] shared) {
+    float[] counts = new float[Cells.COUNT];
+    WindowEvidence sibling = evidenceByLink.get(link);
+    for (int cell = 0; cell < counts.length; cell++) {
+      int channel = cell / BAND_COUNT;
+      int band = cell % BAND_COUNT;
+      double exposure = observation.counts().getExposure(link, channel, band);
+      counts[cell] =
+          (float)
+              (sibling != null
+                  ? sibling.rates[cell] * sibling.getTestedCount(cell)
+                  : observation.counts().getOutlierCount(link, channel, band)
+                      - exposure
+                          * Math.max(
+                              fabricRates[band], observation.model().getRate(link, channel, band))
+                      - shared[cell]);
+    }
+    return counts;
+  }
+
+  /**
+   * Returns, by link and cell, the counted outliers of the included links that {@code cause}
+   * explains.
+   */
+  private Int2ObjectOpenHashMap<float[]> countOverlaps(
+      WindowEvidence cause, IntPredicate isIncluded) {
+    Int2ObjectOpenHashMap<float[]> counts = new Int2ObjectOpenHashMap<>();
+    List<Member> members = cause.members;
+    for (int next = 0; next < members.size(); ) {
+      // A flow that crosses the cause in two channels is two adjacent members.
+      Member first = members.get(next);
+      double count = 0;
+      for (; next < members.size() && members.get(next).flow == first.flow; next++) {
+        Member member = members.get(next);
+        if (member.responsibility >= MIN_RESPONSIBILITY) {
+          count = Math.max(count, cause.getScale(member) * member.responsibility);
+        }
+      }
+      OutlierFlow record = first.flow.record;
+      for (int index = 0; index < record.hops().length && count > 0; index++) {
+        int hop = record.hops()[index];
+        if (isIncluded.test(hop >> 2)
+            && (!record.isMasked() || observation.maskedLinks().get(hop >> 2))) {
+          counts
+                  .computeIfAbsent(hop >> 2, _ -> new float[Cells.COUNT])[
+                  Cells.getCell(hop & 3, record.getBand())] +=
+              (float) (count * record.weights()[index] / LinkRows.FULL_WEIGHT);
+        }
+      }
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,248 @@
+package io.waveline.detector.measurement;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.detector.baseline.CandidateFilter;
+import io.waveline.detector.conclusion.FaultSource;
+import io.waveline.detector.deficit.DeficitMonitor;
+import io.waveline.detector.deficit.DeficitQuery;
+import io.waveline.detector.deficit.DeficitSample;
+import io.waveline.detector.deficit.PacketLoss;
+import io.waveline.detector.localization.Hypotheses;
+import io.waveline.detector.observation.Capacities;
+import io.waveline.detector.observation.Incasts;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.ports.LinkPorts;
+import io.waveline.detector.ports.PortMonitor;
+import io.waveline.detector.ports.PortSummary;
+import io.waveline.detector.ports.PortTraffic;
+import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.SampledLossMonitor;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.detector.volume.MissingTraffic;
+import io.waveline.fabric.Topology;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The evidence from the switches' own counts of packets: deficits, missing samples and port
+ * counters.
+ */
+public final class SwitchEvidence {
+
+  /** A queue can overflow while a window's mean load is this high, or has risen this much. */
+  public static final double BUSY_UTILIZATION = 0.6;
+
+  public static final double BUSY_RISE = 0.25;
+
+  private static final Section DEFICITS = new Section("packet_deficits", 1);
+  private static final Section PORTS = new Section("port_counters", 5);
+
+  private static final Section LOADS = new Section("lossy_link_loads", 1);
+
+  private static final Section MISSING = new Section("missing_traffic", 2);
+
+  private static final Section HEADERS = new Section("sampled_headers", 1);
+
+  private final DeficitMonitor deficits;
+  private final SampledLossMonitor headers;
+  private final SampledFaults sampledFaults;
+  private final MissingTraffic missingTraffic;
+  public final PortMonitor ports;
+
+  /** In order of precedence. */
+  private final List<FaultSource> sources;
+
+  /** By link with a present loss: the time since which its load is known to have been low. */
+  private final Map<Integer, Long> lowLoadStartsMs = new TreeMap<>();
+
+  /** By link, for the latest window. */
+  private final Map<Integer, PacketLoss> losses = new HashMap<>();
+
+  private Set<Integer> contradictedSwitches = Set.of();
+
+  public SwitchEvidence() {
+    this(new DeficitMonitor(), new PortMonitor(), new MissingTraffic(), new SampledLossMonitor());
+  }
+
+  private SwitchEvidence(
+      DeficitMonitor deficits,
+      PortMonitor ports,
+      MissingTraffic missingTraffic,
+      SampledLossMonitor headers) {
+    this.headers = headers;
+    this.missingTraffic = missingTraffic;
+    this.deficits = deficits;
+    this.ports = ports;
+    sampledFaults = new SampledFaults(headers);
+    sources = List.of(missingTraffic, sampledFaults);
+  }
+
+  public DeficitQuery getQuery() {
+    return deficits.getQuery();
+  }
+
+  /**
+   * Returns the links that lost packets or speed in the previous window, with or without slow
+   * flows.
+   */
+  public List<CandidateFilter.Hit> listHits(Observation observation) {
+    Topology topology = observation.getTopology();
+    return IntStream.concat(
+            IntStream.concat(
+                lowLoadStartsMs.keySet().stream().mapToInt(Integer::intValue),
+                sources.stream().flatMapToInt(FaultSource::listSuspectedLinks)),
+            ports.listTrackedLinks().filter(link -> hasPortFault(link, observation)))
+        .filter(link -> !observation.isExcluded(link))
+        .mapToObj(
+            link -> new CandidateFilter.Hit(link, 2 * Hypotheses.computeThreshold(topology), 0))
+        .toList();
+  }
+
+  public void advanceWindow(
+      DeficitSample sample,
+      PortSummary summary,
+      HeaderSummary headerSummary,
+      BitSet distrustedSwitches,
+      Set<Integer> contradictedSwitches,
+      IntPredicate isCandidateLink,
+      Observation observation) {
+    Topology topology = observation.getTopology();
+    long endMs = observation.context().getEndMs();
+    IntPredicate isInMaintenance = observation.context().getMaintainedLinks()::containsLink;
+    summary.removeLinks(isInMaintenance);
+    ports
+        .listTrackedLinks()
+        .filter(isInMaintenance)
+        .boxed()
+        .toList()
+        .forEach(ports::discardSamples);
+    ports.advanceWindow(
+        summary, topology, isCandidateLink, observation::hasUsualFlowsBothWays, endMs);
+    this.contradictedSwitches = contradictedSwitches;
+    BitSet opaqueSwitches = (BitSet) distrustedSwitches.clone();
+    contradictedSwitches.forEach(opaqueSwitches::set);
+    losses.clear();
+    for (PacketLoss loss : deficits.advanceWindow(sample, observation.context(), opaqueSwitches)) {
+      if (loss.lossRate() >= PortTraffic.MIN_LOSS_RATE && loss.isOngoing()) {
+        int link = loss.directedLink() >> 1;
+        losses.putIfAbsent(link, loss);
+        lowLoadStartsMs.putIfAbsent(link, observation.context().startMs());
+        if (mayBeFull(loss.directedLink(), observation)) {
+          lowLoadStartsMs.put(link, endMs);
+        }
+      }
+    }
+    lowLoadStartsMs.keySet().retainAll(losses.keySet());
+    missingTraffic.advanceWindow(observation);
+    sampledFaults.setConclusions(
+        SampledLossAttribution.concludeFaults(
+            headers.advanceWindow(
+                headerSummary, observation, opaqueSwitches, link -> mayBeFull(link, observation)),
+            link -> describePorts(link, topology),
+            topology));
+  }
+
+  /** Returns whether any of the inputs shows an impairment of {@code link} in this window. */
+  public boolean hasEvidence(int link, Observation observation) {
+    return losses.containsKey(link)
+        || sources.stream().anyMatch(source -> source.showsImpairment(link))
+        || hasPortFault(link, observation);
+  }
+
+  private static boolean mayBeFull(int directedLink, Observation observation) {
+    Capacities capacities = observation.capacities();
+    return !capacities.isLoadTrusted(directedLink >> 1)
+        || !observation.coverage().isCovered(directedLink >> 1)
+        || observation.unknownRoutes().mayHideCongestion(directedLink >> 1, observation)
+        || Incasts.hasSurge(directedLink, observation)
+        || observation.getUtilization(directedLink)
+            >= Math.min(BUSY_UTILIZATION, capacities.getUsualUtilization(directedLink) + BUSY_RISE);
+  }
+
+  /** A switch whose interfaces contradict the inventory may report the counters of another link. */
+  public LinkPorts describePorts(int link, Topology topology) {
+    return contradictedSwitches.contains(topology.getSourceDevice(2 * link))
+            || contradictedSwitches.contains(topology.getTargetDevice(2 * link))
+        ? LinkPorts.UNKNOWN
+        : ports.describeLink(link, topology);
+  }
+
+  /** A host that is off may keep its port up at a lower speed. */
+  private boolean hasPortFault(int link, Observation observation) {
+    LinkPorts linkPorts = describePorts(link, observation.getTopology());
+    return linkPorts.lastingErrors().isPresent()
+        || (linkPorts.reducedSpeed().isPresent() && observation.hasUsualFlowsBothWays(link));
+  }
+
+  /**
+   * Returns the evidence for the new topology, with that from traced paths if {@code keepsPaths}.
+   */
+  public SwitchEvidence changeTopology(TopologyChange change, boolean keepsPaths) {
+    deficits.changeTopology(change, keepsPaths);
+    missingTraffic.changeTopology(change, keepsPaths);
+    headers.changeTopology(change);
+    SwitchEvidence moved =
+        new SwitchEvidence(deficits, ports.changeTopology(change), missingTraffic, headers);
+    moved.lowLoadStartsMs.putAll(TopologyChange.mapKeys(lowLoadStartsMs, change::mapLink));
+    return moved;
+  }
+
+  public List<FaultSource> getSources() {
+    return sources;
+  }
+
+  public Optional<PacketLoss> findLoss(int link) {
+    return Optional.ofNullable(losses.get(link));
+  }
+
+  public long getLowLoadStartMs(PacketLoss loss) {
+    return Objects.requireNonNull(lowLoadStartsMs.get(loss.directedLink() >> 1));
+  }
+
+  public void writeTo(Checkpoint checkpoint) {
+    checkpoint.writeSection(DEFICITS, deficits::writeTo);
+    checkpoint.writeSection(PORTS, ports::writeTo);
+    checkpoint.writeSection(MISSING, missingTraffic::writeTo);
+    checkpoint.writeSection(HEADERS, headers::writeTo);
+    checkpoint.writeSection(
+        LOADS,
+        writer ->
+            writer.writeList(
+                lowLoadStartsMs.entrySet(),
+                (entry, _) -> writer.writeVarLong(entry.getKey()).writeLong(entry.getValue())));
+  }
+
+  public static SwitchEvidence readFrom(Checkpoint checkpoint) {
+    SwitchEvidence evidence =
+        new SwitchEvidence(
+            checkpoint
+                .readSection(DEFICITS, DeficitMonitor::readFrom)
+                .orElseGet(DeficitMonitor::new),
+            checkpoint.readAnyVersion(PORTS, PortMonitor::readFrom).orElseGet(PortMonitor::new),
+            checkpoint
+                .readAnyVersion(MISSING, MissingTraffic::readFrom)
+                .orElseGet(MissingTraffic::new),
+            checkpoint
+                .readSection(HEADERS, SampledLossMonitor::readFrom)
+                .orElseGet(SampledLossMonitor::new));
+    checkpoint
+        .readSection(LOADS, SwitchEvidence::readLoads)
+        .orElse(List.of())
+        .forEach(entry -> evidence.lowLoadStartsMs.put(entry.getKey(), entry.getValue()));
+    return evidence;
+  }
+
+  private static List<Map.Entry<Integer, Long>> readLoads(BinaryReader reader) {
+    return reader.readList(_ -> Map.entry(reader.readVarInt(), reader.readLong()));
+  }
+}
