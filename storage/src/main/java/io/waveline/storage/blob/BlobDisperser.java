@@ -5,6 +5,7 @@ import io.waveline.consensus.Lease;
 import io.waveline.consensus.Membership;
 import io.waveline.consensus.peer.PeerMessenger;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.erasure.ErasureCode;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -10,6 +10,8 @@ import io.waveline.consensus.peer.Channel;
 import io.waveline.consensus.peer.PeerMessage;
 import io.waveline.consensus.peer.PeerMessenger;
 import io.waveline.runtime.EventLoop;
+import io.waveline.storage.erasure.ErasureCode;
+import io.waveline.storage.erasure.FragmentSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,8 +21,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -132,7 +132,7 @@ final class BlobFetcher {
   private final class Fetch {
     private final ContentHash hash;
     private final List<Consumer<Result>> callbacks = new ArrayList<>();
-    private final Map<ErasureCode, SortedMap<Integer, byte[]>> fragmentsByCode = new HashMap<>();
+    private final Map<ErasureCode, FragmentSet> fragmentsByCode = new HashMap<>();
     private Iterator<Integer> remainingPeerIds = Collections.emptyIterator();
     private EventLoop.Timer nextPeerTimer = () -> {};
     private int openRequestCount;
@@ -197,16 +197,15 @@ final class BlobFetcher {
       int targetRequestCount = 0;
       for (byte[] encoded : encodedFragments) {
         Fragment fragment = Fragment.decode(encoded);
-        SortedMap<Integer, byte[]> contents =
-            fragmentsByCode.computeIfAbsent(fragment.code(), _ -> new TreeMap<>());
-        contents.put(fragment.index(), fragment.content());
-        if (contents.size() == fragment.code().dataCount()) {
+        FragmentSet fragments = fragmentsByCode.computeIfAbsent(fragment.code(), FragmentSet::new);
+        fragments.addFragment(fragment.index(), fragment.content());
+        if (fragments.getMissingCount() == 0) {
           decoding = true;
           fragmentsByCode.remove(fragment.code());
-          loop.offload(() -> fragment.code().decodeFragments(contents), this::acceptContent);
+          loop.offload(fragments::decodeContent, this::acceptContent);
           return;
         }
-        targetRequestCount = fragment.code().dataCount() - contents.size() + SPARE_REQUEST_COUNT;
+        targetRequestCount = fragments.getMissingCount() + SPARE_REQUEST_COUNT;
       }
       do {
         askNextPeer();

@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.consensus.Member;
 import io.waveline.consensus.Membership;
+import io.waveline.storage.erasure.ErasureCode;
 import java.util.List;
 
 /**

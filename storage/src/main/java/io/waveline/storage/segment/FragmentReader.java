@@ -2,15 +2,15 @@ package io.waveline.storage.segment;
 
 import io.waveline.common.ContentHash;
 import io.waveline.runtime.EventLoop;
-import io.waveline.storage.blob.ErasureCode;
+import io.waveline.storage.erasure.ErasureCode;
+import io.waveline.storage.erasure.FragmentSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the fragments of one segment from all members that may hold one, and decodes it. */
 final class FragmentReader {
@@ -19,9 +19,8 @@ final class FragmentReader {
 
   private final EventLoop loop;
   private final SegmentId id;
-  private final NavigableMap<Integer, byte[]> contentByIndex = new TreeMap<>();
+  private @Nullable FragmentSet fragments;
   private FetchResult failure = new FetchResult.Expired();
-  private int segmentLength;
   private int openRequestCount;
 
   FragmentReader(EventLoop loop, SegmentId id) {
@@ -47,7 +46,7 @@ final class FragmentReader {
         .filter(holderId -> holderId < memberId)
         .sorted()
         .forEachOrdered(holderId -> usedIndexes.add(findIndex(holderId, usedIndexes)));
-    usedIndexes.addAll(contentByIndex.keySet());
+    usedIndexes.addAll(fragments == null ? Set.of() : fragments.getIndexes());
     return findIndex(memberId, usedIndexes);
   }
 
@@ -64,8 +63,11 @@ final class FragmentReader {
   private void addResult(FetchResult result, Consumer<FetchResult> onResult) {
     if (result instanceof FetchResult.Found(byte[] stored)) {
       SegmentFragment fragment = SegmentFragment.decode(stored);
-      contentByIndex.put(fragment.index(), fragment.content());
-      segmentLength = fragment.segmentLength();
+      if (fragments == null) {
+        fragments =
+            new FragmentSet(new ErasureCode(SegmentFragment.DATA_COUNT, fragment.segmentLength()));
+      }
+      fragments.addFragment(fragment.index(), fragment.content());
     } else if (result instanceof FetchResult.Unavailable) {
       failure = result;
     }
@@ -75,15 +77,10 @@ final class FragmentReader {
   }
 
   private FetchResult decodeSegment() {
-    if (contentByIndex.size() < SegmentFragment.DATA_COUNT) {
+    if (fragments == null || fragments.getMissingCount() > 0) {
       return failure;
     }
-    NavigableMap<Integer, byte[]> selected = new TreeMap<>(contentByIndex);
-    while (selected.size() > SegmentFragment.DATA_COUNT) {
-      selected.pollLastEntry();
-    }
-    byte[] segment =
-        new ErasureCode(SegmentFragment.DATA_COUNT, segmentLength).decodeFragments(selected);
+    byte[] segment = fragments.decodeContent();
     return ContentHash.of(segment).equals(id.hash())
         ? new FetchResult.Found(segment)
         : new FetchResult.Unavailable();

@@ -1,6 +1,6 @@
 package io.waveline.storage.segment;
 
-import io.waveline.storage.blob.ErasureCode;
+import io.waveline.storage.erasure.ErasureCode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

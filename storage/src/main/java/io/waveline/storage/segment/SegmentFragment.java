@@ -3,7 +3,7 @@ package io.waveline.storage.segment;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
-import io.waveline.storage.blob.ErasureCode;
+import io.waveline.storage.erasure.ErasureCode;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waveline.common.ContentHash;
 import io.waveline.consensus.Lease;
 import io.waveline.consensus.peer.Channel;
+import io.waveline.storage.erasure.ErasureCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,4 +1,4 @@
-package io.waveline.storage.blob;
+package io.waveline.storage.erasure;
 
 import io.waveline.common.BinaryWriter;
 import java.nio.ByteBuffer;
