@@ -9,6 +9,11 @@
   <artifactId>waveline-cluster</artifactId>
   <description>The replicated state, and the pipeline that schedules and commits windows.</description>
 
+  <properties>
+    <!-- These tests run in simulated time, so their classes run in one JVM for every four cores. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.waveline</groupId>

@@ -131,3 +131,19 @@ tests:
           - exp_labels: {job: waveline, region: r2, severity: critical}
             exp_annotations: {summary: "The route feed of r2 has expired, so its routes are unknown."}
       - {alertname: WavelineRouteFeedExpired, eval_time: 12m, exp_alerts: []}
+  # Each connector has one problem, and their job is not taken for a cluster without a majority.
+  - interval: 15s
+    input_series:
+      - {series: 'up{job="waveline-connector",instance="a"}', values: 0x40}
+      - {series: 'waveline_route_connector_switches{instance="b",state="disconnected"}', values: 2x40}
+      - {series: 'waveline_route_connector_switches{instance="c",state="known"}', values: 9x40}
+      - {series: 'waveline_kafka_connector_lag_seconds{instance="d"}', values: 0+15x40}
+      - {series: 'waveline_counter_connector_failures_total{instance="e"}', values: 0+1x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="WavelineConnectorDown",instance="a"}', value: 1}
+          - {labels: '{alertname="WavelineRoutesUnknown",instance="b"}', value: 1}
+          - {labels: '{alertname="WavelineKafkaLag",instance="d"}', value: 1}
+          - {labels: '{alertname="WavelineCounterQueriesFail",instance="e"}', value: 1}

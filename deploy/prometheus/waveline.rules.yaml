@@ -1,5 +1,5 @@
 # Alerts for the times when Waveline cannot name a degrading link. Each scrape job named
-# waveline* holds the nodes of one cluster, or standalone relays if its name contains "relay".
+# waveline* holds the nodes of one cluster, unless its name contains "relay" or "connector".
 # Link alarms go to Alertmanager directly. A node that is not ready reports stale cluster metrics, so
 # rules on gauges that can both rise and fall exclude it.
 groups:
@@ -8,7 +8,7 @@ groups:
       - record: instance:waveline_ready:or_down
         expr: >-
           waveline_ready
-          or (0 * up{job=~"waveline.*",job!~".*relay.*"} unless waveline_relay_datagrams_total)
+          or (0 * up{job=~"waveline.*",job!~".*(relay|connector).*"} unless waveline_relay_datagrams_total)
       - alert: WavelineNoMajority
         expr: max by (job) (instance:waveline_ready:or_down) == 0
         for: 1m
@@ -151,3 +151,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The system clock of relay {{ $labels.instance }} disagrees with its exporters.
+      - alert: WavelineConnectorDown
+        expr: up{job=~"waveline.*connector.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Connector {{ $labels.instance }} does not answer.
+      - alert: WavelineRoutesUnknown
+        expr: sum without (state) (waveline_route_connector_switches{state!="known"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Connector {{ $labels.instance }} lacks the routes of {{ $value }} switches.
+      - alert: WavelineKafkaLag
+        expr: waveline_kafka_connector_lag_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Connector {{ $labels.instance }} is over 30 s behind its topic, or the topic is empty.
+      - alert: WavelineCounterQueriesFail
+        expr: rate(waveline_counter_connector_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Connector {{ $labels.instance }} cannot read all port counters.
