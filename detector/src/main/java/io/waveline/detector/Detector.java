@@ -7,6 +7,7 @@ import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.baseline.ExportProfile;
 import io.waveline.detector.baseline.FabricRates;
 import io.waveline.detector.baseline.LearnedWindow;
+import io.waveline.detector.baseline.MultihomedHosts;
 import io.waveline.detector.baseline.NullModel;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.exporters.ExporterModels;
@@ -385,7 +386,9 @@ public final class Detector {
     outsideLoad.addWindow(window.statistics, context.topology(), isComplete);
     Detection result =
         new AlarmAnnotator(
-                observation, new DrainLoads(observation, outsideLoad), lifecycle::isImpaired)
+                observation,
+                new DrainLoads(observation, outsideLoad),
+                link -> lifecycle.isImpaired(link) || lifecycle.isOutOfService(link))
             .annotateDetection(
                 new Detection(
                     lifecycle.getAlarmChanges(), lifecycle.advanceAdvisories(), findings, details));
@@ -451,17 +454,26 @@ public final class Detector {
         frozenLinks.set(link);
       }
     }
+    MultihomedHosts.addSiblings(context.topology(), learned.acceptedLinks());
     BitSet restoredLinks = state.references().advanceWindow(context.topology(), learned);
+    MultihomedHosts.shareOffsets(context.topology(), learned, restoredLinks);
     state.watchlist().restartCandidates(restoredLinks);
     learned.offsetFalls().keySet().forEach(state.watchlist()::discardEvidence);
     frozenLinks.or(restoredLinks);
+    MultihomedHosts.addSiblings(context.topology(), frozenLinks);
     state
         .watchlist()
         .audits
         .startAudits(context.topology(), context.getEndMs(), learned, state.references());
     state
         .hosts()
-        .learnWindow(observation.counts(), model, state.baselines(), frozenLinks, parallelism);
+        .learnWindow(
+            context.topology(),
+            observation.counts(),
+            model,
+            state.baselines(),
+            frozenLinks,
+            parallelism);
     state
         .baselines()
         .learnWindow(context.topology(), observation.counts(), model, frozenLinks, parallelism);

@@ -67,7 +67,8 @@ final class DrainLoads {
 
   boolean isKnown(int link) {
     return isFabricExported
-        && !unknownLoadSwitches.get(topology.getSourceDevice(2 * link))
+        && !unknownLoadSwitches.get(
+            topology.getSourceDevice(2 * link + (topology.isHostLink(link) ? 1 : 0)))
         && !observation.unknownRoutes().containsLink(link)
         && !(PathlessLoad.isWithinTier(link, topology)
             && unknownLoadSwitches.get(topology.getTargetDevice(2 * link)))
@@ -85,9 +86,11 @@ final class DrainLoads {
   }
 
   private double getPathlessUtilization(int directedLink) {
-    return (outsideLoad.estimateShare(directedLink)
-            + observation.unknownRoutes().estimateUntracedBytes(directedLink))
-        / LinkBaselines.getWindowCapacityBytes(topology, directedLink >> 1);
+    return topology.isHostLink(directedLink >> 1)
+        ? 0
+        : (outsideLoad.estimateShare(directedLink)
+                + observation.unknownRoutes().estimateUntracedBytes(directedLink))
+            / LinkBaselines.getWindowCapacityBytes(topology, directedLink >> 1);
   }
 
   private void propagateUpward(int device) {

@@ -4,6 +4,7 @@ import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 /**
  * Decides whether the fabric can carry a link's traffic without it: the link's ECMP groups must
  * keep two working members, and those must have spare capacity for the traffic that moves to them.
+ * The traffic of a member of a bundle, or of one link of a host, moves to its siblings only.
  */
 public final class DrainSafety {
   /** Leaves headroom for bursts and for the imbalance of ECMP hashing. */
@@ -64,7 +66,14 @@ public final class DrainSafety {
     int device = topology.getSourceDevice(selectLimitingDirection());
     String name = topology.getDeviceName(device);
     if (topology.isHost(device)) {
-      return Optional.of(new Advice(false, "It is the only link of host " + name + "."));
+      return hasRemainingSibling()
+          ? Optional.empty()
+          : Optional.of(
+              new Advice(
+                  false,
+                  topology.isMultihomedLink(link)
+                      ? "Host " + name + " has no other link that is healthy and in use."
+                      : "It is the only link of host " + name + "."));
     }
     if (IntStream.of(2 * link, 2 * link + 1)
         .map(topology::getSourceDevice)
@@ -115,15 +124,22 @@ public final class DrainSafety {
       return new Advice(
           false, "It is congested, and a drain would move the congestion to other links.");
     }
-    if (listGroups(selectLimitingDirection()).stream()
-        .flatMapToInt(Arrays::stream)
-        .anyMatch(member -> loads.isCongested.test(member >> 1))) {
+    IntStream replacements =
+        hasRemainingSibling()
+            ? Arrays.stream(topology.listRedundantLinks(link))
+            : listGroups(selectLimitingDirection()).stream()
+                .flatMapToInt(this::listCables)
+                .map(member -> member >> 1);
+    if (replacements.anyMatch(loads.isCongested)) {
       return new Advice(false, "A link that would take its traffic is congested already.");
     }
     if (!loads.isKnown.test(link)) {
       return new Advice(
           false,
           "Its load is not known, because records are missing or unreliable; 'waveline doctor' says why.");
+    }
+    if (hasRemainingSibling()) {
+      return assessSiblings(loads);
     }
     double projected =
         IntStream.of(2 * link, 2 * link + 1)
@@ -145,6 +161,45 @@ public final class DrainSafety {
     return advice.isSafe
         ? findUpperOverload(loads, 0).or(() -> findUpperOverload(loads, 1)).orElse(advice)
         : advice;
+  }
+
+  private boolean hasRemainingSibling() {
+    return Arrays.stream(topology.listRedundantLinks(link))
+        .anyMatch(cable -> isRemaining(2 * cable));
+  }
+
+  /** No route changes, so the other links keep their loads. A hash ignores the siblings' speeds. */
+  private Advice assessSiblings(Loads loads) {
+    int[] cables =
+        Arrays.stream(topology.listRedundantLinks(link)).map(cable -> 2 * cable).toArray();
+    double totalGbps =
+        Math.max(
+            loads.getTotalGbps(topology, cables),
+            loads.getTotalGbps(topology, Arrays.stream(cables).map(cable -> cable + 1).toArray()));
+    DoubleSummaryStatistics speeds =
+        Arrays.stream(cables)
+            .filter(this::isRemaining)
+            .mapToDouble(cable -> LinkSpeeds.getSpeedGbps(topology, cable >> 1))
+            .summaryStatistics();
+    double projected = totalGbps / (double) speeds.getCount() / speeds.getMin();
+    return new Advice(
+        projected <= MAX_UTILIZATION,
+        "%s would keep %s of its %s links, at about %s load (limit %s)."
+            .formatted(
+                topology.isHostLink(link)
+                    ? "Host " + topology.getDeviceName(topology.getSourceDevice(2 * link))
+                    : "The bundle",
+                speeds.getCount(),
+                cables.length,
+                formatPercent(projected),
+                formatPercent(MAX_UTILIZATION)));
+  }
+
+  /** Returns the distinct directed cables of {@code group}, whose members may stand for bundles. */
+  private IntStream listCables(int... group) {
+    return Arrays.stream(group)
+        .flatMap(member -> Arrays.stream(topology.getBundles().expandLink(member)))
+        .distinct();
   }
 
   /**
@@ -247,7 +302,7 @@ public final class DrainSafety {
 
   private long countRemainingMembers(Stream<int[]> groups) {
     return groups
-        .mapToLong(group -> Arrays.stream(group).filter(this::isRemaining).distinct().count())
+        .mapToLong(group -> listCables(group).filter(this::isRemaining).count())
         .min()
         .orElse(0);
   }
@@ -268,8 +323,11 @@ public final class DrainSafety {
    * baseline counts when it is higher.
    */
   private double projectUtilization(int[] group, Loads loads) {
-    double totalGbps = loads.getTotalGbps(topology, group);
-    int[] remaining = Arrays.stream(group).filter(this::isRemaining).toArray();
+    double totalGbps = loads.getTotalGbps(topology, listCables(group).toArray());
+    int[] remaining =
+        Arrays.stream(group)
+            .filter(member -> listCables(member).anyMatch(this::isRemaining))
+            .toArray();
     double maxUtilization = 0;
     for (int member : Arrays.stream(remaining).distinct().toArray()) {
       double weight = (double) Arrays.stream(remaining).filter(other -> other == member).count();
@@ -279,6 +337,7 @@ public final class DrainSafety {
               totalGbps
                   * weight
                   / remaining.length
+                  / (double) listCables(member).filter(this::isRemaining).count()
                   / LinkSpeeds.getSpeedGbps(topology, member >> 1));
     }
     return maxUtilization;

@@ -7,6 +7,7 @@ import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
 import java.util.BitSet;
 
@@ -37,7 +38,7 @@ public final class HostOffsets {
 
   private static final int MAX_SAMPLE_SIZE = 40_000;
 
-  /** By directed host link. */
+  /** By directed host link. All links of a host have the same offsets. */
   private final short[] offsets;
 
   /**
@@ -83,6 +84,7 @@ public final class HostOffsets {
    * frozenLinks}.
    */
   public void learnWindow(
+      Topology topology,
       LinkCounts counts,
       NullModel model,
       LinkBaselines baselines,
@@ -91,13 +93,14 @@ public final class HostOffsets {
     double rate = Math.min(model.getTailRate(), measureTailRate(counts, frozenLinks));
     double arrivalFactor = Math.max(1, model.getArrivalFactor());
     parallelism.forEachRange(
-        offsets.length,
+        2 * topology.getHostCount(),
         2 * LinkBaselines.LINKS_PER_TASK,
         (start, end) ->
-            learnRange(counts, baselines, frozenLinks, rate, arrivalFactor, start, end));
+            learnRange(topology, counts, baselines, frozenLinks, rate, arrivalFactor, start, end));
   }
 
   private void learnRange(
+      Topology topology,
       LinkCounts counts,
       LinkBaselines baselines,
       BitSet frozenLinks,
@@ -106,11 +109,22 @@ public final class HostOffsets {
       int start,
       int end) {
     for (int directedLink = start; directedLink < end; directedLink++) {
+      int host = topology.getSwitchCount() + (directedLink >> 1);
+      int direction = directedLink & 1;
+      // The host's oldest link.
       int link = directedLink >> 1;
-      double expected = rate * counts.estimateHostExposure(directedLink);
+      double expected = 0;
+      double count = 0;
+      double usual = 0;
+      for (int port = 0; port < topology.getPortCount(host); port++) {
+        int cable = topology.getEgressLink(host, port) | direction;
+        expected += rate * counts.estimateHostExposure(cable);
+        count += countOutliers(counts, cable);
+        usual += rate * baselines.getMeanExposure(cable, Severity.MILD);
+        link = baselines.getAge(cable >> 1) > baselines.getAge(link) ? cable >> 1 : link;
+      }
+      offsets[directedLink] = offsets[2 * link + direction];
       if (expected > 0 && !frozenLinks.get(link)) {
-        double count = countOutliers(counts, directedLink);
-        double usual = rate * baselines.getMeanExposure(directedLink, Severity.MILD);
         double weight = baselines.getAge(link) == 0 ? 1 : Math.min(1, (2 * usual + 1) / expected);
         double information = PRIOR_COUNT + weight * expected + usual * baselines.getAge(link) / 2;
         // The flows of a surge can be a peer group of their own without outliers, so only the
@@ -130,6 +144,9 @@ public final class HostOffsets {
                         offsets[directedLink] - UNITS_PER_OCTAVE * weight * error / information),
                     MIN_OFFSET,
                     MAX_OFFSET);
+      }
+      for (int port = 0; port < topology.getPortCount(host); port++) {
+        offsets[topology.getEgressLink(host, port) | direction] = offsets[directedLink];
       }
     }
   }

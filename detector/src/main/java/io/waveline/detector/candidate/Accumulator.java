@@ -99,7 +99,7 @@ final class Accumulator {
     episode.beginWindow();
     episode.hasShiftedTraffic |= observation.model().isTrafficShifted();
     addCoverage(episode);
-    candidate.getLocation().addWindow(evidence);
+    candidate.getLocation().addWindow(evidence, observation);
     addCounts(episode);
     addDepths(episode);
     for (int direction = 0; direction < 2; direction++) {

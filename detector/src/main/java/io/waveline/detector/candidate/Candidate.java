@@ -426,7 +426,7 @@ public final class Candidate implements CandidateView {
     candidate.frozenWindowCount = reader.readVarInt();
     Codecs.readFloats(reader, candidate.scores);
     candidate.episode = Episode.readFrom(reader, version);
-    candidate.location.readFrom(reader);
+    candidate.getLocation().readFrom(reader, version);
     candidate.isCongested = reader.readBoolean();
     candidate.peakUtilization = reader.readFloat();
     candidate.lastLoadedMs = version == 1 ? Episode.NO_TIME : reader.readVarLong();

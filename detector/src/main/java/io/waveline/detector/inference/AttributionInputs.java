@@ -63,7 +63,8 @@ final class AttributionInputs {
     long nowMs = observation.context().getEndMs();
     long onsetMs = builder.episode.getOnsetMs();
     return new AttributionInput(
-        builder.topology.isHostLink(builder.link),
+        builder.topology.isHostLink(builder.link)
+            && !evidence.candidate.getLocation().cables.isIsolated(),
         observation.capacities().getSpeedGbps(builder.link),
         nowMs,
         onsetMs == Episode.NO_TIME ? nowMs : onsetMs,

@@ -4,6 +4,7 @@ import io.waveline.detector.attribution.causes.LinkFault;
 import io.waveline.detector.attribution.model.FlowSelection;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.attribution.sample.Stalls;
+import io.waveline.detector.localization.CableComparison;
 import io.waveline.detector.policy.FaultEvidence.Breadth;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,14 +24,16 @@ final class BreadthMeasurement {
 
   private BreadthMeasurement() {}
 
-  static Breadth measureBreadth(LinkFault fault, boolean isHostLink) {
+  static Breadth measureBreadth(LinkFault fault, boolean isHostLink, CableComparison cables) {
     List<Service> services = listServices(fault);
     double totalWeight =
         services.stream().mapToDouble(Service::weight).reduce(Double.MIN_NORMAL, Double::sum);
     return new Breadth(
-        Math.min(
-            computeDirectionEvidence(fault, isHostLink, 0),
-            computeDirectionEvidence(fault, isHostLink, 1)),
+        (isHostLink && cables.isIsolated())
+            ? cables.computeDirectionEvidence()
+            : Math.min(
+                computeDirectionEvidence(fault, isHostLink, 0),
+                computeDirectionEvidence(fault, isHostLink, 1)),
         services.stream().map(Service::evidence).toList(),
         services.stream().map(service -> service.weight / totalWeight).toList());
   }

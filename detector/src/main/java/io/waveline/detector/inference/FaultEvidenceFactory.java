@@ -37,14 +37,14 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
         conclusion.onsetMs(),
         located.canAlarm(),
-        topology.isHostLink(candidate.getLink()),
+        topology.isHostLink(candidate.getLink()) && !candidate.getLocation().cables.isIsolated(),
         conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
         conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
         conclusion.symptom(),
         describeLoad(assessment, conclusion.onsetMs()),
         assessment
             .attribution()
-            .map(result -> describeFlows(candidate.getLink(), conclusion.onsetMs(), result))
+            .map(result -> describeFlows(candidate, conclusion.onsetMs(), result))
             .orElse(null));
   }
 
@@ -71,7 +71,9 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             : portState);
   }
 
-  private FaultEvidence.Flows describeFlows(int link, long onsetMs, Attribution attribution) {
+  private FaultEvidence.Flows describeFlows(
+      Candidate candidate, long onsetMs, Attribution attribution) {
+    int link = candidate.getLink();
     LinkFault fault = attribution.fault();
     Impairment harm = fault.fit().harm();
     Map<String, Double> margins = new TreeMap<>();
@@ -90,7 +92,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             harm.getValue(Parameter.MS_PER_MEGABYTE),
             harm.getValue(Parameter.TIMEOUT_RATE),
             fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0),
-        BreadthMeasurement.measureBreadth(fault, isHostLink),
+        BreadthMeasurement.measureBreadth(fault, isHostLink, candidate.getLocation().cables),
         RoundTripMeasurement.measureRoundTrips(fault, onsetMs, observation.peers()),
         new FaultEvidence.Queues(
             watchlist.getQueueDepths().sumOtherWeights(link),

@@ -19,6 +19,7 @@ import io.waveline.window.verdict.AlarmChange;
 import io.waveline.window.verdict.AlarmReason;
 import io.waveline.window.verdict.Evidence;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -125,6 +126,15 @@ public final class Lifecycle {
                 "the host also has flows on a link that links.csv lacks, and the fault may be there");
       }
     }
+    if (kind == Kind.LINK_FAULT
+        && !location.isSingleLink()
+        && location.isAtOneHost(topology)
+        && candidate.getLocation().cables.hasSlowSibling()) {
+      kind = Kind.HOST_OR_LINK;
+      conclusion =
+          conclusion.withDescription(
+              "several links of the host are slow alike, so the cause is probably the host");
+    }
     if (kind != Kind.SWITCH
         && location.links().stream()
             .anyMatch(observation.context().getMaintainedLinks()::containsLink)) {
@@ -190,6 +200,15 @@ public final class Lifecycle {
   /** Returns whether {@code link} has an open alarm or advisory. */
   public boolean isImpaired(int link) {
     return watchlist.hasOpenAlarm(link) || advisedLinks.get(link);
+  }
+
+  /** Returns whether {@code link} is a sibling of a candidate, and is down or carries no flows. */
+  public boolean isOutOfService(int link) {
+    return topology.isRedundantLink(link)
+        && (watchlist.switches.describePorts(link, topology).isDown()
+            || Arrays.stream(topology.listRedundantLinks(link))
+                .mapToObj(evidenceByLink::get)
+                .anyMatch(evidence -> evidence != null && evidence.isIdleCable(link)));
   }
 
   /** Returns whether the impairment of {@code link} may be that of another ECMP member. */

@@ -98,6 +98,9 @@ public final class OpenAlarm {
   @Nullable AlarmReason advanceWindow(
       WindowEvidence evidence, LinkPorts ports, Observation observation) {
     portFaults = (portFaults & ~ports.refutedFaults()) | ports.faults();
+    if (hasLeftBundle(evidence, ports, observation)) {
+      return ++drainedWindowCount >= DRAIN_WINDOWS ? AlarmReason.DRAINED : null;
+    }
     if (observation.unknownRoutes().containsLink(evidence.link)
         || !isWithdrawn(evidence, observation)) {
       drainedWindowCount = 0;
@@ -129,6 +132,17 @@ public final class OpenAlarm {
     return drainedWindowCount >= (isRerouted ? DRAIN_WINDOWS : GRACE_WINDOWS)
         ? AlarmReason.DRAINED
         : null;
+  }
+
+  /** Taking down a member of a bundle, or one link of a host, changes no route. */
+  private static boolean hasLeftBundle(
+      WindowEvidence evidence, LinkPorts ports, Observation observation) {
+    int link = evidence.link;
+    return observation.getTopology().isRedundantLink(link)
+        && (evidence.isIdleCable(link) || ports.isDown())
+        && evidence.candidate.countQuietWindows() > 0
+        && observation.coverage().isCovered(link)
+        && !observation.isUnobserved(link);
   }
 
   /**

@@ -36,7 +36,8 @@ record Proposal(
           IntStream.range(0, topology.getPortCount(conclusion.device()))
               .mapToObj(port -> topology.getEgressLink(conclusion.device(), port) >> 1)
               .toList();
-    } else if (!location.isSingleLink()) {
+    } else if (!location.isSingleLink()
+        && !(kind == Conclusion.Kind.HOST_OR_LINK && location.isAtOneHost(topology))) {
       cause = AdvisoryCause.LINK_SET;
       reason = location.description();
     } else if (kind == Conclusion.Kind.HOST_OR_LINK) {

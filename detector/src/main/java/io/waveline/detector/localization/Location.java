@@ -1,5 +1,6 @@
 package io.waveline.detector.localization;
 
+import io.waveline.fabric.Topology;
 import java.util.List;
 
 /**
@@ -12,6 +13,13 @@ import java.util.List;
 public record Location(List<Integer> links, double margin, String description) {
   public boolean isSingleLink() {
     return links.size() == 1;
+  }
+
+  /** Returns whether all links are cables of one host. */
+  public boolean isAtOneHost(Topology topology) {
+    int device = topology.getSourceDevice(2 * links.getFirst());
+    return topology.isHost(device)
+        && links.stream().allMatch(link -> topology.getSourceDevice(2 * link) == device);
   }
 
   /** Returns {@code links} without the candidate's. */

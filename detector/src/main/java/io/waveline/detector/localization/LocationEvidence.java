@@ -2,6 +2,7 @@ package io.waveline.detector.localization;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import io.waveline.detector.observation.Observation;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.scoring.Severity;
 import io.waveline.detector.topology.TopologyChange;
@@ -35,6 +36,9 @@ public final class LocationEvidence {
   /** The share of their slow flows that two estimates of one harm have in the same bands. */
   private static final double MIN_BAND_OVERLAP = 0.7;
 
+  /** Takes the place of the comparisons with the other cables of a bundle or a host. */
+  public final CableComparison cables = new CableComparison();
+
   boolean isOpaque;
   private int windowCount;
 
@@ -63,10 +67,11 @@ public final class LocationEvidence {
    * Behind an opaque hash, a link that is compared for the first time may have been as good in the
    * earlier windows, in which it was not on the watchlist and so not among the flows' hops.
    */
-  public void addWindow(WindowEvidence evidence) {
+  public void addWindow(WindowEvidence evidence, Observation observation) {
     if (++windowCount % HALVING_WINDOWS == 0) {
       halveSums();
     }
+    cables.addWindow(evidence, observation);
     if (evidence.candidate.getScore() == 0) {
       return;
     }
@@ -75,6 +80,9 @@ public final class LocationEvidence {
     }
     double windowGain = evidence.conditionalEvidence;
     for (Comparison compared : evidence.comparisons) {
+      if (evidence.cables.containsLink(compared.link)) {
+        continue;
+      }
       double margin = evidence.comparedGain - compared.sharedGain;
       Comparison comparison =
           new Comparison(
@@ -97,6 +105,7 @@ public final class LocationEvidence {
   }
 
   public void renumberLinks(IntUnaryOperator mapLink) {
+    cables.clearSums();
     TopologyChange.replaceKeys(sums, mapLink);
     sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain, sum.advantage));
   }
@@ -105,6 +114,7 @@ public final class LocationEvidence {
     windowCount = 0;
     gain = 0;
     sums.clear();
+    cables.clearSums();
     Arrays.fill(dataRates, 0);
   }
 
@@ -172,6 +182,14 @@ public final class LocationEvidence {
 
   Location findLocation(int link, Topology topology) {
     List<Integer> links = Stream.concat(Stream.of(link), findTiedLinks().stream()).toList();
+    if (cables.findTiedLinks().findAny().isPresent()) {
+      return new Location(
+          links,
+          0,
+          cables.hasSlowSibling()
+              ? "these cables share the same traffic and are slow alike"
+              : "the records do not show which of these cables the slow flows took");
+    }
     if (sums.isEmpty()) {
       return new Location(links, gain, "no other link carries most of the slow flows");
     }
@@ -199,15 +217,18 @@ public final class LocationEvidence {
   /** Returns the links that the evidence does not tell from the candidate. */
   public List<Integer> findTiedLinks() {
 
-    return rankRivals().stream()
-        .filter(
-            rival -> gain - rival.sharedGain < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN))
-        .map(Comparison::link)
-        .toList();
+    Stream<Integer> rivals =
+        rankRivals().stream()
+            .filter(
+                rival ->
+                    gain - rival.sharedGain < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN))
+            .map(Comparison::link);
+    return Stream.concat(cables.findTiedLinks().boxed(), rivals).distinct().toList();
   }
 
   private void halveSums() {
     gain /= 2;
+    cables.halveSums();
     sums.replaceAll((link, sum) -> new Comparison(link, sum.sharedGain / 2, sum.advantage / 2));
   }
 
@@ -221,9 +242,10 @@ public final class LocationEvidence {
             sums.values(),
             (sum, _) ->
                 writer.writeVarLong(sum.link).writeFloat(sum.sharedGain).writeFloat(sum.advantage));
+    cables.writeTo(writer);
   }
 
-  public void readFrom(BinaryReader reader) {
+  public void readFrom(BinaryReader reader, int version) {
     Codecs.readFloats(reader, dataRates);
     isOpaque = reader.readBoolean();
     windowCount = reader.readVarInt();
@@ -231,5 +253,8 @@ public final class LocationEvidence {
     reader
         .readList(_ -> new Comparison(reader.readVarInt(), reader.readFloat(), reader.readFloat()))
         .forEach(sum -> sums.put(sum.link, sum));
+    if (version > 5) {
+      cables.readFrom(reader);
+    }
   }
 }

@@ -34,6 +34,14 @@ public final class ReportedHops {
             .toArray();
   }
 
+  /** Returns the counts of {@code link} and its siblings; none if their ports are contradicted. */
+  CableCounts countCables(int link) {
+    return topology.isRedundantLink(link)
+        ? new CableCounts(
+            topology.listRedundantLinks(link), isTrusted(link) ? linkReports : new CounterMap())
+        : CableCounts.NONE;
+  }
+
   private boolean isTrusted(int link) {
     return !contradictedSwitches.contains(topology.getSourceDevice(2 * link))
         && !contradictedSwitches.contains(topology.getTargetDevice(2 * link));

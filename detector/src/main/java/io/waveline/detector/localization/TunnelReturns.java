@@ -13,6 +13,7 @@ import java.util.function.ObjDoubleConsumer;
 /**
  * The links on which the replies to tunneled flows may return. Each end of a UDP tunnel derives its
  * own source port, so the traced ACK path shows only the sets of parallel links that they cross.
+ * Likewise, the replies of a multihomed host may take any of its links.
  */
 final class TunnelReturns {
   /** VXLAN, VXLAN-GPE, RoCEv2, Geneve, MPLS in UDP, GRE in UDP, and Linux's default for VXLAN. */
@@ -24,13 +25,18 @@ final class TunnelReturns {
   /** By the first link of a set of parallel links. */
   private final Map<Integer, List<SlowFlow>> flowsBySet = new HashMap<>();
 
+  /** By the first directed link of a multihomed host: the flows whose ACKs take its direction. */
+  private final Map<Integer, List<SlowFlow>> flowsByHost = new HashMap<>();
+
   TunnelReturns(Topology topology) {
     this.topology = topology;
     parallel = ParallelLinks.of(topology);
   }
 
-  /** Keeps {@code flow} if it is tunneled. */
+  /** Keeps {@code flow} if it is tunneled or has a multihomed host. */
   void addFlow(SlowFlow flow) {
+    addHostFlow(topology.getUplink(flow.record.destinationHost()), flow);
+    addHostFlow(topology.getUplink(flow.record.sourceHost()) ^ 1, flow);
     if (TUNNEL_PORTS.contains(flow.record.ports() & 0xffff)) {
       PossiblePaths.listKnownHops(flow, 1)
           .forEach(
@@ -39,6 +45,19 @@ final class TunnelReturns {
                       .computeIfAbsent(parallel.getSet(hop)[0], _ -> new ArrayList<>())
                       .add(flow));
     }
+  }
+
+  private void addHostFlow(int firstLink, SlowFlow flow) {
+    if (topology.isMultihomedLink(firstLink >> 1)) {
+      flowsByHost.computeIfAbsent(firstLink, _ -> new ArrayList<>()).add(flow);
+    }
+  }
+
+  /** Returns the flows whose ACKs may cross {@code directedLink}, which has a multihomed host. */
+  List<SlowFlow> listHostFlows(int directedLink) {
+    return flowsByHost.getOrDefault(
+        topology.getUplink(topology.getSourceDevice(directedLink & ~1)) | (directedLink & 1),
+        List.of());
   }
 
   /** Visits the flows whose replies may cross {@code directedLink}, with that probability. */

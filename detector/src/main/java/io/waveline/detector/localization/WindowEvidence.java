@@ -97,19 +97,22 @@ public final class WindowEvidence {
   /** The comparisons with the links that could carry most of the slow flows. */
   final List<LocationEvidence.Comparison> comparisons = new ArrayList<>();
 
+  /** The counts of the link and of the other cables of its bundle or its host. */
+  CableCounts cables = CableCounts.NONE;
+
   /** The link's gain when it was compared, which later exchanges of causes can change. */
   double comparedGain;
 
   WindowEvidence(CandidateView candidate, TunnelReturns tunnels, Observation observation) {
     this.tunnels = tunnels;
     this.candidate = candidate;
-    link = candidate.getLink();
+    link = link;
     this.observation = observation;
     Arrays.setAll(
         exposures,
         cell ->
             estimateTestedCount(
-                observation, candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT));
+                observation, link, cell / BAND_COUNT, cell % BAND_COUNT));
   }
 
   /** An outlier and the rates that the baselines and the selected causes add to its band. */
@@ -126,6 +129,10 @@ public final class WindowEvidence {
     SlowFlow(OutlierFlow record, int[] weights) {
       this.weights = weights;
       this.record = record;
+    }
+
+    double getCrossingProbability(int link, int channel) {
+      return record.withWeights(weights).getCrossingProbability(link, channel);
     }
 
     /** Returns the probability that the selected causes hurt a flow on these paths. */
@@ -226,7 +233,7 @@ public final class WindowEvidence {
     return exposureFactors[cell / BAND_COUNT]
         * observation
             .counts()
-            .getExposure(candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT);
+            .getExposure(link, cell / BAND_COUNT, cell % BAND_COUNT);
   }
 
   /** Returns the link's outliers, corrected by the reported hops. */
@@ -252,7 +259,7 @@ public final class WindowEvidence {
     return 1
         / (certainShares[channel]
             + (1 - certainShares[channel])
-                / observation.counts().getMultiplicity(candidate.getLink(), channel));
+                / observation.counts().getMultiplicity(link, channel));
   }
 
   /** Returns the flows to which {@link #rates} refers; see {@link #estimateTestedCount}. */
@@ -269,13 +276,14 @@ public final class WindowEvidence {
       outlierCounts[cell] =
           observation
               .counts()
-              .getOutlierCount(candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT);
+              .getOutlierCount(link, cell / BAND_COUNT, cell % BAND_COUNT);
       scales[cell] = scales[cell] == 0 ? 0 : outlierCounts[cell] / scales[cell];
     }
   }
 
   /** Fits the link as the only cause, which also gives the shape of its excess over the bands. */
   void fitAlone(ReportedHops reportedHops) {
+    cables = reportedHops.countCables(link);
     computeScales();
     if (isOpaque()) {
       applyReportedHops(reportedHops);
@@ -312,7 +320,7 @@ public final class WindowEvidence {
       boolean isReported = reportedWeights[channel] > 0 && scoredCount > 0;
       double imbalance =
           isReported
-              ? reportedHops.computeImbalance(candidate.getLink(), channel, observation.counts())
+              ? reportedHops.computeImbalance(link, channel, observation.counts())
               : 1;
       double weight = countedWeights[channel] + reportedWeights[channel] * (imbalance - 1);
       certainShares[channel] = weight > 0 ? Math.max(0, 1 - uncertainWeights[channel] / weight) : 0;
@@ -359,7 +367,7 @@ public final class WindowEvidence {
   /** Fits {@link #rates} given the flows' present added rates, and returns the gain in nats. */
   double fitRates() {
     double[] bandRates = new double[BAND_COUNT];
-    Arrays.setAll(bandRates, band -> observation.model().getBandRate(candidate.getLink(), band));
+    Arrays.setAll(bandRates, band -> observation.model().getBandRate(link, band));
     // Certain members without an added rate have equal terms, so they are only counted.
     int[] plainCounts = new int[Cells.COUNT];
     List<Member> others = new ArrayList<>();
@@ -419,7 +427,7 @@ public final class WindowEvidence {
     Arrays.setAll(
         nullRates,
         cell ->
-            observation.model().getRate(candidate.getLink(), cell / BAND_COUNT, cell % BAND_COUNT));
+            observation.model().getRate(link, cell / BAND_COUNT, cell % BAND_COUNT));
     for (Member member : members) {
       double added = rates[member.cell] * member.weight;
       member.responsibility = added / (added + member.background);
@@ -454,13 +462,45 @@ public final class WindowEvidence {
       double weight = (double) (packed >> 2) / LinkRows.FULL_WEIGHT;
       addRatesToFlow(crossings.get(index), weight, cellRates, packed & 3, sign);
     }
+    addRatesToSiblingFlows(cellRates, sign);
     // Switches see the replies in a tunnel as data.
     tunnels.forEachFlow(
-        2 * candidate.getLink(),
+        2 * link,
         (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 0, sign));
     tunnels.forEachFlow(
-        2 * candidate.getLink() + 1,
+        2 * link + 1,
         (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 1, sign));
+  }
+
+  /** A host link has no ACK channels, so the flows whose ACKs may cross it get its data rates. */
+  private void addRatesToSiblingFlows(double[] cellRates, int sign) {
+    if (!observation.getTopology().isMultihomedLink(link)) {
+      return;
+    }
+    int channel =
+        sumBands(cellRates, 0, 0, BAND_COUNT - 1)
+                >= sumBands(cellRates, BAND_COUNT, 0, BAND_COUNT - 1)
+            ? 0
+            : 1;
+    for (int direction = 0; direction < 2; direction++) {
+      double share = cables.estimateShare(cables.findMember(link), direction);
+      for (SlowFlow flow : tunnels.listHostFlows(2 * link + direction)) {
+        addRatesToFlow(
+            flow,
+            share * (1 - flow.getCrossingProbability(link, 1 - direction)),
+            cellRates,
+            channel,
+            sign);
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code link} is the candidate's or a sibling, and the other cables have all the
+   * flows.
+   */
+  public boolean isIdleCable(int link) {
+    return cables.containsLink(link) && cables.isIdle(cables.findMember(link));
   }
 
   private static void addRatesToFlow(
@@ -479,13 +519,13 @@ public final class WindowEvidence {
     return IntStream.range(0, CHANNEL_COUNT)
         .anyMatch(
             channel ->
-                observation.counts().getMultiplicity(candidate.getLink(), channel)
+                observation.counts().getMultiplicity(link, channel)
                     > OPAQUE_MULTIPLICITY);
   }
 
   /** Returns where the candidate's impairment is, once the window has been accumulated. */
   public Location findLocation() {
-    return candidate.getLocation().findLocation(candidate.getLink(), observation.getTopology());
+    return candidate.getLocation().findLocation(link, observation.getTopology());
   }
 
   public boolean isSelected() {
@@ -500,7 +540,7 @@ public final class WindowEvidence {
    * Returns the factor by which thinning and overdispersion reduce the evidence of {@code band}.
    */
   public double getEfficiency(int band) {
-    return fractions[band] / observation.model().getDispersion(candidate.getLink(), band);
+    return fractions[band] / observation.model().getDispersion(link, band);
   }
 
   /** Returns whether the link has many slow flows, nearly all of which stronger causes explain. */
@@ -517,7 +557,7 @@ public final class WindowEvidence {
     for (int cell = 0; cell < logSums.length; cell++) {
       if (rates[cell] > 0) {
         double dispersion =
-            observation.model().getDispersion(candidate.getLink(), cell % BAND_COUNT);
+            observation.model().getDispersion(link, cell % BAND_COUNT);
         double count = rates[cell] * exposures[cell] / dispersion;
         double gain =
             scales[cell] * logSums[cell] / dispersion

@@ -100,8 +100,13 @@ public final class PortMonitor {
           trackedPorts.computeIfPresent(
               port,
               (_, former) -> former.latest().isPolled() == reading.isPolled() ? former : null);
+      // Drain advice needs to know which siblings of a candidate are down.
       boolean isAbnormal =
-          errorCount - previousErrorCount > 0
+          (!reading.isUp()
+                  && topology.isRedundantLink(port >> 1)
+                  && Arrays.stream(topology.listRedundantLinks(port >> 1))
+                      .anyMatch(isCandidateLink))
+              || errorCount - previousErrorCount > 0
               || (hasReducedSpeed(reading, topology)
                   && (isActiveLink.test(port >> 1) || isAwaitingFlows(reading)));
       if (tracked != null && tracked.isRepeatedBy(reading)) {

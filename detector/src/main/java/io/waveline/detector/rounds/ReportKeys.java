@@ -41,6 +41,11 @@ public final class ReportKeys {
     return getFlowKey(OutlierFlow.HASH_RANGE, 0, 0) | hop;
   }
 
+  public static long getCableKey(int directedLink, int observer, CableStatistic statistic) {
+    long column = 1 + (long) observer * CableStatistic.COUNT + statistic.index;
+    return getRecordCountKey(encodeHop(directedLink, 0)) | column << HOP_BITS;
+  }
+
   /** {@code role} is 0 for data and 1 for ACKs. */
   public static int encodeHop(int directedLink, int role) {
     return (directedLink >> 1) << 2 | role << 1 | (directedLink & 1);

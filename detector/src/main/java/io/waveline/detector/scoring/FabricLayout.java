@@ -76,7 +76,7 @@ public final class FabricLayout {
     Arrays.setAll(outboundSpeedsGbps, device -> computeOutboundSpeedGbps(topology, device));
 
     double[] speeds =
-        IntStream.range(0, topology.getHostCount())
+        IntStream.range(0, topology.getHostLinkCount())
             .mapToDouble(link -> LinkSpeeds.getSpeedGbps(topology, link))
             .distinct()
             .sorted()
@@ -87,7 +87,7 @@ public final class FabricLayout {
             .mapToDouble(link -> LinkSpeeds.getSpeedGbps(topology, link))
             .max()
             .orElse(0);
-    hostProfiles = new long[topology.getHostCount()];
+    hostProfiles = new long[topology.getHostLinkCount()];
     for (int link = 0; link < hostProfiles.length; link++) {
       int device = topology.getTargetDevice(2 * link);
       int speedClass = Arrays.binarySearch(speeds, LinkSpeeds.getSpeedGbps(topology, link));

@@ -53,6 +53,7 @@ public final class CountScan {
   private final OutlierRecorder outliers;
   private final DeficitSampler deficits;
   private final InterfaceScan interfaces;
+  private final CableScan cables;
   private final OutsideScan outside;
   private final TrafficSample trafficSample = new TrafficSample();
   private final RepetitionScan repetitions = new RepetitionScan();
@@ -101,6 +102,7 @@ public final class CountScan {
     masked = new MaskedFlows(context.topology(), query.maskedLinks(), scorer, traced);
     outliers =
         new OutlierRecorder(context, masked, columns, traits, scorer, traced, retained.outliers);
+    cables = new CableScan(context.topology(), traits, scorer, points, traced, masked);
     interfaces =
         new InterfaceScan(
             context.topology(), chunks, traits, scorer, points, traced, retained.hopReports);
@@ -142,13 +144,16 @@ public final class CountScan {
 
   /** Follows {@link #createSummary}, once. {@code addMessages} adds all messages again. */
   EvidenceSummary collectEvidence(EvidenceQuery evidenceQuery, Runnable addMessages) {
-    return retained.collectEvidence(
-        evidenceQuery,
-        () -> {
-          addMessages.run();
-          chunks.flushChunk();
-          counters.releaseTable();
-        });
+    EvidenceSummary summary =
+        retained.collectEvidence(
+            evidenceQuery,
+            () -> {
+              addMessages.run();
+              chunks.flushChunk();
+              counters.releaseTable();
+            });
+    cables.collectCounts(evidenceQuery.links(), summary.getLinkReports());
+    return summary;
   }
 
   public DeficitSample getDeficitSample() {
@@ -170,7 +175,9 @@ public final class CountScan {
     tally.recordCount += rowCount;
     countLaterRecords();
     excluded.excludeRecords(rowCount, evidenceCounts, counters);
+    masked.findMaskedFlows();
     if (!isSummarized) {
+      cables.scanChunk();
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
       trafficSample.addChunk(chunks, traits);
       repetitions.scanChunk(chunks, traits, tally);

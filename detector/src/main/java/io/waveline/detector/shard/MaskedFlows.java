@@ -52,8 +52,7 @@ final class MaskedFlows {
     return links;
   }
 
-  /** Finds the masked flows, and takes them out of the histograms and the scored counts. */
-  void maskFlows(HopCounters counters) {
+  void findMaskedFlows() {
     int flowCount = traced.batch.size();
     for (int flow = 0; flow < flowCount; flow++) {
       int row = traced.rows[flow];
@@ -63,7 +62,11 @@ final class MaskedFlows {
       markCoreHops(traced.batch.getDataPaths());
       markCoreHops(traced.batch.getAckPaths());
     }
-    for (int flow = 0; flow < flowCount; flow++) {
+  }
+
+  /** Takes the masked flows out of the histograms and the scored counts. */
+  void maskFlows(HopCounters counters) {
+    for (int flow = 0; flow < traced.batch.size(); flow++) {
       if (isMasked[flow] && scorer.scoredCounts[traced.rows[flow]] == 1) {
         unscoreFlow(flow, counters);
       }

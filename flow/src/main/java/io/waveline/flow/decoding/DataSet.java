@@ -51,9 +51,21 @@ final class DataSet {
   }
 
   /** Returns the announced interval, or 0. {@code samplerId} is negative if the record has none. */
-  int findInterval(long samplerId, FlowRecord record) {
+  int findInterval(long samplerId, FlowRecord record, int logicalIngress, int logicalEgress) {
     boolean isEgress = (record.flags & FlowRecord.EGRESS) != 0;
-    return findInterval(samplerId, isEgress ? record.egressIfindex : 0, record.ingressIfindex);
+    return findInterval(
+        samplerId,
+        isEgress ? selectScope(logicalEgress, record.egressIfindex) : 0,
+        selectScope(logicalIngress, record.ingressIfindex));
+  }
+
+  /** An options record can announce an interval for a LAG or for its member. */
+  private int selectScope(int logicalIfindex, int physicalIfindex) {
+    return logicalIfindex != physicalIfindex
+            && (options.hasInterfaceInterval(logicalIfindex)
+                || sharedOptions.hasInterfaceInterval(logicalIfindex))
+        ? logicalIfindex
+        : physicalIfindex;
   }
 
   private int findInterval(long samplerId, int egressIfindex, int ingressIfindex) {

@@ -131,6 +131,10 @@ final class ExporterOptions {
     return samplerId < 0 ? selectInterval(interval, commonSamplerInterval) : interval;
   }
 
+  boolean hasInterfaceInterval(int ifindex) {
+    return getValue(INTERFACE_INTERVAL | Integer.toUnsignedLong(ifindex)) != 0;
+  }
+
   /** Prefers a valid interval to a negative one, that to none, and otherwise the narrower scope. */
   static int selectInterval(int narrower, int wider) {
     return narrower == 0 || (narrower < 0 && wider > 0) ? wider : narrower;

@@ -76,9 +76,10 @@ record FlowLayout(
     record.flags |= direction.read(data, offset) == 1 ? FlowRecord.EGRESS : 0;
   }
 
+  /** The physical port identifies the cable, where the logical interface may be a LAG or a VLAN. */
   private static int readIfindex(Field logical, Field physical, byte[] data, int offset) {
-    int ifindex = (int) logical.read(data, offset);
-    return physical.isPresent() && ifindex == 0 ? (int) physical.read(data, offset) : ifindex;
+    int ifindex = physical.isPresent() ? (int) physical.read(data, offset) : 0;
+    return ifindex == 0 ? (int) logical.read(data, offset) : ifindex;
   }
 
   /** Follows {@link #readInterfaces}. */
@@ -101,6 +102,7 @@ record FlowLayout(
       return (int) set.uniformInterval;
     }
     long sampler = samplerId.isPresent() ? samplerId.read(data, offset) & 0xffffffffL : -1;
-    return set.findInterval(sampler, record);
+    return set.findInterval(
+        sampler, record, (int) ingress.read(data, offset), (int) egress.read(data, offset));
   }
 }

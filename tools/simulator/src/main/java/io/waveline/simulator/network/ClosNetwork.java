@@ -287,8 +287,12 @@ public final class ClosNetwork {
 
   /** Returns the index of the only cable on which {@code host} sends, or -1 if it uses all. */
   int findActiveMember(int host) {
-    double draw = SeededRandom.deriveFraction(standbySeed, host) / spec.cabling().standbyFraction();
-    return draw < 1 ? (int) (draw * spec.cabling().countCables(Tier.HOST)) : -1;
+    // The hosts of a rack have one configuration, so a switch can be the standby of all of them.
+    return SeededRandom.deriveFraction(standbySeed, host) < spec.cabling().standbyFraction()
+        ? (int)
+            (SeededRandom.deriveFraction(standbySeed, ~getRack(host))
+                * spec.cabling().countCables(Tier.HOST))
+        : -1;
   }
 
   /** Returns the part of its logical link's traffic that a directed cable carries. */

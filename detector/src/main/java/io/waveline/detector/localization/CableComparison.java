@@ -1,0 +1,284 @@
+package io.waveline.detector.localization;
+
+import static io.waveline.detector.rounds.CableStatistic.DEEP_OUTLIERS;
+import static io.waveline.detector.rounds.CableStatistic.OUTLIERS;
+import static io.waveline.detector.rounds.CableStatistic.TESTED;
+
+import io.waveline.common.BinaryReader;
+import io.waveline.common.BinaryWriter;
+import io.waveline.detector.observation.Observation;
+import io.waveline.detector.rounds.CableStatistic;
+import io.waveline.detector.rounds.Codecs;
+import io.waveline.detector.scoring.FastLog;
+import io.waveline.detector.scoring.Severity;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An episode's comparison of a cable with its siblings: the other members of its bundle, or the
+ * other links of its host. A hash assigns flows to them at random, so a cause in the host, in the
+ * traffic or on another link slows all alike. Evidence is in nats. See
+ * journal/decisions/bundles-and-multihomed-hosts.md.
+ */
+public final class CableComparison {
+  /** A week has about e^13 events at hosts, and each is tested in several windows. */
+  private static final double MIN_ISOLATION_EVIDENCE = 14;
+
+  /** A week has about e^4 faults. */
+  private static final double MIN_SIBLING_MARGIN = 9;
+
+  /** The cables' other hops differ, so one cause may slow this many times as many flows on one. */
+  private static final double RATE_TOLERANCE = 1.25;
+
+  /** The two directions carry different traffic, so a fault may show this much less in one. */
+  private static final double MAX_DIRECTION_RATIO = 3;
+
+  private static final double CONFIDENCE_DEVIATIONS = 3;
+  private static final List<CableStatistic> OUTLIER_STATISTICS = List.of(OUTLIERS, DEEP_OUTLIERS);
+
+  private CableCounts sums = CableCounts.NONE;
+  private int ownMember;
+
+  /** By direction and statistic: the counts that the candidate would have without an impairment. */
+  private final float[] expectedCounts = new float[2 * CableStatistic.COUNT];
+
+  void addWindow(WindowEvidence evidence, Observation observation) {
+    CableCounts window = evidence.cables;
+    if (!Arrays.equals(window.links, sums.links)) {
+      clearSums();
+      sums = new CableCounts(window.links);
+    }
+    if (sums.links.length == 0) {
+      return;
+    }
+    int link = evidence.link;
+    ownMember = sums.findMember(link);
+    double weight =
+        computeDistinctShare(evidence) / observation.model().getDispersion(link, Severity.MEDIUM);
+    sums.addCounts(window, weight);
+    for (int direction = 0; direction < 2; direction++) {
+      double testedCount = weight * window.getCount(ownMember, direction, TESTED);
+      for (int band = 0; band < Severity.BAND_COUNT; band++) {
+        float count = (float) (testedCount * observation.model().getRate(link, direction, band));
+        expectedCounts[getIndex(direction, OUTLIERS)] += count;
+        expectedCounts[getIndex(direction, DEEP_OUTLIERS)] += band > Severity.MILD ? count : 0;
+      }
+    }
+  }
+
+  /**
+   * Returns whether the cable is so much slower than its siblings that no host or service is the
+   * cause.
+   */
+  public boolean isIsolated() {
+    return sums.links.length > 0
+        && computeContrast(ownMember) >= MIN_ISOLATION_EVIDENCE
+        && findTiedLinks().findAny().isEmpty();
+  }
+
+  /**
+   * Returns the evidence that the cable is slower than its siblings, in the direction with less.
+   */
+  public double computeDirectionEvidence() {
+    return sums.links.length == 0
+        ? 0
+        : Math.min(computeContrast(ownMember, 0), computeContrast(ownMember, 1));
+  }
+
+  /**
+   * Returns whether the cables of the flows are known in both directions, and a sibling is as slow.
+   */
+  public boolean hasSlowSibling() {
+    return findTiedLinks().findAny().isPresent()
+        && sums.sumCounts(0, TESTED) > 0
+        && sums.sumCounts(1, TESTED) > 0;
+  }
+
+  /** Returns the siblings on which the fault could be instead. */
+  IntStream findTiedLinks() {
+    return IntStream.range(0, sums.links.length)
+        .filter(member -> member != ownMember && !isRuledOut(member))
+        .map(member -> sums.links[member]);
+  }
+
+  void clearSums() {
+    sums = CableCounts.NONE;
+    Arrays.fill(expectedCounts, 0);
+  }
+
+  void halveSums() {
+    sums.addCounts(sums, -0.5);
+    for (int index = 0; index < expectedCounts.length; index++) {
+      expectedCounts[index] /= 2;
+    }
+  }
+
+  private boolean isRuledOut(int sibling) {
+    double siblingMargin = computeMargin(sibling, ownMember);
+    return siblingMargin < MIN_SIBLING_MARGIN
+        && computeMargin(ownMember, sibling) - siblingMargin >= MIN_SIBLING_MARGIN;
+  }
+
+  /**
+   * A fault of {@code sibling} reaches the flows of {@code member} only by their replies. So it
+   * slows them no more often than its own flows, and no more often than replies cross it.
+   */
+  private double computeMargin(int member, int sibling) {
+    double margin = 0;
+    for (int direction = 0; direction < 2; direction++) {
+      double ownCount = sums.getCount(member, direction, TESTED);
+      double evidence = 0;
+      for (CableStatistic statistic : OUTLIER_STATISTICS) {
+        double slowCount = sums.getCount(member, direction, statistic);
+        double maxCount =
+            ownCount
+                * (getHealthyRate(direction, statistic)
+                    + estimateMaxReplyRate(sibling, 1 - direction));
+        evidence =
+            Math.max(
+                evidence,
+                compareRates(
+                    slowCount,
+                    ownCount,
+                    sums.getCount(sibling, direction, statistic),
+                    sums.getCount(sibling, direction, TESTED),
+                    RATE_TOLERANCE));
+        evidence =
+            Math.max(
+                evidence,
+                slowCount > maxCount
+                    ? computeDeviance(slowCount, ownCount, maxCount / ownCount)
+                    : 0);
+      }
+      margin += evidence;
+    }
+    return margin;
+  }
+
+  /**
+   * Returns an upper bound of the share of the replies in {@code direction} that a fault of {@code
+   * member} slows.
+   */
+  private double estimateMaxReplyRate(int member, int direction) {
+    double totalCount = sums.sumCounts(direction, TESTED);
+    if (totalCount == 0) {
+      return RATE_TOLERANCE * estimateReplyShare(member, direction);
+    }
+    double testedCount = sums.getCount(member, direction, TESTED);
+    double healthyCount = testedCount * getHealthyRate(1 - direction, OUTLIERS);
+    double maxSlowCount =
+        Math.max(
+            computeUpperBound(sums.getCount(member, direction, OUTLIERS)) - healthyCount,
+            computeUpperBound(sums.getCount(member, direction, DEEP_OUTLIERS)));
+    return Math.min(computeUpperBound(testedCount), MAX_DIRECTION_RATIO * maxSlowCount)
+        / totalCount;
+  }
+
+  /**
+   * Without records of {@code direction}, a member that alone has the other may be the only active
+   * one.
+   */
+  private double estimateReplyShare(int member, int direction) {
+    return sums.sumCounts(direction, TESTED) > 0
+        ? sums.estimateShare(member, direction)
+        : Math.max(1.0 / sums.links.length, sums.estimateShare(member, 1 - direction));
+  }
+
+  private double computeContrast(int member) {
+    return computeContrast(member, 0) + computeContrast(member, 1);
+  }
+
+  /** Returns the evidence that {@code member} has more slow flows than the others together. */
+  private double computeContrast(int member, int direction) {
+    double ownCount = sums.getCount(member, direction, TESTED);
+    double evidence = 0;
+    for (CableStatistic statistic : OUTLIER_STATISTICS) {
+      double slowCount = sums.getCount(member, direction, statistic);
+      evidence =
+          Math.max(
+              evidence,
+              compareRates(
+                  slowCount,
+                  ownCount,
+                  sums.sumCounts(direction, statistic) - slowCount,
+                  sums.sumCounts(direction, TESTED) - ownCount,
+                  RATE_TOLERANCE));
+    }
+    return evidence;
+  }
+
+  /** Further slices of a flow, and many flows of one pair of hosts, take the same cable. */
+  private static double computeDistinctShare(WindowEvidence evidence) {
+    double distinctCount = 1;
+    double count = 1;
+    for (WindowEvidence.Member member : evidence.members) {
+      count += member.responsibility;
+      distinctCount += member.isRepeat ? 0 : member.responsibility;
+    }
+    return distinctCount / count;
+  }
+
+  private double getHealthyRate(int direction, CableStatistic statistic) {
+    return expectedCounts[getIndex(direction, statistic)]
+        / Math.max(1, sums.getCount(ownMember, direction, TESTED));
+  }
+
+  /**
+   * Returns the log-likelihood ratio of two binomial samples against the null model that the first
+   * has at most {@code ratio} times the rate of the second. The rates under that constraint are the
+   * lower root of a quadratic.
+   */
+  static double compareRates(
+      double firstSlowCount,
+      double firstCount,
+      double secondSlowCount,
+      double secondCount,
+      double ratio) {
+    if (firstSlowCount * secondCount <= ratio * secondSlowCount * firstCount) {
+      return 0;
+    }
+    double quadratic = ratio * (firstCount + secondCount);
+    double linear = ratio * (firstCount + secondSlowCount) + firstSlowCount + secondCount;
+    double constant = firstSlowCount + secondSlowCount;
+    double secondRate =
+        (linear - Math.sqrt(Math.max(0, linear * linear - 4 * quadratic * constant)))
+            / (2 * quadratic);
+    return computeDeviance(firstSlowCount, firstCount, ratio * secondRate)
+        + computeDeviance(secondSlowCount, secondCount, secondRate);
+  }
+
+  /** Returns the binomial log-likelihood ratio of the observed rate against {@code rate}. */
+  private static double computeDeviance(double slowCount, double count, double rate) {
+    return computeLogRatio(slowCount, count * rate)
+        + computeLogRatio(count - slowCount, count * (1 - rate));
+  }
+
+  private static double computeLogRatio(double observed, double expected) {
+    return observed > 0 ? observed * FastLog.log(observed / Math.max(1e-3, expected)) : 0;
+  }
+
+  /** Returns an upper bound of a Poisson mean. */
+  private static double computeUpperBound(double count) {
+    return count + CONFIDENCE_DEVIATIONS * Math.sqrt(count + 1);
+  }
+
+  private static int getIndex(int direction, CableStatistic statistic) {
+    return direction * CableStatistic.COUNT + statistic.index;
+  }
+
+  void writeTo(BinaryWriter writer) {
+    sums.writeTo(writer);
+    if (sums.links.length > 0) {
+      Codecs.writeFloats(writer.writeVarLong(ownMember), expectedCounts);
+    }
+  }
+
+  void readFrom(BinaryReader reader) {
+    sums = CableCounts.readFrom(reader);
+    if (sums.links.length > 0) {
+      ownMember = reader.readVarInt();
+      Codecs.readFloats(reader, expectedCounts);
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.waveline.detector.shard;
+
+import static io.waveline.detector.rounds.CableStatistic.OBSERVER_COUNT;
+
+import io.waveline.detector.rounds.CableStatistic;
+import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.ReportKeys;
+import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Topology;
+import java.util.Arrays;
+
+/**
+ * Counts the {@link CableStatistic}s of the members of bundles and of the links of multihomed
+ * hosts. The records of every exporter count, so no two switches need to sample the same flows.
+ */
+final class CableScan {
+  private static final int FIELD_BITS = Long.SIZE / CableStatistic.COUNT;
+  private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
+
+  private final Topology topology;
+  private final RecordTraits traits;
+  private final RecordScorer scorer;
+  private final MeteringPoints points;
+  private final TracedRecords traced;
+  private final MaskedFlows masked;
+
+  /** By directed link and observer: one field for each statistic. */
+  private final long[] words;
+
+  /** By {@link ReportKeys#getCableKey}: what the fields could not hold. */
+  private final CounterMap carries = new CounterMap();
+
+  CableScan(
+      Topology topology,
+      RecordTraits traits,
+      RecordScorer scorer,
+      MeteringPoints points,
+      TracedRecords traced,
+      MaskedFlows masked) {
+    this.topology = topology;
+    this.traits = traits;
+    this.scorer = scorer;
+    this.points = points;
+    this.traced = traced;
+    this.masked = masked;
+    words =
+        new long[topology.hasCableChoices() ? OBSERVER_COUNT * topology.getDirectedLinkCount() : 0];
+  }
+
+  /**
+   * Call this after the masked flows are found, and before the scores of redundant outliers are
+   * discarded.
+   */
+  void scanChunk() {
+    for (int flow = 0; words.length > 0 && flow < traced.batch.size(); flow++) {
+      int row = traced.rows[flow];
+      if ((scorer.levels[row] == 0 && !traits.hasTrait(row, RecordTraits.RANKED))
+          || traits.hasTrait(row, RecordTraits.ACK_ONLY)
+          || points.isRepetition(row)) {
+        continue;
+      }
+      long increment =
+          packCount(CableStatistic.TESTED, traced.weights[flow])
+              + packCount(CableStatistic.OUTLIERS, scorer.levels[row] > 0 ? 1 : 0)
+              + packCount(
+                  CableStatistic.DEEP_OUTLIERS,
+                  Severity.getBand(scorer.levels[row]) > Severity.MILD ? 1 : 0);
+      addRecord(flow, traced.findEgressCable(row), 0, increment);
+      if (points.isSourceSwitch(row)) {
+        addRecord(flow, traced.senderHops[row], 1, increment);
+        addRecord(flow, traced.receiverHops[row], 1, increment);
+      } else {
+        addRecord(flow, traced.findIngressCable(row), 1, increment);
+      }
+    }
+  }
+
+  /**
+   * Adds the counts of the redundant ones among {@code links}, and of their siblings, to {@code
+   * reports}.
+   */
+  void collectCounts(int[] links, CounterMap reports) {
+    int[] cables =
+        Arrays.stream(links)
+            .filter(topology::isRedundantLink)
+            .flatMap(link -> Arrays.stream(topology.listRedundantLinks(link)))
+            .distinct()
+            .toArray();
+    for (int cable : cables) {
+      for (int index = 2 * cable * OBSERVER_COUNT;
+          index < 2 * (cable + 1) * OBSERVER_COUNT;
+          index++) {
+        for (CableStatistic statistic : CableStatistic.values()) {
+          long count = unpackCount(statistic, words[index]) + carries.get(getKey(index, statistic));
+          if (count > 0) {
+            reports.add(getKey(index, statistic), count);
+          }
+        }
+      }
+    }
+  }
+
+  private void addRecord(int flow, int hop, int observer, long increment) {
+    if (hop == Topology.NONE
+        || hop >= topology.getDirectedLinkCount()
+        || (masked.isMaskedFlow(flow) && !masked.isMaskedHop(hop))) {
+      return;
+    }
+    int index = hop * OBSERVER_COUNT + observer;
+    words[index] += increment;
+    if (unpackCount(CableStatistic.TESTED, words[index]) > FIELD_MASK / 2) {
+      for (CableStatistic statistic : CableStatistic.values()) {
+        carries.add(getKey(index, statistic), unpackCount(statistic, words[index]));
+      }
+      words[index] = 0;
+    }
+  }
+
+  private static long getKey(int index, CableStatistic statistic) {
+    return ReportKeys.getCableKey(index / OBSERVER_COUNT, index % OBSERVER_COUNT, statistic);
+  }
+
+  private static long packCount(CableStatistic statistic, long count) {
+    return count << (FIELD_BITS * statistic.index);
+  }
+
+  private static long unpackCount(CableStatistic statistic, long word) {
+    return word >>> (FIELD_BITS * statistic.index) & FIELD_MASK;
+  }
+}
