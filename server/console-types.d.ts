@@ -128,6 +128,7 @@ interface LinkEnd {
   device: string;
   ifindex: number;
   interface?: string;
+  bundle?: number;
   role: string;
   region: string;
 }
@@ -136,6 +137,7 @@ interface Link {
   speed_gbps: number;
   a: LinkEnd;
   b: LinkEnd;
+  siblings?: string[];
 }
 interface Health {
   state:
@@ -155,6 +157,7 @@ interface LinkWithHealth extends Link {
 }
 interface Device {
   name: string;
+  addresses?: string[];
   role: string;
   region: string;
   address?: string;

@@ -3,6 +3,7 @@ package io.waveline.cli;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Json;
+import io.waveline.fabric.Prefix;
 import io.waveline.protocol.client.ClusterClient;
 import io.waveline.runtime.Permission;
 import io.waveline.server.http.LinkEndpoints.LinkStatus;
@@ -117,7 +118,11 @@ final class ExplainCommand implements Callable<Integer> {
   /** An IPv6 address has several spellings. */
   private boolean isSubjectAddress(DeviceView device) {
     try {
-      return IpAddress.parse(subject).toString().equals(device.address());
+      IpAddress address = IpAddress.parse(subject);
+      return address.toString().equals(device.address())
+          || (device.addresses() != null
+              && device.addresses().stream()
+                  .anyMatch(own -> Prefix.parseCompactForm(own).contains(address)));
     } catch (IllegalArgumentException notAnAddress) {
       return false;
     }
@@ -173,6 +178,9 @@ final class ExplainCommand implements Callable<Integer> {
                 Boolean.FALSE.equals(status.routed()) ? ", drained" : ""));
     fields.printField("From", formatEnd(status.link().a()));
     fields.printField("To", formatEnd(status.link().b()));
+    if (status.link().siblings() != null) {
+      fields.printField("Siblings", String.join(", ", status.link().siblings()));
+    }
     Health health = status.link().health();
     if (health != null) {
       fields.printField("State", formatHealth(health));

@@ -171,21 +171,17 @@ final class InventoryCsv {
   private static List<Prefix> parsePrefixes(CsvTable row, String hostName) {
     List<Prefix> prefixes = new ArrayList<>(1);
     for (String text : ADDRESS_SEPARATOR.split(row.getText("address"), -1)) {
-      boolean isPrefix = text.contains("/");
+
       try {
-        prefixes.add(isPrefix ? Prefix.parse(text) : Prefix.ofAddress(IpAddress.parse(text)));
+        prefixes.add(Prefix.parseCompactForm(text));
       } catch (IllegalArgumentException failure) {
         throw row.createFieldError(
             "address",
             "the IPv4 or IPv6 addresses and prefixes of host '%s', separated by spaces%s"
-                .formatted(hostName, isPrefix ? " (" + failure.getMessage() + ")" : ""));
+                .formatted(hostName, text.contains("/") ? " (" + failure.getMessage() + ")" : ""));
       }
     }
     return prefixes;
-  }
-
-  static String formatPrefix(Prefix prefix) {
-    return prefix.isSingleAddress() ? prefix.address().toString() : prefix.toString();
   }
 
   private static int parseBundle(CsvTable row, String column) {
@@ -221,7 +217,7 @@ final class InventoryCsv {
         device.region(),
         device.isHost()
             ? device.prefixes().stream()
-                .map(InventoryCsv::formatPrefix)
+                .map(Prefix::formatCompactly)
                 .collect(Collectors.joining(" "))
             : Objects.toString(device.address(), ""),
         device.isHost() ? "" : device.ecmpHash().name().toLowerCase(Locale.ROOT),

@@ -44,6 +44,11 @@ public record Prefix(IpAddress address, int length) implements Comparable<Prefix
     return new Prefix(IpAddress.parse(text.substring(0, slash)), Integer.parseInt(lengthText));
   }
 
+  /** Parses a prefix, or an address without a length. */
+  public static Prefix parseCompactForm(String text) {
+    return text.contains("/") ? parse(text) : ofAddress(IpAddress.parse(text));
+  }
+
   public boolean isSingleAddress() {
     return getHostBitCount() == 0;
   }
@@ -84,6 +89,11 @@ public record Prefix(IpAddress address, int length) implements Comparable<Prefix
   @Override
   public String toString() {
     return address + "/" + length;
+  }
+
+  /** Like {@link #toString}, without the length of a single address. */
+  public String formatCompactly() {
+    return isSingleAddress() ? address.toString() : toString();
   }
 
   /** Orders IPv4 before IPv6, so that the addresses of every prefix are contiguous. */

@@ -105,7 +105,7 @@ public final class TopologyBuilder {
     if (owner != null) {
       throw new IllegalArgumentException(
           "duplicate address %s: '%s' and '%s' both have it"
-              .formatted(InventoryCsv.formatPrefix(prefix), owner.name(), device.name()));
+              .formatted(prefix.formatCompactly(), owner.name(), device.name()));
     }
   }
 

@@ -143,8 +143,11 @@ public final class LinkEndpoints {
             ? FabricSnapshot.load(node)
             : FabricSnapshot.loadPast(node, WindowEndpoints.findRecentWindow(node, windowMs));
     FabricHealth health = new FabricHealth(topology, snapshot);
-    // The advice for a host's link depends on neither routes nor load.
-    GapCause staleCause = topology.isHostLink(link) ? null : snapshot.staleCause();
+    // The advice for a host's only link depends on neither routes nor load.
+    GapCause staleCause =
+        topology.isHostLink(link) && !topology.isMultihomedLink(link)
+            ? null
+            : snapshot.staleCause();
     Optional<RoutingView> routing =
         Optional.ofNullable(snapshot.routing())
             .filter(view -> staleCause == null && view.getTopology().findLink(id) != Topology.NONE);
@@ -190,7 +193,10 @@ public final class LinkEndpoints {
         .orElse(
             new DrainStatus(
                 null,
-                "At least two healthy links would remain. Check their load: it is tracked only for links with evidence of a fault."));
+                (routing.getTopology().isHostLink(routing.getTopology().findLink(id))
+                        ? "The host would keep a healthy link. Check its load"
+                        : "At least two healthy links would remain. Check their load")
+                    + ": it is tracked only for links with evidence of a fault."));
   }
 
   /** Only the detector knows the loads, so its advice applies unless the routes alone decide. */

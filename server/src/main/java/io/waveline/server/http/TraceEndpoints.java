@@ -28,7 +28,10 @@ public final class TraceEndpoints {
 
   public record Trace(long timeMs, Path data, Path ack) {}
 
-  /** One direction. A hop lists several links where a switch's hash is opaque. */
+  /**
+   * One direction. A hop lists several links where a switch's hash is opaque, or a bundle or a host
+   * selects the cable.
+   */
   public record Path(String status, List<List<Hop>> hops) {}
 
   public record Hop(
@@ -105,15 +108,18 @@ public final class TraceEndpoints {
     return windowStartMs;
   }
 
-  /** Takes a host's name or its address. */
+  /** Takes a host's name, which stands for its lowest address, or any of its addresses. */
   private static IpAddress parseHost(Context context, String parameter, Topology topology) {
     String text = Requests.requireParameter(context, parameter);
     int device = topology.findDevice(text);
     if (device == Topology.NONE) {
       try {
-        device = topology.findHost(IpAddress.parse(text));
-      } catch (IllegalArgumentException notAnAddress) {
-        device = Topology.NONE;
+        IpAddress address = IpAddress.parse(text);
+        if (topology.findHost(address) != Topology.NONE) {
+          return address;
+        }
+      } catch (IllegalArgumentException _) {
+        // Reported below, like an address that no host has.
       }
     }
     if (device == Topology.NONE || !topology.isHost(device)) {

@@ -1,14 +1,13 @@
 package io.waveline.server.views;
 
-import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds devices and links by a part of a name or an address, a prefix or a port, in any case; exact
@@ -27,6 +26,10 @@ public final class FabricSearch {
     for (int device = 0; prefix.isPresent() && device < topology.getDeviceCount(); device++) {
       matchingDevices.set(device, hasAddressIn(device, prefix.get()));
     }
+    prefix
+        .map(range -> topology.findHost(range.address()))
+        .filter(host -> host != Topology.NONE)
+        .ifPresent(matchingDevices::set);
     exactDevices.or(matchingDevices);
 
     boolean isAddressPart = exactDevices.isEmpty() && query.matches("[0-9a-f]*[.:][0-9a-f.:]*");
@@ -34,7 +37,8 @@ public final class FabricSearch {
       String name = topology.getDeviceName(device);
       if (containsQuery(name)
           || (isAddressPart
-              && Objects.toString(topology.getDevice(device).address(), "").contains(query))) {
+              && listPrefixes(device).stream()
+                  .anyMatch(own -> own.formatCompactly().contains(query)))) {
         matchingDevices.set(device);
       }
       if (name.equalsIgnoreCase(query)) {
@@ -76,17 +80,19 @@ public final class FabricSearch {
   }
 
   private boolean hasAddressIn(int device, Prefix prefix) {
-    IpAddress address = topology.getDevice(device).address();
-    return address != null && prefix.contains(address);
+    return listPrefixes(device).stream()
+        .anyMatch(own -> own.length() >= prefix.length() && prefix.contains(own.address()));
+  }
+
+  private List<Prefix> listPrefixes(int device) {
+    return topology.isHost(device)
+        ? topology.listPrefixes(device)
+        : Stream.ofNullable(topology.getDevice(device).address()).map(Prefix::ofAddress).toList();
   }
 
   private static Optional<Prefix> parsePrefix(String text) {
     try {
-      if (text.contains("/")) {
-        return Optional.of(Prefix.parse(text));
-      }
-      IpAddress address = IpAddress.parse(text);
-      return Optional.of(Prefix.containing(address, address.isIpv4() ? 32 : 128));
+      return Optional.of(Prefix.parseCompactForm(text));
     } catch (IllegalArgumentException notAPrefix) {
       return Optional.empty();
     }

@@ -57,7 +57,11 @@ export async function renderDevice(parameters) {
     createSection(
       "State",
       createElement("p", {}, device.health.reason),
-      createNote([device.role, device.region, device.address].filter(Boolean).join(", ")),
+      createNote(
+        [device.role, device.region, ...(device.addresses ?? [device.address])]
+          .filter(Boolean)
+          .join(", "),
+      ),
     ),
     advisories.length === 0
       ? []

@@ -3,6 +3,7 @@ import {
   createDeviceAnchor,
   createElement,
   createHalfSection,
+  createLinkAnchor,
   createNote,
   createSection,
   getPageUrl,
@@ -107,7 +108,10 @@ const createState = (status, windowMs) => [
       ),
     ),
   ),
-  createHalfSection("Position", createPosition(status.link, status.open_alarm ? "bad" : "muted")),
+  createHalfSection("Position", [
+    createPosition(status.link, status.open_alarm ? "bad" : "muted"),
+    createSiblings(status.link),
+  ]),
 ];
 
 /** @type {(alarm: AlarmEvent, isOpen: boolean, latestAnchor: Content) => Content} */
@@ -191,6 +195,17 @@ function createPosition(link, tone) {
     createEnd(link.a),
     createElement("div", { class: `cable ${tone}` }, `${formatCount(link.speed_gbps)} Gbit/s`),
     createEnd(link.b),
+  );
+}
+
+/** @type {(link: Link) => Content} */
+function createSiblings(link) {
+  if (!link.siblings) return [];
+  return createElement(
+    "p",
+    {},
+    `Other cables of this ${link.a.role === "host" ? "host" : "bundle"}:`,
+    link.siblings.flatMap((id) => [" ", createLinkAnchor(id)]),
   );
 }
 

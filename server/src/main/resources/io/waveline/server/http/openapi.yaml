@@ -718,6 +718,7 @@ components:
         speed_gbps: {type: number}
         a: {$ref: "#/components/schemas/LinkEnd"}
         b: {$ref: "#/components/schemas/LinkEnd"}
+        siblings: {type: array, description: The other cables of its bundle or its host., items: {type: string}}
         health: {$ref: "#/components/schemas/Health"}
     Device:
       type: object
@@ -727,6 +728,7 @@ components:
         region: {type: string}
         tier: {type: integer}
         address: {type: string}
+        addresses: {type: array, description: All addresses and prefixes of a host that has more than one address., items: {type: string}}
         health: {$ref: "#/components/schemas/Health"}
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
     Health:
@@ -738,6 +740,7 @@ components:
     LinkEnd:
       type: object
       properties:
+        bundle: {type: integer, description: The ifindex of the LAG that the port belongs to.}
         device: {type: string}
         ifindex: {type: integer}
         interface: {type: string, description: The name from links.csv.}
