@@ -205,7 +205,7 @@ public final class Lifecycle {
   /** Returns whether {@code link} is a sibling of a candidate, and is down or carries no flows. */
   public boolean isOutOfService(int link) {
     return topology.isRedundantLink(link)
-        && (watchlist.switches.describePorts(link, topology).isDown()
+        && (watchlist.describePorts(link, topology).isDown()
             || Arrays.stream(topology.listRedundantLinks(link))
                 .mapToObj(evidenceByLink::get)
                 .anyMatch(evidence -> evidence != null && evidence.isIdleCable(link)));

@@ -106,13 +106,11 @@ public final class WindowEvidence {
   WindowEvidence(CandidateView candidate, TunnelReturns tunnels, Observation observation) {
     this.tunnels = tunnels;
     this.candidate = candidate;
-    link = link;
+    link = candidate.getLink();
     this.observation = observation;
     Arrays.setAll(
         exposures,
-        cell ->
-            estimateTestedCount(
-                observation, link, cell / BAND_COUNT, cell % BAND_COUNT));
+        cell -> estimateTestedCount(observation, link, cell / BAND_COUNT, cell % BAND_COUNT));
   }
 
   /** An outlier and the rates that the baselines and the selected causes add to its band. */
@@ -231,9 +229,7 @@ public final class WindowEvidence {
   /** Returns the link's flows, corrected by the reported hops. */
   public double getExposure(int cell) {
     return exposureFactors[cell / BAND_COUNT]
-        * observation
-            .counts()
-            .getExposure(link, cell / BAND_COUNT, cell % BAND_COUNT);
+        * observation.counts().getExposure(link, cell / BAND_COUNT, cell % BAND_COUNT);
   }
 
   /** Returns the link's outliers, corrected by the reported hops. */
@@ -258,8 +254,7 @@ public final class WindowEvidence {
   public double getMultiplicity(int channel) {
     return 1
         / (certainShares[channel]
-            + (1 - certainShares[channel])
-                / observation.counts().getMultiplicity(link, channel));
+            + (1 - certainShares[channel]) / observation.counts().getMultiplicity(link, channel));
   }
 
   /** Returns the flows to which {@link #rates} refers; see {@link #estimateTestedCount}. */
@@ -274,9 +269,7 @@ public final class WindowEvidence {
     }
     for (int cell = 0; cell < scales.length; cell++) {
       outlierCounts[cell] =
-          observation
-              .counts()
-              .getOutlierCount(link, cell / BAND_COUNT, cell % BAND_COUNT);
+          observation.counts().getOutlierCount(link, cell / BAND_COUNT, cell % BAND_COUNT);
       scales[cell] = scales[cell] == 0 ? 0 : outlierCounts[cell] / scales[cell];
     }
   }
@@ -319,9 +312,7 @@ public final class WindowEvidence {
       double scoredCount = exposures[mildCell];
       boolean isReported = reportedWeights[channel] > 0 && scoredCount > 0;
       double imbalance =
-          isReported
-              ? reportedHops.computeImbalance(link, channel, observation.counts())
-              : 1;
+          isReported ? reportedHops.computeImbalance(link, channel, observation.counts()) : 1;
       double weight = countedWeights[channel] + reportedWeights[channel] * (imbalance - 1);
       certainShares[channel] = weight > 0 ? Math.max(0, 1 - uncertainWeights[channel] / weight) : 0;
       if (isReported) {
@@ -425,9 +416,7 @@ public final class WindowEvidence {
   void assignResponsibilities() {
     double[] nullRates = new double[Cells.COUNT];
     Arrays.setAll(
-        nullRates,
-        cell ->
-            observation.model().getRate(link, cell / BAND_COUNT, cell % BAND_COUNT));
+        nullRates, cell -> observation.model().getRate(link, cell / BAND_COUNT, cell % BAND_COUNT));
     for (Member member : members) {
       double added = rates[member.cell] * member.weight;
       member.responsibility = added / (added + member.background);
@@ -465,11 +454,9 @@ public final class WindowEvidence {
     addRatesToSiblingFlows(cellRates, sign);
     // Switches see the replies in a tunnel as data.
     tunnels.forEachFlow(
-        2 * link,
-        (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 0, sign));
+        2 * link, (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 0, sign));
     tunnels.forEachFlow(
-        2 * link + 1,
-        (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 1, sign));
+        2 * link + 1, (flow, weight) -> addRatesToFlow(flow, weight, cellRates, 1, sign));
   }
 
   /** A host link has no ACK channels, so the flows whose ACKs may cross it get its data rates. */
@@ -518,9 +505,7 @@ public final class WindowEvidence {
   public boolean isOpaque() {
     return IntStream.range(0, CHANNEL_COUNT)
         .anyMatch(
-            channel ->
-                observation.counts().getMultiplicity(link, channel)
-                    > OPAQUE_MULTIPLICITY);
+            channel -> observation.counts().getMultiplicity(link, channel) > OPAQUE_MULTIPLICITY);
   }
 
   /** Returns where the candidate's impairment is, once the window has been accumulated. */
@@ -556,8 +541,7 @@ public final class WindowEvidence {
     double[] hurtCounts = new double[CHANNEL_COUNT];
     for (int cell = 0; cell < logSums.length; cell++) {
       if (rates[cell] > 0) {
-        double dispersion =
-            observation.model().getDispersion(link, cell % BAND_COUNT);
+        double dispersion = observation.model().getDispersion(link, cell % BAND_COUNT);
         double count = rates[cell] * exposures[cell] / dispersion;
         double gain =
             scales[cell] * logSums[cell] / dispersion

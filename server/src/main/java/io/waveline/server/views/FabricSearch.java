@@ -3,6 +3,7 @@ package io.waveline.server.views;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntPredicate;

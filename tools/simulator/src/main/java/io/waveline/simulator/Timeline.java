@@ -134,7 +134,7 @@ final class Timeline {
           disturbances.addIncast(
               index,
               requireHost(placed),
-              findService(incast.service(), link),
+              findService(incast.service(), requireHost(placed)),
               interval,
               incast,
               random);
