@@ -1,5 +1,6 @@
 package io.waveline.fabric.hashfitting;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import io.waveline.fabric.hashing.BitWindow;
 import java.util.Comparator;
@@ -63,7 +64,8 @@ final class ModuloSolver {
     for (int column = 0; column < width; column++) {
       if ((pivotColumns >>> column & 1) == 0) {
         int[] coefficients = createNullVector(column, width, pivotColumns);
-        if (separatesLabels(coefficients, hashes)) {
+        // A single coefficient belongs to a low bit that an even modulus keeps within each pair.
+ if (Arrays.stream(coefficients, 0, column).anyMatch(value -> value != 0) && separatesLabels(coefficients, hashes)) {
           return coefficients;
         }
       }
@@ -72,17 +74,18 @@ final class ModuloSolver {
   }
 
   /**
-   * Returns the selectors whose coefficients are a multiple of {@code coefficients}. The lowest bit
-   * of a seed is 0, because its complement only permutes the slots.
+   * Returns the selectors whose coefficients are a multiple of {@code coefficients}. A seed's
+   * bits are 0 up to the first that has a coefficient, since other values only permute the slots.
    */
   List<SlotSelector> listSelectors(LinearHash function, int[] coefficients) {
     List<SlotSelector> selectors = new ArrayList<>();
+ int firstBit = Integer.numberOfTrailingZeros(samples.getMemberCount());
     for (BitWindow whole : SelectorFitter.listWindows(function.getWidth(), function.getWidth())) {
-      int expected = getCoefficient(coefficients, whole, 0);
+      int expected = getCoefficient(coefficients, whole, firstBit);
       boolean isConsistent = expected != 0;
       long seedValue = 0;
       int width = 0;
-      for (int bit = 0; isConsistent && bit < whole.width(); bit++) {
+      for (int bit = firstBit; isConsistent && bit < whole.width(); bit++) {
         int coefficient = getCoefficient(coefficients, whole, bit);
         // A bit that no label varies has the coefficient 0.
         if (coefficient != 0) {
