@@ -1,29 +1,30 @@
 package io.waveline.detector.hashing;
 
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.hashfitting.HashFitter;
+import io.waveline.fabric.hashfitting.Label;
+import io.waveline.fabric.hashfitting.MemberTables;
+import io.waveline.fabric.hashfitting.TrainingSet;
+import io.waveline.fabric.hashfitting.WorkMeter;
+import io.waveline.fabric.hashing.GroupKeys;
+import io.waveline.fabric.hashing.GroupModel;
+import io.waveline.fabric.hashing.HashFunction;
+import io.waveline.fabric.hashing.LinearHash;
+import io.waveline.fabric.hashing.SlotSelector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import io.waveline.fabric.hashing.GroupKeys;
-import io.waveline.fabric.hashing.GroupModel;
-import io.waveline.fabric.hashfitting.HashFitter;
-import io.waveline.fabric.hashing.HashFunction;
-import java.util.stream.IntStream;
-import io.waveline.fabric.hashfitting.Label;
-import io.waveline.fabric.hashing.LinearHash;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.waveline.fabric.hashfitting.MemberTables;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import io.waveline.fabric.hashing.SlotSelector;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.waveline.fabric.Topology;
-import io.waveline.fabric.hashfitting.TrainingSet;
-import io.waveline.fabric.hashfitting.WorkMeter;
+
 /** One window's fits. Each group first tries what its own switch and the others have shown. */
 final class FitRound {
   /** No fit begins after this much work in a window; see {@link WorkMeter}. */
@@ -58,21 +59,38 @@ final class FitRound {
   /** The work that failed searches may still take. */
   private long creditUnits;
 
-  FitRound(NavigableMap<Long, GroupState> groups, Topology topology, LabelSample sample, long creditUnits) {
+  FitRound(
+      NavigableMap<Long, GroupState> groups,
+      Topology topology,
+      LabelSample sample,
+      long creditUnits) {
     this.groups = groups;
     this.topology = topology;
     this.sample = sample;
     this.creditUnits = creditUnits;
     listModels(groups.values()).forEach(this::countModel);
-    sharedFunctions = useCounts.entrySet().stream().sorted(Map.Entry.comparingByValue(Comparator.reverseOrder())).limit(SHARED_FUNCTION_COUNT).map(Map.Entry::getKey).collect(Collectors.toCollection(ArrayList::new));
+    sharedFunctions =
+        useCounts.entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(SHARED_FUNCTION_COUNT)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toCollection(ArrayList::new));
   }
 
   /** Adds the sample to the groups, fits them, and returns the remaining credit. */
   long fitGroups() {
-    for (GroupState group : groups.values().stream().filter(GroupState::needsLabels).sorted(LabelPlanner.PRIORITY_ORDER).toList()) {
+    for (GroupState group :
+        groups.values().stream()
+            .filter(GroupState::needsLabels)
+            .sorted(LabelPlanner.PRIORITY_ORDER)
+            .toList()) {
       boolean hasNewLabels = addLabels(group);
       GroupLabels misses = group.misses;
-      if (misses != null && (hasNewLabels || misses.isFull()) && misses.labels().size() >= LabelPlanner.MIN_FIT_LABEL_COUNT && group.isFitDue() && work.getUnitCount() < MAX_WINDOW_UNITS) {
+      if (misses != null
+          && (hasNewLabels || misses.isFull())
+          && misses.labels().size() >= LabelPlanner.MIN_FIT_LABEL_COUNT
+          && group.isFitDue()
+          && work.getUnitCount() < MAX_WINDOW_UNITS) {
         fitGroup(group, misses);
       }
     }
@@ -80,15 +98,24 @@ final class FitRound {
   }
 
   private boolean addLabels(GroupState group) {
-    Optional<GroupLabels> received = Stream.of(Outcome.CONTRADICTED, Outcome.UNPREDICTED).flatMap(outcome -> sample.findLabels(group.groupKey, outcome).stream()).reduce(GroupLabels::mergeLabels);
+    Optional<GroupLabels> received =
+        Stream.of(Outcome.CONTRADICTED, Outcome.UNPREDICTED)
+            .flatMap(outcome -> sample.findLabels(group.groupKey, outcome).stream())
+            .reduce(GroupLabels::mergeLabels);
     if (received.isEmpty()) {
       return false;
     }
-    GroupLabels misses = group.misses == null ? received.get() : group.misses.mergeLabels(received.get());
+    GroupLabels misses =
+        group.misses == null ? received.get() : group.misses.mergeLabels(received.get());
     GroupModel model = group.model;
     if (model != null && model.memberCount() == misses.weights().length) {
       // The workers may have had an earlier table.
-      misses.labels().removeIf(label -> model.predictRank(label.input()) == label.rank() || !model.selector().canHash(label.input()));
+      misses
+          .labels()
+          .removeIf(
+              label ->
+                  model.predictRank(label.input()) == label.rank()
+                      || !model.selector().canHash(label.input()));
       group.model = MemberTables.updateTable(model, misses.labels(), misses.weights());
     }
     group.misses = misses.labels().isEmpty() ? null : misses;
@@ -97,52 +124,90 @@ final class FitRound {
 
   private void fitGroup(GroupState group, GroupLabels misses) {
     GroupModel model = group.model;
-    List<Label> labels = model == null ? misses.labels() : listRefitLabels(group.groupKey, model, misses);
+    List<Label> labels =
+        model == null ? misses.labels() : listRefitLabels(group.groupKey, model, misses);
     if (labels.isEmpty()) {
       return;
     }
     HashFitter fitter = new HashFitter(new TrainingSet(labels, misses.weights()), work);
     int device = group.getDevice();
-    List<SlotSelector> selectors = listModels(groups.subMap(GroupKeys.replaceDevice(0, device), GroupKeys.replaceDevice(0, device + 1)).values()).map(GroupModel::selector).distinct().toList();
-    List<LinearHash> functions = Stream.concat(selectors.stream().map(SlotSelector::function), sharedFunctions.stream()).distinct().filter(LinearHash.class::isInstance).map(LinearHash.class::cast).toList();
+    List<SlotSelector> selectors =
+        listModels(
+                groups
+                    .subMap(
+                        GroupKeys.replaceDevice(0, device), GroupKeys.replaceDevice(0, device + 1))
+                    .values())
+            .map(GroupModel::selector)
+            .distinct()
+            .toList();
+    List<LinearHash> functions =
+        Stream.concat(selectors.stream().map(SlotSelector::function), sharedFunctions.stream())
+            .distinct()
+            .filter(LinearHash.class::isInstance)
+            .map(LinearHash.class::cast)
+            .toList();
     Optional<GroupModel> fitted = fitter.fitKnownHashes(selectors, functions);
     if (fitted.isEmpty()) {
-      if (labels.size() < misses.getCapacity() || (creditUnits > 0 && searchUnits >= MAX_WINDOW_SEARCH_UNITS)) {
+      if (labels.size() < misses.getCapacity()
+          || (creditUnits > 0 && searchUnits >= MAX_WINDOW_SEARCH_UNITS)) {
         return;
       }
       fitted = creditUnits > 0 ? searchHashes(fitter, group.failureCount) : fitted;
     }
-    fitted.filter(this::hasCapacityFor).ifPresentOrElse(accepted -> acceptModel(group, accepted), group::recordFailure);
+    fitted
+        .filter(this::hasCapacityFor)
+        .ifPresentOrElse(accepted -> acceptModel(group, accepted), group::recordFailure);
   }
 
   /**
-   * Returns the misses that the table cannot absorb, among so few confirmed labels that only a model
-   * that explains both passes. Wrong labels alone therefore never replace a model.
+   * Returns the misses that the table cannot absorb, among so few confirmed labels that only a
+   * model that explains both passes. Wrong labels alone therefore never replace a model.
    */
   private List<Label> listRefitLabels(long groupKey, GroupModel model, GroupLabels misses) {
-    List<Label> confirmed = sample.findLabels(groupKey, Outcome.CONFIRMED).filter(found -> Arrays.equals(found.weights(), misses.weights())).map(GroupLabels::labels).orElse(List.of());
+    List<Label> confirmed =
+        sample
+            .findLabels(groupKey, Outcome.CONFIRMED)
+            .filter(found -> Arrays.equals(found.weights(), misses.weights()))
+            .map(GroupLabels::labels)
+            .orElse(List.of());
     boolean isFillingBuckets = model.ranks().length > model.memberCount();
-    List<Label> unexplained = misses.labels().stream().filter(label -> !isFillingBuckets || model.predictRank(label.input()) != GroupModel.UNKNOWN).limit(2L * confirmed.size()).toList();
+    List<Label> unexplained =
+        misses.labels().stream()
+            .filter(
+                label ->
+                    !isFillingBuckets || model.predictRank(label.input()) != GroupModel.UNKNOWN)
+            .limit(2L * confirmed.size())
+            .toList();
     if (unexplained.size() < LabelPlanner.MIN_FIT_LABEL_COUNT) {
       return List.of();
     }
     GroupLabels mixed = new GroupLabels(misses.weights(), new ArrayList<>(unexplained));
-    confirmed.stream().limit((long) LabelPlanner.CONFIRMED_LABELS_PER_MISS * unexplained.size()).forEach(mixed::addLabel);
+    confirmed.stream()
+        .limit((long) LabelPlanner.CONFIRMED_LABELS_PER_MISS * unexplained.size())
+        .forEach(mixed::addLabel);
     mixed.truncateLabels();
     return mixed.labels();
   }
 
   private Optional<GroupModel> searchHashes(HashFitter fitter, int failureCount) {
-    int[] statedSeeds = IntStream.range(0, topology.getSwitchCount()).map(device -> topology.getDevice(device).ecmpSeed()).filter(seed -> seed != 0).toArray();
+    int[] statedSeeds =
+        IntStream.range(0, topology.getSwitchCount())
+            .map(device -> topology.getDevice(device).ecmpSeed())
+            .filter(seed -> seed != 0)
+            .toArray();
     long startUnits = work.getUnitCount();
-    Optional<GroupModel> fitted = fitter.searchHashes(Math.min(MAX_CATALOG_UNITS, FIRST_CATALOG_UNITS << failureCount), statedSeeds);
+    Optional<GroupModel> fitted =
+        fitter.searchHashes(
+            Math.min(MAX_CATALOG_UNITS, FIRST_CATALOG_UNITS << failureCount), statedSeeds);
     searchUnits += work.getUnitCount() - startUnits;
     creditUnits -= fitted.isEmpty() ? work.getUnitCount() - startUnits : 0;
     return fitted;
   }
 
   private boolean hasCapacityFor(GroupModel model) {
-    return slotCount + model.ranks().length <= MAX_SLOT_COUNT && (useCounts.size() < MAX_FUNCTION_COUNT || useCounts.containsKey(model.selector().function()));
+    return slotCount + model.ranks().length <= MAX_SLOT_COUNT
+        && (useCounts.size() < MAX_FUNCTION_COUNT
+            || useCounts.containsKey(model.selector().function()));
   }
 
   private void acceptModel(GroupState group, GroupModel model) {

@@ -1,18 +1,19 @@
 package io.waveline.detector.hashing;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.Codecs;
-import java.util.Comparator;
-import it.unimi.dsi.fastutil.HashCommon;
 import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.MemberSet;
 import io.waveline.fabric.hashfitting.Label;
-import java.util.List;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import io.waveline.fabric.forwarding.MemberSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * Labels of one group.
  *
@@ -75,7 +76,8 @@ record GroupLabels(int[] weights, List<Label> labels) {
   void truncateLabels() {
     labels.sort(LABEL_ORDER);
     LongSet flowHashes = new LongOpenHashSet(labels.size());
-    labels.removeIf(label -> flowHashes.size() == getCapacity() || !flowHashes.add(hashFlow(label)));
+    labels.removeIf(
+        label -> flowHashes.size() == getCapacity() || !flowHashes.add(hashFlow(label)));
   }
 
   private static long hashFlow(Label label) {
@@ -94,6 +96,7 @@ record GroupLabels(int[] weights, List<Label> labels) {
   }
 
   static GroupLabels readFrom(BinaryReader reader) {
-    return new GroupLabels(Codecs.readInts(reader), new ArrayList<>(reader.readList(Label::readFrom)));
+    return new GroupLabels(
+        Codecs.readInts(reader), new ArrayList<>(reader.readList(Label::readFrom)));
   }
 }

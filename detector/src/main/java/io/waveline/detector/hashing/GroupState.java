@@ -6,6 +6,7 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.fabric.hashing.GroupKeys;
 import io.waveline.fabric.hashing.GroupModel;
 import org.jspecify.annotations.Nullable;
+
 /** What the localizer keeps about one group of one switch, for one IP version and protocol. */
 final class GroupState {
   /**
@@ -65,7 +66,11 @@ final class GroupState {
     if (model == null || isModelNew()) {
       return;
     }
-    contradictionScore = Math.clamp(contradictionScore + CONTRADICTION_WEIGHT * contradictedCount - confirmedCount, 0, REFUTATION_SCORE);
+    contradictionScore =
+        Math.clamp(
+            contradictionScore + CONTRADICTION_WEIGHT * contradictedCount - confirmedCount,
+            0,
+            REFUTATION_SCORE);
     if (contradictionScore == REFUTATION_SCORE) {
       model = null;
       misses = null;
@@ -103,7 +108,8 @@ final class GroupState {
   }
 
   boolean needsLabels() {
-    return (getMissCount() > 0 || misses != null) && (isFitDue() || (model != null && model.hasUnknownSlot()));
+    return (getMissCount() > 0 || misses != null)
+        && (isFitDue() || (model != null && model.hasUnknownSlot()));
   }
 
   boolean wasRecentlyRefuted() {
@@ -136,7 +142,14 @@ final class GroupState {
 
   /** Writes all but the key and the model. */
   void writeTo(BinaryWriter writer) {
-    writer.writeByte(failureCount).writeByte(contradictionScore).writeByte(modelAgeWindows).writeVarLong(delayWindows).writeByte(uncertainWindows).writeVarLong(idleWindows).writeBoolean(misses != null);
+    writer
+        .writeByte(failureCount)
+        .writeByte(contradictionScore)
+        .writeByte(modelAgeWindows)
+        .writeVarLong(delayWindows)
+        .writeByte(uncertainWindows)
+        .writeVarLong(idleWindows)
+        .writeBoolean(misses != null);
     if (misses != null) {
       misses.writeTo(writer);
     }

@@ -1,22 +1,23 @@
 package io.waveline.detector.hashing;
 
 import io.waveline.common.BinaryReader;
-import java.util.BitSet;
-import io.waveline.window.checkpoint.Checkpoint;
-import java.util.Comparator;
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.rounds.HashQuery;
+import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.Topology;
 import io.waveline.fabric.hashing.GroupKeys;
 import io.waveline.fabric.hashing.GroupModel;
-import io.waveline.detector.rounds.HashQuery;
-import java.util.function.IntUnaryOperator;
 import io.waveline.fabric.hashing.LearnedHashes;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.NavigableMap;
-import io.waveline.window.checkpoint.Section;
-import io.waveline.fabric.Topology;
-import io.waveline.detector.topology.TopologyChange;
-import java.util.TreeMap;
 import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.checkpoint.Section;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+
 /** The localizer's side of hash learning, and its part of the checkpoint. */
 public final class HashLearner {
   private static final Section MODELS = new Section("learned_hashes", 1);
@@ -43,8 +44,13 @@ public final class HashLearner {
   /** Decodes the state for the context's topology. */
   public static HashLearner readFrom(Checkpoint checkpoint, WindowContext context) {
     LearnedHashes models = readModels(checkpoint);
-    IntUnaryOperator mapSwitch = context.hasNewTopology() ? new TopologyChange(context.previousTopology(), context.topology())::mapSwitch : IntUnaryOperator.identity();
-    return checkpoint.readSection(GROUPS, reader -> readGroups(reader, models, mapSwitch)).orElseGet(HashLearner::new);
+    IntUnaryOperator mapSwitch =
+        context.hasNewTopology()
+            ? new TopologyChange(context.previousTopology(), context.topology())::mapSwitch
+            : IntUnaryOperator.identity();
+    return checkpoint
+        .readSection(GROUPS, reader -> readGroups(reader, models, mapSwitch))
+        .orElseGet(HashLearner::new);
   }
 
   /** Returns the models of {@code checkpoint}, for the topology of its window. */
@@ -59,51 +65,72 @@ public final class HashLearner {
 
   /** Verifies the models by the count round's statistics, and requests the labels for new fits. */
   public LabelRequest verifyModels(CounterMap statistics) {
-    statistics.forEachCounter((key, _) -> {
-      if (Outcome.isStratum(key)) {
-        groups.computeIfAbsent(Outcome.getGroupKey(key), groupKey -> new GroupState(groupKey, null));
-      }
-    });
+    statistics.forEachCounter(
+        (key, _) -> {
+          if (Outcome.isStratum(key)) {
+            groups.computeIfAbsent(
+                Outcome.getGroupKey(key), groupKey -> new GroupState(groupKey, null));
+          }
+        });
     groups.values().forEach(group -> group.verifyModel(statistics));
     groups.values().removeIf(GroupState::isExpired);
     if (groups.size() > MAX_GROUP_COUNT) {
-      groups.values().stream().sorted(Comparator.comparingInt(GroupState::getIdleWindows).thenComparingLong(group -> -group.getLabelCount())).skip(MAX_GROUP_COUNT).toList().forEach(group -> groups.remove(group.groupKey));
+      groups.values().stream()
+          .sorted(
+              Comparator.comparingInt(GroupState::getIdleWindows)
+                  .thenComparingLong(group -> -group.getLabelCount()))
+          .skip(MAX_GROUP_COUNT)
+          .toList()
+          .forEach(group -> groups.remove(group.groupKey));
     }
     return LabelPlanner.planRequest(groups.values());
   }
 
   /** Fits models to the answer to the request of {@link #verifyModels}. */
   public void fitModels(LabelSample sample, Topology topology) {
-    creditUnits = new FitRound(groups, topology, sample, Math.min(MAX_CREDIT_UNITS, creditUnits + CREDIT_UNITS_PER_WINDOW)).fitGroups();
+    creditUnits =
+        new FitRound(
+                groups,
+                topology,
+                sample,
+                Math.min(MAX_CREDIT_UNITS, creditUnits + CREDIT_UNITS_PER_WINDOW))
+            .fitGroups();
   }
 
   /** Returns the switches through which a model that is now refuted has recently traced flows. */
   public BitSet findRefutedSwitches() {
     BitSet switches = new BitSet();
-    groups.values().stream().filter(GroupState::wasRecentlyRefuted).forEach(group -> switches.set(group.getDevice()));
+    groups.values().stream()
+        .filter(GroupState::wasRecentlyRefuted)
+        .forEach(group -> switches.set(group.getDevice()));
     return switches;
   }
 
   public void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(MODELS, collectModels()::writeTo);
-    checkpoint.writeSection(GROUPS, writer -> {
-      writer.writeSignedVarLong(creditUnits).writeVarLong(groups.size());
-      long previousKey = 0;
-      for (GroupState group : groups.values()) {
-        group.writeTo(writer.writeVarLong(group.groupKey - previousKey));
-        previousKey = group.groupKey;
-      }
-    });
+    checkpoint.writeSection(
+        GROUPS,
+        writer -> {
+          writer.writeSignedVarLong(creditUnits).writeVarLong(groups.size());
+          long previousKey = 0;
+          for (GroupState group : groups.values()) {
+            group.writeTo(writer.writeVarLong(group.groupKey - previousKey));
+            previousKey = group.groupKey;
+          }
+        });
   }
 
-  private static HashLearner readGroups(BinaryReader reader, LearnedHashes models, IntUnaryOperator mapSwitch) {
+  private static HashLearner readGroups(
+      BinaryReader reader, LearnedHashes models, IntUnaryOperator mapSwitch) {
     HashLearner learner = new HashLearner();
     learner.creditUnits = reader.readSignedVarLong();
     long storedKey = 0;
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       storedKey += reader.readVarLong();
       int device = mapSwitch.applyAsInt(GroupKeys.getDevice(storedKey));
-      GroupState group = GroupState.readFrom(reader, GroupKeys.replaceDevice(storedKey, device), models.findModel(storedKey));
+      GroupState group =
+          GroupState.readFrom(
+              reader, GroupKeys.replaceDevice(storedKey, device), models.findModel(storedKey));
       if (device != Topology.NONE) {
         learner.groups.put(group.groupKey, group);
       }

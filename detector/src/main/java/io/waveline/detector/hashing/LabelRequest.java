@@ -3,6 +3,7 @@ package io.waveline.detector.hashing;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.rounds.CounterMap;
+
 /**
  * The labels that workers return in the evidence round.
  *

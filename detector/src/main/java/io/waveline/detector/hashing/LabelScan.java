@@ -1,24 +1,25 @@
 package io.waveline.detector.hashing;
 
-import io.waveline.window.AnalysisSettings;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
+import io.waveline.common.IpAddress;
 import io.waveline.detector.rounds.CounterMap;
-import io.waveline.fabric.forwarding.Ecmp;
+import io.waveline.detector.rounds.HashQuery;
 import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.Ecmp;
+import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.MemberSet;
+import io.waveline.fabric.forwarding.RoutingView;
+import io.waveline.fabric.hashfitting.Label;
 import io.waveline.fabric.hashing.GroupKeys;
 import io.waveline.fabric.hashing.GroupModel;
-import io.waveline.fabric.forwarding.HashInput;
-import io.waveline.detector.rounds.HashQuery;
-import io.waveline.common.IpAddress;
-import io.waveline.fabric.hashfitting.Label;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import io.waveline.fabric.forwarding.MemberSet;
 import io.waveline.flow.RecordColumns;
-import io.waveline.fabric.forwarding.RoutingView;
-import io.waveline.fabric.Topology;
+import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+
 /**
  * Compares the interfaces in a worker's records with the learned hashes. An egress interface labels
  * the exporter's selection, and an ingress interface that of the previous switch.
@@ -81,10 +82,20 @@ public final class LabelScan {
           && GroupLabels.hashFlow(readInput(columns, row, 0), salt) >>> 1 <= hashLimit) {
         int ingressIfindex = columns.ingressIfindex[row];
         if (columns.egressIfindex[row] != 0) {
-          addReport(topology.findEgressLink(exporter, columns.egressIfindex[row]), ingressIfindex, columns, row, exportTimesMs[row]);
+          addReport(
+              topology.findEgressLink(exporter, columns.egressIfindex[row]),
+              ingressIfindex,
+              columns,
+              row,
+              exportTimesMs[row]);
         }
         if (ingressIfindex != 0) {
-          addReport(topology.findIngressLink(exporter, ingressIfindex), 0, columns, row, exportTimesMs[row]);
+          addReport(
+              topology.findIngressLink(exporter, ingressIfindex),
+              0,
+              columns,
+              row,
+              exportTimesMs[row]);
         }
       }
     }
@@ -97,24 +108,30 @@ public final class LabelScan {
 
   public LabelSample collectLabels(LabelRequest request) {
     LabelSample sample = new LabelSample();
-    request.priorityLimits().forEachCounter((key, priorityLimit) -> {
-      Stratum stratum = strata.get(key);
-      if (stratum == null) {
-        return;
-      }
-      BinaryReader reader = new BinaryReader(stratum.labels.getBuffer(), 0, stratum.labels.size());
-      while (reader.getRemaining() > 0) {
-        Label label = Label.readFrom(reader);
-        if (LabelRequest.getPriority(GroupLabels.hashFlow(label.input(), salt)) < priorityLimit) {
-          sample.addLabel(key, stratum.members, label);
-        }
-      }
-    });
+    request
+        .priorityLimits()
+        .forEachCounter(
+            (key, priorityLimit) -> {
+              Stratum stratum = strata.get(key);
+              if (stratum == null) {
+                return;
+              }
+              BinaryReader reader =
+                  new BinaryReader(stratum.labels.getBuffer(), 0, stratum.labels.size());
+              while (reader.getRemaining() > 0) {
+                Label label = Label.readFrom(reader);
+                if (LabelRequest.getPriority(GroupLabels.hashFlow(label.input(), salt))
+                    < priorityLimit) {
+                  sample.addLabel(key, stratum.members, label);
+                }
+              }
+            });
     return sample;
   }
 
   /** Adds a label if the switch had to select {@code directedLink} from one unchanged group. */
-  private void addReport(int directedLink, int ingressIfindex, RecordColumns columns, int row, long exportTimeMs) {
+  private void addReport(
+      int directedLink, int ingressIfindex, RecordColumns columns, int row, long exportTimeMs) {
     if (directedLink < 2 * topology.getHostLinkCount()) {
       return;
     }
@@ -123,11 +140,20 @@ public final class LabelScan {
       return;
     }
     long uncertaintyMs = settings.computeRouteUncertaintyMs();
-    long toMs = Math.min(settings.getTracedToMs(exportTimeMs), (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
+    long toMs =
+        Math.min(
+            settings.getTracedToMs(exportTimeMs),
+            (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
     long fromMs = Math.min(toMs, columns.startUs[row] / 1000 - uncertaintyMs);
-    MemberSet members = routing.findMemberSet(device, new IpAddress(columns.destinationHigh[row], columns.destinationLow[row]), fromMs, toMs);
+    MemberSet members =
+        routing.findMemberSet(
+            device,
+            new IpAddress(columns.destinationHigh[row], columns.destinationLow[row]),
+            fromMs,
+            toMs);
     if (members != null) {
-      addLabel(device, members, readInput(columns, row, ingressIfindex), members.findRank(directedLink));
+      addLabel(
+          device, members, readInput(columns, row, ingressIfindex), members.findRank(directedLink));
     }
   }
 
@@ -141,16 +167,30 @@ public final class LabelScan {
       return;
     }
     int predictedRank = model == null ? GroupModel.UNKNOWN : model.predictRank(input);
-    Outcome outcome = predictedRank == rank ? Outcome.CONFIRMED : predictedRank == GroupModel.UNKNOWN ? Outcome.UNPREDICTED : Outcome.CONTRADICTED;
-    Stratum stratum = strata.computeIfAbsent(outcome.getStratum(groupKey), _ -> new Stratum(members));
+    Outcome outcome =
+        predictedRank == rank
+            ? Outcome.CONFIRMED
+            : predictedRank == GroupModel.UNKNOWN ? Outcome.UNPREDICTED : Outcome.CONTRADICTED;
+    Stratum stratum =
+        strata.computeIfAbsent(outcome.getStratum(groupKey), _ -> new Stratum(members));
     stratum.labelCount++;
-    if (retainedCount < MAX_RETAINED_COUNT && (outcome != Outcome.CONFIRMED || LabelRequest.getPriority(GroupLabels.hashFlow(input, salt)) < CONFIRMED_PRIORITY_LIMIT)) {
+    if (retainedCount < MAX_RETAINED_COUNT
+        && (outcome != Outcome.CONFIRMED
+            || LabelRequest.getPriority(GroupLabels.hashFlow(input, salt))
+                < CONFIRMED_PRIORITY_LIMIT)) {
       retainedCount++;
       new Label(input, rank).writeTo(stratum.labels);
     }
   }
 
   private static HashInput readInput(RecordColumns columns, int row, int ingressIfindex) {
-    return new HashInput(columns.sourceHigh[row], columns.sourceLow[row], columns.destinationHigh[row], columns.destinationLow[row], Ecmp.packPorts(columns.sourcePort[row], columns.destinationPort[row]), columns.protocol[row], ingressIfindex);
+    return new HashInput(
+        columns.sourceHigh[row],
+        columns.sourceLow[row],
+        columns.destinationHigh[row],
+        columns.destinationLow[row],
+        Ecmp.packPorts(columns.sourcePort[row], columns.destinationPort[row]),
+        columns.protocol[row],
+        ingressIfindex);
   }
 }

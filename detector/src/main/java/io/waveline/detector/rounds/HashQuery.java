@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Compression;
 import io.waveline.fabric.hashing.LearnedHashes;
+
 /**
  * The learned hashes by which a window's flows are traced.
  *
@@ -17,6 +18,8 @@ public record HashQuery(LearnedHashes hashes, int labelStride) {
   }
 
   static HashQuery readFrom(BinaryReader reader) {
-    return new HashQuery(LearnedHashes.readFrom(new BinaryReader(Compression.decompress(reader.readBytes()))), reader.readVarInt());
+    return new HashQuery(
+        LearnedHashes.readFrom(new BinaryReader(Compression.decompress(reader.readBytes()))),
+        reader.readVarInt());
   }
 }

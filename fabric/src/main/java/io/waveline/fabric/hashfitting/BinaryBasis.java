@@ -1,8 +1,9 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.ArrayList;
 import io.waveline.fabric.hashing.KeyField;
+import java.util.ArrayList;
 import java.util.List;
+
 /** A linear map from a subspace of the {@link KeyField} vectors to 32-bit images, over GF(2). */
 final class BinaryBasis {
   private final List<Row> rows = new ArrayList<>();

@@ -1,15 +1,16 @@
 package io.waveline.fabric.hashfitting;
 
+import io.waveline.fabric.hashing.KeyField;
+import io.waveline.fabric.hashing.KeyOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.waveline.fabric.hashing.KeyField;
-import io.waveline.fabric.hashing.KeyOrder;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Rejects most combinations of a checksum and a layout without a fit. Its three tests do not depend
  * on the seed, the bit window or the member order.
@@ -54,7 +55,13 @@ final class CatalogScreen {
     if (samples.getPairCount() < MIN_PAIR_COUNT) {
       return List.of();
     }
-    List<int[][]> terms = layout.positions().stream().map(position -> hashesByTerm.computeIfAbsent(new Term(layout.keyOrder(), position), this::hashTerm)).toList();
+    List<int[][]> terms =
+        layout.positions().stream()
+            .map(
+                position ->
+                    hashesByTerm.computeIfAbsent(
+                        new Term(layout.keyOrder(), position), this::hashTerm))
+            .toList();
     List<Checksum> passed = new ArrayList<>();
     for (int checksumIndex = 0; checksumIndex < Checksum.ALL.size(); checksumIndex++) {
       Checksum checksum = Checksum.ALL.get(checksumIndex);
@@ -63,7 +70,9 @@ final class CatalogScreen {
         addTerm(term[checksumIndex]);
       }
       work.addUnits(600);
-      if (hasSelectingBit() || (solver != null && solver.findCoefficients(hashes, checksum.width, 0) != null) || (testsBuckets && hasBucketWindow(checksum.width))) {
+      if (hasSelectingBit()
+          || (solver != null && solver.findCoefficients(hashes, checksum.width, 0) != null)
+          || (testsBuckets && hasBucketWindow(checksum.width))) {
         passed.add(checksum);
       }
     }
@@ -82,7 +91,9 @@ final class CatalogScreen {
     if (agreeingBits == 0) {
       return false;
     }
-    return (agreeingBits & ~TrainingSet.findAgreeingBits(hashes, firstControlIndexes, secondControlIndexes)) != 0;
+    return (agreeingBits
+            & ~TrainingSet.findAgreeingBits(hashes, firstControlIndexes, secondControlIndexes))
+        != 0;
   }
 
   /** Returns whether labels that collide in some window nearly always have the same member. */
@@ -110,7 +121,13 @@ final class CatalogScreen {
   }
 
   private int[][] hashTerm(Term term) {
-    long[][] vectors = vectorsByOrder.computeIfAbsent(term.keyOrder, order -> samples.labels.stream().map(label -> KeyField.createVector(order.sortFields(label.input()))).toArray(long[][]::new));
+    long[][] vectors =
+        vectorsByOrder.computeIfAbsent(
+            term.keyOrder,
+            order ->
+                samples.labels.stream()
+                    .map(label -> KeyField.createVector(order.sortFields(label.input())))
+                    .toArray(long[][]::new));
     KeyField field = term.position.field();
     int byteCount = field.getByteCount(samples.isIpv4());
     int[][] termHashes = new int[Checksum.ALL.size()][vectors.length];
@@ -118,7 +135,9 @@ final class CatalogScreen {
       Checksum checksum = Checksum.ALL.get(checksumIndex);
       for (int byteIndex = 0; byteIndex < byteCount; byteIndex++) {
         for (int index = 0; index < vectors.length; index++) {
-          termHashes[checksumIndex][index] ^= checksum.hashByte(field.getByte(vectors[index], byteIndex), term.position.offset() + byteIndex);
+          termHashes[checksumIndex][index] ^=
+              checksum.hashByte(
+                  field.getByte(vectors[index], byteIndex), term.position.offset() + byteIndex);
         }
       }
     }

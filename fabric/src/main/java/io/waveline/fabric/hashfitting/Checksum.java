@@ -2,6 +2,7 @@ package io.waveline.fabric.hashfitting;
 
 import java.util.ArrayList;
 import java.util.List;
+
 /** The linear part of a CRC. An XOR fold is the CRC whose polynomial is x^width + 1. */
 final class Checksum {
   /** Above the length of the longest {@link KeyLayout}. */
@@ -25,7 +26,8 @@ final class Checksum {
       int bitInByte = isReflected ? 7 - bit % Byte.SIZE : bit % Byte.SIZE;
       for (int value = 0; value < 256; value++) {
         if ((value >> bitInByte & 1) != 0) {
-          byteHashes[bit / Byte.SIZE * 256 + value] ^= isReflected ? Integer.reverse(column) : column;
+          byteHashes[bit / Byte.SIZE * 256 + value] ^=
+              isReflected ? Integer.reverse(column) : column;
         }
       }
       register <<= 1;
@@ -33,7 +35,9 @@ final class Checksum {
     }
   }
 
-  /** Returns the checksum, repeated to 32 bits, of {@code value} before {@code offset} zero bytes. */
+  /**
+   * Returns the checksum, repeated to 32 bits, of {@code value} before {@code offset} zero bytes.
+   */
   int hashByte(int value, int offset) {
     return byteHashes[256 * offset + value];
   }

@@ -1,16 +1,17 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.Arrays;
 import io.waveline.fabric.hashing.GroupModel;
-import java.util.HashMap;
 import io.waveline.fabric.hashing.KeyField;
 import io.waveline.fabric.hashing.KeyOrder;
 import io.waveline.fabric.hashing.LinearHash;
+import io.waveline.fabric.hashing.SlotSelector;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.waveline.fabric.hashing.SlotSelector;
+import org.jspecify.annotations.Nullable;
+
 /** Fits a model to the labels of one group: quickly from what is known, or by a search. */
 public final class HashFitter {
   /** The description length of an entry of the catalog. */
@@ -32,14 +33,20 @@ public final class HashFitter {
    * Tries {@code selectors} with a new member table, and then {@code functions} with a new seed,
    * window and reduction too. Both lists begin with the most likely element.
    */
-  public Optional<GroupModel> fitKnownHashes(List<SlotSelector> selectors, List<LinearHash> functions) {
+  public Optional<GroupModel> fitKnownHashes(
+      List<SlotSelector> selectors, List<LinearHash> functions) {
     ModelFit best = null;
     for (int index = 0; index < selectors.size() && !ModelFit.isPerfect(best); index++) {
       SlotSelector selector = selectors.get(index);
-      best = ModelFit.selectBetter(best, getTables(selector.function().usesIngress()).fitTable(selector, computeIndexBits(index)));
+      best =
+          ModelFit.selectBetter(
+              best,
+              getTables(selector.function().usesIngress())
+                  .fitTable(selector, computeIndexBits(index)));
     }
     for (int index = 0; index < functions.size() && !ModelFit.isPerfect(best); index++) {
-      best = ModelFit.selectBetter(best, fitFunction(functions.get(index), computeIndexBits(index)));
+      best =
+          ModelFit.selectBetter(best, fitFunction(functions.get(index), computeIndexBits(index)));
     }
     return Optional.ofNullable(best).map(ModelFit::model);
   }
@@ -62,12 +69,15 @@ public final class HashFitter {
 
   private @Nullable ModelFit solveKernel() {
     ModelFit best = null;
-    for (int bitCount : new int[] {KeyField.INGRESS.firstBit, KeyField.FIRST_PORT_BIT, KeyField.BIT_COUNT}) {
+    for (int bitCount :
+        new int[] {KeyField.INGRESS.firstBit, KeyField.FIRST_PORT_BIT, KeyField.BIT_COUNT}) {
       boolean usesIngress = bitCount > KeyField.INGRESS.firstBit;
       // A key with the ingress port cannot be symmetric.
       for (KeyOrder order : usesIngress ? List.of(KeyOrder.UNSORTED) : List.of(KeyOrder.values())) {
         if (!ModelFit.isPerfect(best)) {
-          best = ModelFit.selectBetter(best, new KernelSolver(getTables(usesIngress), order, bitCount).fitModel());
+          best =
+              ModelFit.selectBetter(
+                  best, new KernelSolver(getTables(usesIngress), order, bitCount).fitModel());
         }
       }
     }
@@ -75,8 +85,8 @@ public final class HashFitter {
   }
 
   /**
-   * A fit with misses may be a near relative of the true function, such as its unsorted form, so the
-   * search then continues for as many layouts again.
+   * A fit with misses may be a near relative of the true function, such as its unsorted form, so
+   * the search then continues for as many layouts again.
    */
   private @Nullable ModelFit searchCatalog(long unitLimit, @Nullable ModelFit partial) {
     if (Arrays.stream(samples.ranks).distinct().count() == 1) {
@@ -87,12 +97,22 @@ public final class HashFitter {
     Map<Boolean, CatalogScreen> screens = new HashMap<>();
     ModelFit best = null;
     int endIndex = layouts.size();
-    for (int index = 0; index < endIndex && !ModelFit.isPerfect(best) && work.getUnitCount() - startUnits < unitLimit; index++) {
+    for (int index = 0;
+        index < endIndex
+            && !ModelFit.isPerfect(best)
+            && work.getUnitCount() - startUnits < unitLimit;
+        index++) {
       KeyLayout layout = layouts.get(index);
-      CatalogScreen screen = screens.computeIfAbsent(layout.usesIngress(), usesIngress -> new CatalogScreen(samples.selectHashable(usesIngress), work));
-      for (Checksum checksum : screen.screenChecksums(layout, partial == null && index < BUCKET_LAYOUT_COUNT)) {
+      CatalogScreen screen =
+          screens.computeIfAbsent(
+              layout.usesIngress(),
+              usesIngress -> new CatalogScreen(samples.selectHashable(usesIngress), work));
+      for (Checksum checksum :
+          screen.screenChecksums(layout, partial == null && index < BUCKET_LAYOUT_COUNT)) {
         work.addUnits(30_000);
-        best = ModelFit.selectBetter(best, fitFunction(layout.createFunction(checksum), CATALOG_COST_BITS));
+        best =
+            ModelFit.selectBetter(
+                best, fitFunction(layout.createFunction(checksum), CATALOG_COST_BITS));
       }
       if (best != null) {
         endIndex = Math.min(endIndex, 2 * index + BUCKET_LAYOUT_COUNT);
@@ -106,7 +126,8 @@ public final class HashFitter {
   }
 
   private TableFitter getTables(boolean usesIngress) {
-    return tablesByIngressUse.computeIfAbsent(usesIngress, _ -> new TableFitter(samples.selectHashable(usesIngress), work));
+    return tablesByIngressUse.computeIfAbsent(
+        usesIngress, _ -> new TableFitter(samples.selectHashable(usesIngress), work));
   }
 
   /** Returns the length of Elias's gamma code of an index. */

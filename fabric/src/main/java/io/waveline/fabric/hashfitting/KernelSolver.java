@@ -1,21 +1,22 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import io.waveline.fabric.hashing.KeyField;
 import io.waveline.fabric.hashing.KeyOrder;
 import io.waveline.fabric.hashing.LinearHash;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Learns any linear hash whose slot is a few of its bits, without knowing its polynomial or layout.
  * Keys in one slot differ by an element of the hash's kernel, so the pairs span the kernel, and the
@@ -65,7 +66,9 @@ final class KernelSolver {
     BinaryBasis basis = new BinaryBasis();
     Map<Integer, long[]> anchorByRank = new TreeMap<>();
     int runLength = 0;
-    for (int position = 0; position < order.length && runLength < DEPENDENT_RUN_LENGTH; position++) {
+    for (int position = 0;
+        position < order.length && runLength < DEPENDENT_RUN_LENGTH;
+        position++) {
       int index = order[position];
       long[] anchor = anchorByRank.putIfAbsent(samples.ranks[index], vectors[index]);
       if (anchor != null && hasLeastWeight(index)) {
@@ -73,7 +76,14 @@ final class KernelSolver {
         runLength = basis.addVector(subtractVectors(anchor, vectors[index]), 0) ? 0 : runLength + 1;
       }
     }
-    return runLength == DEPENDENT_RUN_LENGTH && anchorByRank.values().stream().map(anchor -> findCoset(basis, anchor)).distinct().count() == anchorByRank.size() ? basis : null;
+    return runLength == DEPENDENT_RUN_LENGTH
+            && anchorByRank.values().stream()
+                    .map(anchor -> findCoset(basis, anchor))
+                    .distinct()
+                    .count()
+                == anchorByRank.size()
+        ? basis
+        : null;
   }
 
   /** Extends the kernel's basis by the slots, and by the directions in which few labels vary. */
@@ -101,15 +111,24 @@ final class KernelSolver {
       width += basis.addVector(subtractVectors(origin, vectors[index]), 1 << width) ? 1 : 0;
     }
     double memberBits = TableFitter.computeLog2(samples.getMemberCount());
-    return width > memberBits + 0.5 ? null : new SelectorFitter(tables, createFunction(basis, width), basis.getDimension() * memberBits).fitSelector();
+    return width > memberBits + 0.5
+        ? null
+        : new SelectorFitter(
+                tables, createFunction(basis, width), basis.getDimension() * memberBits)
+            .fitSelector();
   }
 
   /** Returns a label with the median rank of each coset of several labels, the largest first. */
   private int[] listLargeCosets(BinaryBasis basis, IntPredicate isIncluded) {
-    return IntStream.range(0, vectors.length).filter(isIncluded).boxed()
+    return IntStream.range(0, vectors.length)
+        .filter(isIncluded)
+        .boxed()
         .sorted(Comparator.comparingInt(index -> samples.ranks[index]))
-        .collect(Collectors.groupingBy(index -> findCoset(basis, vectors[index]), LinkedHashMap::new, Collectors.toList()))
-        .values().stream()
+        .collect(
+            Collectors.groupingBy(
+                index -> findCoset(basis, vectors[index]), LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
         .filter(indexes -> indexes.size() >= MIN_COSET_SIZE)
         .sorted(Comparator.comparingInt(indexes -> -indexes.size()))
         .mapToInt(indexes -> indexes.get(indexes.size() / 2))
@@ -124,9 +143,15 @@ final class KernelSolver {
       long[] residue = new long[KeyField.WORD_COUNT];
       residue[bit / Long.SIZE] = 1L << bit;
       int image = basis.reduceVector(residue);
-      columns[bit] = BitSet.valueOf(residue).stream().map(other -> HashCommon.murmurHash3(other + 1) << width).reduce(image, (first, second) -> first ^ second);
+      columns[bit] =
+          BitSet.valueOf(residue).stream()
+              .map(other -> HashCommon.murmurHash3(other + 1) << width)
+              .reduce(image, (first, second) -> first ^ second);
     }
-    String name = "linear hash" + (keyOrder == KeyOrder.UNSORTED ? "" : " of a sorted key") + (bitCount > KeyField.INGRESS.firstBit ? " with the ingress port" : "");
+    String name =
+        "linear hash"
+            + (keyOrder == KeyOrder.UNSORTED ? "" : " of a sorted key")
+            + (bitCount > KeyField.INGRESS.firstBit ? " with the ingress port" : "");
     return new LinearHash(name, keyOrder, width, -1 << width, columns);
   }
 

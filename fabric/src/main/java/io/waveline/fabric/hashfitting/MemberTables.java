@@ -1,17 +1,18 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import io.waveline.fabric.hashing.GroupModel;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.waveline.fabric.hashing.Reduction;
 import io.waveline.fabric.hashing.SlotSelector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Completes and corrects the member tables of models. */
 public final class MemberTables {
   /** A slot gets a member from this many labels, since one may be wrong. */
@@ -29,37 +30,51 @@ public final class MemberTables {
    * @param misses labels that the model does not predict. Those of changed slots are removed.
    */
   public static GroupModel updateTable(GroupModel model, List<Label> misses, int[] weights) {
-    ToIntFunction<Label> getSlot = label -> model.selector().selectSlot(label.input(), model.memberCount());
-    Map<Integer, List<Integer>> ranksBySlot = misses.stream().collect(Collectors.groupingBy(getSlot::applyAsInt, Collectors.mapping(Label::rank, Collectors.toList())));
+    ToIntFunction<Label> getSlot =
+        label -> model.selector().selectSlot(label.input(), model.memberCount());
+    Map<Integer, List<Integer>> ranksBySlot =
+        misses.stream()
+            .collect(
+                Collectors.groupingBy(
+                    getSlot::applyAsInt, Collectors.mapping(Label::rank, Collectors.toList())));
     int[] ranks = model.ranks().clone();
-    ranksBySlot.forEach((slot, reportedRanks) -> {
-      int median = reportedRanks.stream().sorted().toList().get(reportedRanks.size() / 2);
-      int support = Collections.frequency(reportedRanks, median);
-      if (slot == SlotSelector.NO_SLOT || support < MIN_SUPPORT || 4 * support < 3 * reportedRanks.size()) {
-        return;
-      }
-      if (ranks[slot] == GroupModel.UNKNOWN) {
-        ranks[slot] = median;
-      } else if (model.selector().reduction() == Reduction.BUCKETS && ranks.length > weights.length) {
-        ranks[slot] = GroupModel.UNKNOWN;
-      }
-    });
+    ranksBySlot.forEach(
+        (slot, reportedRanks) -> {
+          int median = reportedRanks.stream().sorted().toList().get(reportedRanks.size() / 2);
+          int support = Collections.frequency(reportedRanks, median);
+          if (slot == SlotSelector.NO_SLOT
+              || support < MIN_SUPPORT
+              || 4 * support < 3 * reportedRanks.size()) {
+            return;
+          }
+          if (ranks[slot] == GroupModel.UNKNOWN) {
+            ranks[slot] = median;
+          } else if (model.selector().reduction() == Reduction.BUCKETS
+              && ranks.length > weights.length) {
+            ranks[slot] = GroupModel.UNKNOWN;
+          }
+        });
     GroupModel updated = new GroupModel(model.selector(), model.memberCount(), ranks);
     if (!matchesWeights(updated, weights)) {
       return model;
     }
-    misses.removeIf(label -> {
-      int slot = getSlot.applyAsInt(label);
-      return slot != SlotSelector.NO_SLOT && ranks[slot] != model.ranks()[slot];
-    });
+    misses.removeIf(
+        label -> {
+          int slot = getSlot.applyAsInt(label);
+          return slot != SlotSelector.NO_SLOT && ranks[slot] != model.ranks()[slot];
+        });
     return updated;
   }
 
   /** Returns whether no member has more slots than its weight allows. */
   static boolean matchesWeights(GroupModel model, int[] weights) {
-    double slotsPerWeight = model.selector().reduction() == Reduction.BUCKETS ? Math.max(1, MAX_BUCKET_IMBALANCE * model.ranks().length / weights.length) : 1;
+    double slotsPerWeight =
+        model.selector().reduction() == Reduction.BUCKETS
+            ? Math.max(1, MAX_BUCKET_IMBALANCE * model.ranks().length / weights.length)
+            : 1;
     int[] slotCounts = countSlots(model.ranks(), weights.length);
-    return IntStream.range(0, weights.length).allMatch(rank -> slotCounts[rank] <= slotsPerWeight * weights[rank]);
+    return IntStream.range(0, weights.length)
+        .allMatch(rank -> slotCounts[rank] <= slotsPerWeight * weights[rank]);
   }
 
   /**

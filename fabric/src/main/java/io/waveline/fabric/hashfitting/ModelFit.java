@@ -2,6 +2,7 @@ package io.waveline.fabric.hashfitting;
 
 import io.waveline.fabric.hashing.GroupModel;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A model that agrees with a training set.
  *

@@ -1,14 +1,15 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import io.waveline.fabric.hashing.BitWindow;
-import java.util.Comparator;
 import io.waveline.fabric.hashing.LinearHash;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.waveline.fabric.hashing.Reduction;
 import io.waveline.fabric.hashing.SlotSelector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the seed and the bit window of a linear hash that is reduced modulo a multiple of an odd
  * prime p. With hash bits h[i] and seed bits s[i], the window's value is a constant plus the sum of
@@ -59,13 +60,19 @@ final class ModuloSolver {
     work.addUnits(10L * width * width);
     int pivotColumns = 0;
     for (int pair = firstPair; pair < endPair && Integer.bitCount(pivotColumns) < width; pair++) {
-      pivotColumns |= addRow(hashes[samples.firstIndexes[pair]], hashes[samples.secondIndexes[pair]], width, pivotColumns);
+      pivotColumns |=
+          addRow(
+              hashes[samples.firstIndexes[pair]],
+              hashes[samples.secondIndexes[pair]],
+              width,
+              pivotColumns);
     }
     for (int column = 0; column < width; column++) {
       if ((pivotColumns >>> column & 1) == 0) {
         int[] coefficients = createNullVector(column, width, pivotColumns);
         // A single coefficient belongs to a low bit that an even modulus keeps within each pair.
- if (Arrays.stream(coefficients, 0, column).anyMatch(value -> value != 0) && separatesLabels(coefficients, hashes)) {
+        if (Arrays.stream(coefficients, 0, column).anyMatch(value -> value != 0)
+            && separatesLabels(coefficients, hashes)) {
           return coefficients;
         }
       }
@@ -74,12 +81,12 @@ final class ModuloSolver {
   }
 
   /**
-   * Returns the selectors whose coefficients are a multiple of {@code coefficients}. A seed's
-   * bits are 0 up to the first that has a coefficient, since other values only permute the slots.
+   * Returns the selectors whose coefficients are a multiple of {@code coefficients}. A seed's bits
+   * are 0 up to the first that has a coefficient, since other values only permute the slots.
    */
   List<SlotSelector> listSelectors(LinearHash function, int[] coefficients) {
     List<SlotSelector> selectors = new ArrayList<>();
- int firstBit = Integer.numberOfTrailingZeros(samples.getMemberCount());
+    int firstBit = Integer.numberOfTrailingZeros(samples.getMemberCount());
     for (BitWindow whole : SelectorFitter.listWindows(function.getWidth(), function.getWidth())) {
       int expected = getCoefficient(coefficients, whole, firstBit);
       boolean isConsistent = expected != 0;
@@ -96,7 +103,12 @@ final class ModuloSolver {
         expected = 2 * expected % prime;
       }
       if (isConsistent) {
-        selectors.add(new SlotSelector(function, whole.depositValue(seedValue), new BitWindow(whole.isReversed(), whole.shift(), width), Reduction.MODULO));
+        selectors.add(
+            new SlotSelector(
+                function,
+                whole.depositValue(seedValue),
+                new BitWindow(whole.isReversed(), whole.shift(), width),
+                Reduction.MODULO));
       }
     }
     selectors.sort(Comparator.comparingInt(selector -> selector.window().width()));
@@ -104,7 +116,8 @@ final class ModuloSolver {
   }
 
   private static int getCoefficient(int[] coefficients, BitWindow window, int bit) {
-    return coefficients[Integer.numberOfTrailingZeros(window.depositValue(1L << bit)) % coefficients.length];
+    return coefficients[
+        Integer.numberOfTrailingZeros(window.depositValue(1L << bit)) % coefficients.length];
   }
 
   /** Eliminates the difference of two hashes, and returns the bit of its pivot column, or 0. */

@@ -1,15 +1,16 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.waveline.fabric.hashing.BitWindow;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import io.waveline.fabric.hashing.LinearHash;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.waveline.fabric.hashing.Reduction;
 import io.waveline.fabric.hashing.SlotSelector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Fits the seed, the bit window and the reduction of one linear function. */
 final class SelectorFitter {
   /** The description length of a window's position and of the reduction. */
@@ -46,7 +47,9 @@ final class SelectorFitter {
 
   /** Returns the windows of {@code width} bits in a hash, the most common first. */
   static List<BitWindow> listWindows(int hashWidth, int width) {
-    return IntStream.range(0, 2 * hashWidth).mapToObj(index -> new BitWindow(index >= hashWidth, index % hashWidth, width)).toList();
+    return IntStream.range(0, 2 * hashWidth)
+        .mapToObj(index -> new BitWindow(index >= hashWidth, index % hashWidth, width))
+        .toList();
   }
 
   @Nullable ModelFit fitSelector() {
@@ -73,14 +76,28 @@ final class SelectorFitter {
 
   /** The seed cancels the check bits that most labels have. */
   private @Nullable ModelFit fitPartialFunction() {
-    int seed = Arrays.stream(hashes).map(hash -> hash & function.getCheckMask()).sorted().toArray()[hashes.length / 2];
-    return tables.fitLinearTable(new SlotSelector(function, seed, new BitWindow(false, 0, function.getWidth()), Reduction.BUCKETS), hashes, costBits);
+    int seed =
+        Arrays.stream(hashes)
+            .map(hash -> hash & function.getCheckMask())
+            .sorted()
+            .toArray()[hashes.length / 2];
+    return tables.fitLinearTable(
+        new SlotSelector(
+            function, seed, new BitWindow(false, 0, function.getWidth()), Reduction.BUCKETS),
+        hashes,
+        costBits);
   }
 
   private @Nullable ModelFit fitWindow(int width, Reduction reduction) {
     ModelFit best = null;
     for (int shift = 0; shift < function.getWidth() && !ModelFit.isPerfect(best); shift++) {
-      best = ModelFit.selectBetter(best, tables.fitLinearTable(new SlotSelector(function, 0, new BitWindow(false, shift, width), reduction), hashes, costBits));
+      best =
+          ModelFit.selectBetter(
+              best,
+              tables.fitLinearTable(
+                  new SlotSelector(function, 0, new BitWindow(false, shift, width), reduction),
+                  hashes,
+                  costBits));
     }
     return best;
   }
@@ -88,7 +105,9 @@ final class SelectorFitter {
   private @Nullable ModelFit fitBuckets() {
     ModelFit best = null;
     int maxWidth = Math.min(function.getWidth(), TableFitter.MAX_BUCKET_WIDTH);
-    for (int width = Integer.SIZE - Integer.numberOfLeadingZeros(samples.getMemberCount()); width <= maxWidth && !ModelFit.isPerfect(best); width++) {
+    for (int width = Integer.SIZE - Integer.numberOfLeadingZeros(samples.getMemberCount());
+        width <= maxWidth && !ModelFit.isPerfect(best);
+        width++) {
       best = ModelFit.selectBetter(best, fitWindow(width, Reduction.BUCKETS));
     }
     return best;
@@ -104,7 +123,10 @@ final class SelectorFitter {
       if (coefficients != null) {
         for (SlotSelector selector : solver.listSelectors(function, coefficients)) {
           if (!ModelFit.isPerfect(best)) {
-            best = ModelFit.selectBetter(best, tables.fitLinearTable(selector, hashes, costBits + selector.window().width()));
+            best =
+                ModelFit.selectBetter(
+                    best,
+                    tables.fitLinearTable(selector, hashes, costBits + selector.window().width()));
           }
         }
       }
@@ -125,15 +147,25 @@ final class SelectorFitter {
     }
     // A narrow window rounds the thresholds.
     BitWindow widest = best.model().selector().window();
-    for (int narrower = width - 1; 1 << narrower > samples.getMemberCount() && !ModelFit.isPerfect(best); narrower--) {
-      best = ModelFit.selectBetter(best, fitThresholdSeed(new BitWindow(widest.isReversed(), (widest.shift() + width - narrower) % Integer.SIZE, narrower)));
+    for (int narrower = width - 1;
+        1 << narrower > samples.getMemberCount() && !ModelFit.isPerfect(best);
+        narrower--) {
+      best =
+          ModelFit.selectBetter(
+              best,
+              fitThresholdSeed(
+                  new BitWindow(
+                      widest.isReversed(),
+                      (widest.shift() + width - narrower) % Integer.SIZE,
+                      narrower)));
     }
     return best;
   }
 
   /**
-   * Tries every value of the seed's highest bits, and continues with a beam search, since each lower
-   * bit moves half as many flows. The highest bit is 0, because the complement reverses the slots.
+   * Tries every value of the seed's highest bits, and continues with a beam search, since each
+   * lower bit moves half as many flows. The highest bit is 0, because the complement reverses the
+   * slots.
    */
   private @Nullable ModelFit fitThresholdSeed(BitWindow window) {
     List<ScoredSelector> beam = new ArrayList<>(List.of(scoreThresholds(window, 0)));

@@ -1,12 +1,13 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.Arrays;
 import io.waveline.fabric.hashing.GroupModel;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import io.waveline.fabric.hashing.Reduction;
 import io.waveline.fabric.hashing.SlotSelector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Fits the member table of a selector by majority, and tests the result. The null model is a switch
  * that selects at random by the members' weights. Under it, some model gains {@link #MIN_GAIN_BITS}
@@ -50,7 +51,12 @@ final class TableFitter {
   /** Returns null unless {@code selector} explains the labels. */
   @Nullable ModelFit fitTable(SlotSelector selector, double costBits) {
     int memberCount = samples.getMemberCount();
-    return electMembers(selector, index -> selector.selectSlot(samples.labels.get(index).input(), memberCount), 30) ? testTable(selector, costBits) : null;
+    return electMembers(
+            selector,
+            index -> selector.selectSlot(samples.labels.get(index).input(), memberCount),
+            30)
+        ? testTable(selector, costBits)
+        : null;
   }
 
   /** Like {@link #fitTable}, with the hashes of a linear function for the seed 0. */
@@ -72,11 +78,13 @@ final class TableFitter {
 
   private boolean electLinearMembers(SlotSelector selector, int[] hashes) {
     int memberCount = samples.getMemberCount();
-    return electMembers(selector, index -> selector.reduceHash(hashes[index] ^ selector.seed(), memberCount), 10);
+    return electMembers(
+        selector, index -> selector.reduceHash(hashes[index] ^ selector.seed(), memberCount), 10);
   }
 
   /** Runs a Boyer-Moore vote in each slot, and returns false as soon as conflicts are frequent. */
-  private boolean electMembers(SlotSelector selector, IntUnaryOperator slotByIndex, int unitsPerLabel) {
+  private boolean electMembers(
+      SlotSelector selector, IntUnaryOperator slotByIndex, int unitsPerLabel) {
     int slotCount = selector.getSlotCount(samples.getMemberCount());
     votes = IntArrays.ensureCapacity(votes, slotCount);
     majorityRanks = IntArrays.ensureCapacity(majorityRanks, slotCount);
@@ -131,12 +139,15 @@ final class TableFitter {
       ranks = completed == null ? ranks : completed;
     }
     GroupModel model = new GroupModel(selector, samples.getMemberCount(), ranks);
-    return MemberTables.matchesWeights(model, samples.weights) ? new ModelFit(model, gainBits, missCount) : null;
+    return MemberTables.matchesWeights(model, samples.weights)
+        ? new ModelFit(model, gainBits, missCount)
+        : null;
   }
 
   private int[] createTable(int[] supports, int minSupport) {
     int[] ranks = new int[supports.length];
-    Arrays.setAll(ranks, slot -> supports[slot] >= minSupport ? majorityRanks[slot] : GroupModel.UNKNOWN);
+    Arrays.setAll(
+        ranks, slot -> supports[slot] >= minSupport ? majorityRanks[slot] : GroupModel.UNKNOWN);
     return ranks;
   }
 }

@@ -1,10 +1,11 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.Arrays;
 import io.waveline.fabric.hashing.HashFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The labels of distinct flows of one group, with one IP version and protocol. A <em>pair</em> is
  * two labels of one member that has the least weight, so that they most likely share a slot.
@@ -18,8 +19,8 @@ public final class TrainingSet {
   /** By rank: the member's weight, or 0 if no member has that rank. */
   final int[] weights;
 
- /** The least weight of a member that has a label. */
- final int leastWeight;
+  /** The least weight of a member that has a label. */
+  final int leastWeight;
 
   /** The indexes of the labels of each pair. */
   final int[] firstIndexes;
@@ -71,7 +72,10 @@ public final class TrainingSet {
       return this;
     }
     if (ingressSubset == null) {
-      ingressSubset = new TrainingSet(labels.stream().filter(label -> label.input().ingressIfindex() != 0).toList(), weights);
+      ingressSubset =
+          new TrainingSet(
+              labels.stream().filter(label -> label.input().ingressIfindex() != 0).toList(),
+              weights);
     }
     return ingressSubset;
   }

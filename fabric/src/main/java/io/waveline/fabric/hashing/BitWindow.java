@@ -6,7 +6,8 @@ package io.waveline.fabric.hashing;
  */
 public record BitWindow(boolean isReversed, int shift, int width) {
   public long extractValue(int hash) {
-    return Integer.rotateRight(isReversed ? Integer.reverse(hash) : hash, shift) & ((1L << width) - 1);
+    return Integer.rotateRight(isReversed ? Integer.reverse(hash) : hash, shift)
+        & ((1L << width) - 1);
   }
 
   /** Returns the hash that has {@code value} in this window and no other bit. */

@@ -2,6 +2,7 @@ package io.waveline.fabric.hashing;
 
 import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.MemberSet;
+
 /**
  * Identifies the subject of a {@link GroupModel} by a non-negative long: the switch in the high
  * half, and a hash of the members, the IP version and the protocol in the low half. Switches hash
@@ -11,7 +12,8 @@ public final class GroupKeys {
   private GroupKeys() {}
 
   public static long createKey(int device, MemberSet members, HashInput input) {
-    return replaceDevice(members.getSignature() ^ (2 * input.protocol() + (input.isIpv4() ? 0 : 1)), device);
+    return replaceDevice(
+        members.getSignature() ^ (2 * input.protocol() + (input.isIpv4() ? 0 : 1)), device);
   }
 
   public static int getDevice(long groupKey) {

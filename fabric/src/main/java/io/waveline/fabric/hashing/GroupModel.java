@@ -1,10 +1,11 @@
 package io.waveline.fabric.hashing;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+
 /**
  * How one switch selects from one {@link MemberSet}.
  *

@@ -4,6 +4,7 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.forwarding.HashInput;
+
 /** A family of 32-bit hashes whose members differ by their seed. Many switches share one. */
 public sealed interface HashFunction permits LinearHash, SeededHash {
   /** Returns a description for operators. */
@@ -20,6 +21,8 @@ public sealed interface HashFunction permits LinearHash, SeededHash {
   void writeTo(BinaryWriter writer);
 
   static HashFunction readFrom(BinaryReader reader) {
-    return reader.readBoolean() ? LinearHash.readFields(reader) : new SeededHash(EcmpHash.valueOf(reader.readString()));
+    return reader.readBoolean()
+        ? LinearHash.readFields(reader)
+        : new SeededHash(EcmpHash.valueOf(reader.readString()));
   }
 }

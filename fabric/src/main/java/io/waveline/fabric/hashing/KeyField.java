@@ -1,6 +1,7 @@
 package io.waveline.fabric.hashing;
 
 import io.waveline.fabric.forwarding.HashInput;
+
 /** The fields of a key as ranges of a bit vector, each with its least significant bit first. */
 public enum KeyField {
   SOURCE(0),
@@ -42,7 +43,15 @@ public enum KeyField {
   }
 
   public static long[] createVector(HashInput input) {
-    long[] vector = {input.sourceLow(), input.sourceHigh(), input.destinationLow(), input.destinationHigh(), packPorts(input), 0, 0};
+    long[] vector = {
+      input.sourceLow(),
+      input.sourceHigh(),
+      input.destinationLow(),
+      input.destinationHigh(),
+      packPorts(input),
+      0,
+      0
+    };
     int portBit = getPortBit(input);
     vector[portBit / Long.SIZE] = 1L << portBit;
     return vector;

@@ -1,6 +1,7 @@
 package io.waveline.fabric.hashing;
 
 import io.waveline.fabric.forwarding.HashInput;
+
 /** How a switch sorts a key's fields, so that both directions of a flow get the same hash. */
 public enum KeyOrder {
   UNSORTED,
@@ -12,7 +13,9 @@ public enum KeyOrder {
   public HashInput sortFields(HashInput input) {
     return switch (this) {
       case UNSORTED -> input;
-      case SORTED_FIELDS -> input.swapFields(input.isSourceGreater(), input.getSourcePort() > input.getDestinationPort());
+      case SORTED_FIELDS ->
+          input.swapFields(
+              input.isSourceGreater(), input.getSourcePort() > input.getDestinationPort());
       case SORTED_ENDPOINTS -> input.swapFields(input.isSourceGreater(), input.isSourceGreater());
     };
   }

@@ -1,17 +1,18 @@
 package io.waveline.fabric.hashing;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import java.util.BitSet;
 import io.waveline.fabric.forwarding.HashInput;
-import java.util.LinkedHashMap;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Map;
 import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.MemberSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** The models of all groups, by {@link GroupKeys}. Immutable. */
 public final class LearnedHashes implements MemberPredictor {
   public static final LearnedHashes EMPTY = new LearnedHashes(new Long2ObjectOpenHashMap<>());
@@ -38,7 +39,10 @@ public final class LearnedHashes implements MemberPredictor {
   @Override
   public int predictLink(int device, MemberSet members, HashInput input) {
     GroupModel model = findModel(GroupKeys.createKey(device, members, input));
-    int rank = model == null || model.memberCount() != members.size() ? GroupModel.UNKNOWN : model.predictRank(input);
+    int rank =
+        model == null || model.memberCount() != members.size()
+            ? GroupModel.UNKNOWN
+            : model.predictRank(input);
     return rank == GroupModel.UNKNOWN ? UNPREDICTED : members.getLink(rank);
   }
 
@@ -52,11 +56,17 @@ public final class LearnedHashes implements MemberPredictor {
     long previousKey = 0;
     for (long groupKey : sortedKeys) {
       GroupModel model = models.get(groupKey);
-      groups.writeVarLong(groupKey - previousKey).writeVarLong(functionIndexes.computeIfAbsent(model.selector().function(), _ -> functionIndexes.size()));
+      groups
+          .writeVarLong(groupKey - previousKey)
+          .writeVarLong(
+              functionIndexes.computeIfAbsent(
+                  model.selector().function(), _ -> functionIndexes.size()));
       model.writeTo(groups);
       previousKey = groupKey;
     }
-    writer.writeList(functionIndexes.keySet(), HashFunction::writeTo).writeRaw(groups.getBuffer(), 0, groups.size());
+    writer
+        .writeList(functionIndexes.keySet(), HashFunction::writeTo)
+        .writeRaw(groups.getBuffer(), 0, groups.size());
   }
 
   public static LearnedHashes readFrom(BinaryReader reader) {

@@ -1,10 +1,11 @@
 package io.waveline.fabric.hashing;
 
-import java.util.Arrays;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
+import java.util.Arrays;
 import java.util.stream.IntStream;
+
 /**
  * A hash that is linear over GF(2), as every CRC and XOR fold is: the xor of the seed and of one
  * column for each set bit of the {@link KeyField} vector. The protocol is part of the seed.
@@ -33,11 +34,15 @@ public final class LinearHash implements HashFunction {
     this.width = width;
     this.checkMask = checkMask;
     this.columns = columns;
-    usesIngress = Arrays.stream(columns, KeyField.INGRESS.firstBit, KeyField.BIT_COUNT).anyMatch(column -> column != 0);
+    usesIngress =
+        Arrays.stream(columns, KeyField.INGRESS.firstBit, KeyField.BIT_COUNT)
+            .anyMatch(column -> column != 0);
     hashCode = Arrays.hashCode(columns);
     for (int index = 0; index < byteHashes.length; index++) {
       if (index % 256 != 0) {
-        byteHashes[index] = byteHashes[index & (index - 1)] ^ columns[index / 256 * Byte.SIZE + Integer.numberOfTrailingZeros(index)];
+        byteHashes[index] =
+            byteHashes[index & (index - 1)]
+                ^ columns[index / 256 * Byte.SIZE + Integer.numberOfTrailingZeros(index)];
       }
     }
   }
@@ -66,41 +71,66 @@ public final class LinearHash implements HashFunction {
     HashInput key = keyOrder.sortFields(input);
     int hash = seed ^ hashBytes(KeyField.DESTINATION_PORT.firstBit, KeyField.packPorts(key), 6);
     if (key.isIpv4()) {
-      hash ^= hashBytes(KeyField.SOURCE.firstBit, key.sourceLow(), Integer.BYTES) ^ hashBytes(KeyField.DESTINATION.firstBit, key.destinationLow(), Integer.BYTES);
+      hash ^=
+          hashBytes(KeyField.SOURCE.firstBit, key.sourceLow(), Integer.BYTES)
+              ^ hashBytes(KeyField.DESTINATION.firstBit, key.destinationLow(), Integer.BYTES);
     } else {
-      hash ^= hashIpv6Address(KeyField.SOURCE, key.sourceHigh(), key.sourceLow()) ^ hashIpv6Address(KeyField.DESTINATION, key.destinationHigh(), key.destinationLow());
+      hash ^=
+          hashIpv6Address(KeyField.SOURCE, key.sourceHigh(), key.sourceLow())
+              ^ hashIpv6Address(KeyField.DESTINATION, key.destinationHigh(), key.destinationLow());
     }
     return usesIngress ? hash ^ columns[KeyField.getPortBit(key)] : hash;
   }
 
   private int hashIpv6Address(KeyField field, long high, long low) {
-    return hashBytes(field.firstBit, low, Long.BYTES) ^ hashBytes(field.firstBit + Long.SIZE, high, Long.BYTES);
+    return hashBytes(field.firstBit, low, Long.BYTES)
+        ^ hashBytes(field.firstBit + Long.SIZE, high, Long.BYTES);
   }
 
   private int hashBytes(int firstBit, long word, int byteCount) {
     int hash = 0;
     for (int index = 0; index < byteCount; index++) {
-      hash ^= byteHashes[256 * (firstBit / Byte.SIZE + index) + ((int) (word >>> (Byte.SIZE * index)) & 0xff)];
+      hash ^=
+          byteHashes[
+              256 * (firstBit / Byte.SIZE + index) + ((int) (word >>> (Byte.SIZE * index)) & 0xff)];
     }
     return hash;
   }
 
   @Override
   public void writeTo(BinaryWriter writer) {
-    writer.writeBoolean(true).writeString(name).writeString(keyOrder.name()).writeByte(width).writeInt(checkMask);
+    writer
+        .writeBoolean(true)
+        .writeString(name)
+        .writeString(keyOrder.name())
+        .writeByte(width)
+        .writeInt(checkMask);
     for (int column : columns) {
       writer.writeSignedVarLong(column);
     }
   }
 
   static LinearHash readFields(BinaryReader reader) {
-    return new LinearHash(reader.readString(), KeyOrder.valueOf(reader.readString()), reader.readByte(), reader.readInt(),
-        IntStream.range(0, KeyField.BIT_COUNT).map(_ -> (int) reader.readSignedVarLong()).toArray());
+    return new LinearHash(
+        reader.readString(),
+        KeyOrder.valueOf(reader.readString()),
+        reader.readByte(),
+        reader.readInt(),
+        IntStream.range(0, KeyField.BIT_COUNT)
+            .map(_ -> (int) reader.readSignedVarLong())
+            .toArray());
   }
 
   @Override
   public boolean equals(Object other) {
-    return this == other || (other instanceof LinearHash hash && hashCode == hash.hashCode && name.equals(hash.name) && keyOrder == hash.keyOrder && width == hash.width && checkMask == hash.checkMask && Arrays.equals(columns, hash.columns));
+    return this == other
+        || (other instanceof LinearHash hash
+            && hashCode == hash.hashCode
+            && name.equals(hash.name)
+            && keyOrder == hash.keyOrder
+            && width == hash.width
+            && checkMask == hash.checkMask
+            && Arrays.equals(columns, hash.columns));
   }
 
   @Override

@@ -1,11 +1,12 @@
 package io.waveline.fabric.hashing;
 
 import io.waveline.common.BinaryWriter;
-import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.forwarding.LinuxMultipath;
 import java.util.Locale;
+
 /** A hash that the inventory could have stated. */
 public record SeededHash(EcmpHash algorithm) implements HashFunction {
   @Override
@@ -31,7 +32,8 @@ public record SeededHash(EcmpHash algorithm) implements HashFunction {
   /** Returns the selector of a switch with this algorithm and {@code seed}. */
   public SlotSelector createSelector(int seed) {
     return algorithm.isLinux()
-        ? new SlotSelector(this, seed, new BitWindow(false, 0, LinuxMultipath.HASH_WIDTH), Reduction.THRESHOLD)
+        ? new SlotSelector(
+            this, seed, new BitWindow(false, 0, LinuxMultipath.HASH_WIDTH), Reduction.THRESHOLD)
         : new SlotSelector(this, seed, new BitWindow(false, 0, Integer.SIZE), Reduction.MODULO);
   }
 

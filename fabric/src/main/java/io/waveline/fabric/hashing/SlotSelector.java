@@ -5,11 +5,13 @@ import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
 import java.util.List;
 import java.util.Locale;
+
 /** Maps a packet to a slot of a switch's member table. */
 public record SlotSelector(HashFunction function, int seed, BitWindow window, Reduction reduction) {
   public static final int NO_SLOT = -1;
 
-  private static final List<Reduction> REDUCTION_CODES = List.of(Reduction.MODULO, Reduction.THRESHOLD, Reduction.BUCKETS);
+  private static final List<Reduction> REDUCTION_CODES =
+      List.of(Reduction.MODULO, Reduction.THRESHOLD, Reduction.BUCKETS);
 
   public int getSlotCount(int memberCount) {
     return reduction == Reduction.BUCKETS ? 1 << window.width() : memberCount;
@@ -27,7 +29,9 @@ public record SlotSelector(HashFunction function, int seed, BitWindow window, Re
 
   /** Like {@link #selectSlot}, for the result of the function with this seed. */
   public int reduceHash(int hash, int memberCount) {
-    return (hash & function.getCheckMask()) == 0 ? reduction.reduceValue(window.extractValue(hash), window.width(), memberCount) : NO_SLOT;
+    return (hash & function.getCheckMask()) == 0
+        ? reduction.reduceValue(window.extractValue(hash), window.width(), memberCount)
+        : NO_SLOT;
   }
 
   /** Returns a description for operators that switches with the same configuration share. */
@@ -37,10 +41,19 @@ public record SlotSelector(HashFunction function, int seed, BitWindow window, Re
 
   /** Writes all but the function. */
   void writeTo(BinaryWriter writer) {
-    writer.writeSignedVarLong(seed).writeBoolean(window.isReversed()).writeByte(window.shift()).writeByte(window.width()).writeByte(REDUCTION_CODES.indexOf(reduction));
+    writer
+        .writeSignedVarLong(seed)
+        .writeBoolean(window.isReversed())
+        .writeByte(window.shift())
+        .writeByte(window.width())
+        .writeByte(REDUCTION_CODES.indexOf(reduction));
   }
 
   static SlotSelector readFrom(BinaryReader reader, HashFunction function) {
-    return new SlotSelector(function, (int) reader.readSignedVarLong(), new BitWindow(reader.readBoolean(), reader.readByte(), reader.readByte()), REDUCTION_CODES.get(reader.readByte()));
+    return new SlotSelector(
+        function,
+        (int) reader.readSignedVarLong(),
+        new BitWindow(reader.readBoolean(), reader.readByte(), reader.readByte()),
+        REDUCTION_CODES.get(reader.readByte()));
   }
 }

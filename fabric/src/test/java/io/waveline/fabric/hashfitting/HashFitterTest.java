@@ -1,28 +1,30 @@
 package io.waveline.fabric.hashfitting;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
-import io.waveline.fabric.forwarding.Ecmp;
-import io.waveline.fabric.EcmpHash;
-import io.waveline.fabric.forwarding.FlowKey;
-import io.waveline.fabric.hashing.GroupModel;
-import io.waveline.fabric.forwarding.HashInput;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.forwarding.Ecmp;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.LinuxMultipath;
+import io.waveline.fabric.hashing.GroupModel;
 import io.waveline.fabric.hashing.KeyOrder;
 import io.waveline.fabric.hashing.LinearHash;
-import io.waveline.fabric.forwarding.LinuxMultipath;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The switches here hash serialized keys with the JDK's checksums or with bitwise loops. */
 final class HashFitterTest {
   private static final int LABEL_COUNT = 256;
@@ -45,15 +47,26 @@ final class HashFitterTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5, 6, 7, 12, 15, 16, 47, 64})
   void learnsRemainders(int memberCount) {
-    assertLearned(createGroup(memberCount, input -> (int) (computeCrc32(input, 0x9e3779b9) % memberCount)), 0.99);
-    assertLearned(createGroup(memberCount, input -> (computeCrc16(0x1021, serializeKey(input)) >> 3) % memberCount), 0.99);
+    assertLearned(
+        createGroup(memberCount, input -> (int) (computeCrc32(input, 0x9e3779b9) % memberCount)),
+        0.99);
+    assertLearned(
+        createGroup(
+            memberCount, input -> (computeCrc16(0x1021, serializeKey(input)) >> 3) % memberCount),
+        0.99);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 6, 7, 24})
   void learnsThresholds(int memberCount) {
-    assertLearned(createGroup(memberCount, input -> (int) ((computeCrc32(input, 77) * memberCount) >>> 32)), 0.98);
-    assertLearned(createGroup(memberCount, input -> ((computeCrc16(0x8005, serializeKey(input)) & 0xff) * memberCount) >>> 8), 0.98);
+    assertLearned(
+        createGroup(memberCount, input -> (int) ((computeCrc32(input, 77) * memberCount) >>> 32)),
+        0.98);
+    assertLearned(
+        createGroup(
+            memberCount,
+            input -> ((computeCrc16(0x8005, serializeKey(input)) & 0xff) * memberCount) >>> 8),
+        0.98);
   }
 
   @ParameterizedTest
@@ -62,24 +75,43 @@ final class HashFitterTest {
     for (boolean version : new boolean[] {true, false}) {
       isIpv4 = version;
       for (KeyOrder order : KeyOrder.values()) {
-        assertLearned(createGroup(memberCount, input -> computeCrc16(0x8005, serializeKey(order.sortFields(input))) % memberCount), 1);
+        assertLearned(
+            createGroup(
+                memberCount,
+                input -> computeCrc16(0x8005, serializeKey(order.sortFields(input))) % memberCount),
+            1);
       }
-      assertLearned(createGroup(memberCount, input -> (int) (computeCrc32(input, input.ingressIfindex()) % memberCount)), 1);
+      assertLearned(
+          createGroup(
+              memberCount,
+              input -> (int) (computeCrc32(input, input.ingressIfindex()) % memberCount)),
+          1);
     }
   }
 
   @Test
   void learnsAnUnlistedPolynomialAndAnInternalPortNumber() {
-    assertLearned(createGroup(8, input -> computeCrc16(0x5935, serializeKey(input)) >> 5 & 7), 0.98);
+    assertLearned(
+        createGroup(8, input -> computeCrc16(0x5935, serializeKey(input)) >> 5 & 7), 0.98);
     int[] portHashes = random.ints(100, 0, 4).toArray();
-    assertLearned(createGroup(4, input -> (computeCrc16(0x1021, serializeKey(input)) & 3) ^ portHashes[input.ingressIfindex()]), 0.98);
+    assertLearned(
+        createGroup(
+            4,
+            input ->
+                (computeCrc16(0x1021, serializeKey(input)) & 3)
+                    ^ portHashes[input.ingressIfindex()]),
+        0.98);
   }
 
   @Test
   void predictsNothingOutsideTheSpanOfAPartialFunction() {
-    GroupModel model = searchModel(createGroup(4, input -> computeCrc16(0x5935, serializeKey(input)) & 3)).orElseThrow();
+    GroupModel model =
+        searchModel(createGroup(4, input -> computeCrc16(0x5935, serializeKey(input)) & 3))
+            .orElseThrow();
     HashInput input = createInput();
-    HashInput remote = new HashInput(0, input.sourceLow(), 0, input.destinationLow() ^ (1 << 23), input.ports(), 6, 1);
+    HashInput remote =
+        new HashInput(
+            0, input.sourceLow(), 0, input.destinationLow() ^ (1 << 23), input.ports(), 6, 1);
 
     assertThat(model.predictRank(input)).isNotEqualTo(GroupModel.UNKNOWN);
     assertThat(model.predictRank(remote)).isEqualTo(GroupModel.UNKNOWN);
@@ -87,15 +119,34 @@ final class HashFitterTest {
 
   @Test
   void learnsWeights() {
-    assertLearned(new Group(new int[] {2, 0, 1, 1, 1}, new int[] {3, 0, 4, 0, 2}, input -> (int) (computeCrc32(input, 5) % 5)), 1);
-    assertLearned(new Group(new int[] {3, 0, 0, 1}, new int[] {0, 3, 0, 0}, input -> computeCrc16(0x5935, serializeKey(input)) & 3), 0.9);
-    assertLearned(new Group(new int[] {2, 0, 3, 0, 0}, new int[] {2, 2, 2, 0, 0}, input -> (int) ((computeCrc32(input, 5) * 5) >>> 32)), 0.98);
+    assertLearned(
+        new Group(
+            new int[] {2, 0, 1, 1, 1},
+            new int[] {3, 0, 4, 0, 2},
+            input -> (int) (computeCrc32(input, 5) % 5)),
+        1);
+    assertLearned(
+        new Group(
+            new int[] {3, 0, 0, 1},
+            new int[] {0, 3, 0, 0},
+            input -> computeCrc16(0x5935, serializeKey(input)) & 3),
+        0.9);
+    assertLearned(
+        new Group(
+            new int[] {2, 0, 3, 0, 0},
+            new int[] {2, 2, 2, 0, 0},
+            input -> (int) ((computeCrc32(input, 5) * 5) >>> 32)),
+        0.98);
   }
 
   @Test
   void fillsABucketTableAndFollowsReassignedBuckets() {
     int[] buckets = IntStream.range(0, 256).map(bucket -> bucket % 3).toArray();
-    Group group = new Group(new int[] {1, 1, 1}, IntArrays.shuffle(buckets, random), input -> (int) computeCrc32(input, 9) >> 16 & 0xff);
+    Group group =
+        new Group(
+            new int[] {1, 1, 1},
+            IntArrays.shuffle(buckets, random),
+            input -> (int) computeCrc32(input, 9) >> 16 & 0xff);
     GroupModel model = updateTable(searchModel(group).orElseThrow(), group);
     assertThat(testModel(model, group)).isEqualTo(new Outcome(1, 0));
 
@@ -107,11 +158,18 @@ final class HashFitterTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 4, 6})
   void toleratesWrongLabels(int memberCount) {
-    LinearHash function = (LinearHash) searchModel(createGroup(4, input -> (int) (computeCrc32(input, 1) % 4))).orElseThrow().selector().function();
+    LinearHash function =
+        (LinearHash)
+            searchModel(createGroup(4, input -> (int) (computeCrc32(input, 1) % 4)))
+                .orElseThrow()
+                .selector()
+                .function();
     wrongShare = 0.02;
-    Group group = createGroup(memberCount, input -> (int) (computeCrc32(input, 4711) % memberCount));
+    Group group =
+        createGroup(memberCount, input -> (int) (computeCrc32(input, 4711) % memberCount));
 
-    GroupModel model = createFitter(group, LABEL_COUNT).fitKnownHashes(List.of(), List.of(function)).orElseThrow();
+    GroupModel model =
+        createFitter(group, LABEL_COUNT).fitKnownHashes(List.of(), List.of(function)).orElseThrow();
 
     assertThat(testModel(model, group)).isEqualTo(new Outcome(1, 0));
     assertLearned(createGroup(4, input -> computeCrc16(0x5935, serializeKey(input)) & 3), 0.98);
@@ -119,8 +177,17 @@ final class HashFitterTest {
 
   @Test
   void findsSmallAndStatedSeedsOfNonLinearHashes() {
-    assertLearned(createGroup(6, input -> Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, 4711, input), 6)), 1);
-    assertLearned(createGroup(3, input -> LinuxMultipath.selectMember(Ecmp.computeHash(EcmpHash.LINUX_POLICY3, 12, input), 3)), 1);
+    assertLearned(
+        createGroup(
+            6, input -> Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, 4711, input), 6)),
+        1);
+    assertLearned(
+        createGroup(
+            3,
+            input ->
+                LinuxMultipath.selectMember(
+                    Ecmp.computeHash(EcmpHash.LINUX_POLICY3, 12, input), 3)),
+        1);
     Group group = createGroup(4, input -> Ecmp.computeHash(EcmpHash.MURMUR3, -5, input) & 3);
     assertThat(createFitter(group, LABEL_COUNT).searchHashes(0, new int[] {-5})).isPresent();
   }
@@ -128,15 +195,24 @@ final class HashFitterTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4})
   void findsNoModelOfASecretHash(int memberCount) {
-    assertThat(searchModel(createGroup(memberCount, input -> Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, 0x7654_3210, input), memberCount)))).isEmpty();
+    assertThat(
+            searchModel(
+                createGroup(
+                    memberCount,
+                    input ->
+                        Ecmp.selectMember(
+                            Ecmp.computeHash(EcmpHash.MURMUR3, 0x7654_3210, input), memberCount))))
+        .isEmpty();
   }
 
   private void assertLearned(Group group, double minCorrectShare) {
-    assertThat(testModel(searchModel(group).orElseThrow(), group).correctShare).isGreaterThanOrEqualTo(minCorrectShare);
+    assertThat(testModel(searchModel(group).orElseThrow(), group).correctShare)
+        .isGreaterThanOrEqualTo(minCorrectShare);
   }
 
   private Optional<GroupModel> searchModel(Group group) {
-    return createFitter(group, Math.max(LABEL_COUNT, 8 * group.weights.length)).searchHashes(CATALOG_UNITS, new int[0]);
+    return createFitter(group, Math.max(LABEL_COUNT, 8 * group.weights.length))
+        .searchHashes(CATALOG_UNITS, new int[0]);
   }
 
   private GroupModel updateTable(GroupModel initial, Group group) {
@@ -154,11 +230,21 @@ final class HashFitterTest {
   }
 
   private HashFitter createFitter(Group group, int labelCount) {
-    return new HashFitter(new TrainingSet(createLabels(group, labelCount), group.weights), new WorkMeter());
+    return new HashFitter(
+        new TrainingSet(createLabels(group, labelCount), group.weights), new WorkMeter());
   }
 
   private List<Label> createLabels(Group group, int count) {
-    return Stream.generate(this::createInput).limit(count).map(input -> new Label(input, random.nextDouble() < wrongShare ? (group.selectRank(input) + 1) % group.weights.length : group.selectRank(input))).toList();
+    return Stream.generate(this::createInput)
+        .limit(count)
+        .map(
+            input ->
+                new Label(
+                    input,
+                    random.nextDouble() < wrongShare
+                        ? (group.selectRank(input) + 1) % group.weights.length
+                        : group.selectRank(input)))
+        .toList();
   }
 
   private Outcome testModel(GroupModel model, Group group) {
@@ -177,7 +263,10 @@ final class HashFitterTest {
   }
 
   private Group createGroup(int memberCount, ToIntFunction<HashInput> slots) {
-    return new Group(IntStream.generate(() -> 1).limit(memberCount).toArray(), IntArrays.shuffle(IntStream.range(0, memberCount).toArray(), random), slots);
+    return new Group(
+        IntStream.generate(() -> 1).limit(memberCount).toArray(),
+        IntArrays.shuffle(IntStream.range(0, memberCount).toArray(), random),
+        slots);
   }
 
   private HashInput createInput() {
@@ -189,13 +278,22 @@ final class HashFitterTest {
 
   private IpAddress createAddress() {
     int host = random.nextInt(500) << 8 | random.nextInt(24);
-    return isIpv4 ? IpAddress.ofIpv4(10 << 24 | host) : new IpAddress(0xfd00L << 48 | host >> 8, host & 0xff);
+    return isIpv4
+        ? IpAddress.ofIpv4(10 << 24 | host)
+        : new IpAddress(0xfd00L << 48 | host >> 8, host & 0xff);
   }
 
   private static byte[] serializeKey(HashInput input) {
-    ByteBuffer key = input.isIpv4()
-        ? ByteBuffer.allocate(13).putInt((int) input.sourceLow()).putInt((int) input.destinationLow())
-        : ByteBuffer.allocate(37).putLong(input.sourceHigh()).putLong(input.sourceLow()).putLong(input.destinationHigh()).putLong(input.destinationLow());
+    ByteBuffer key =
+        input.isIpv4()
+            ? ByteBuffer.allocate(13)
+                .putInt((int) input.sourceLow())
+                .putInt((int) input.destinationLow())
+            : ByteBuffer.allocate(37)
+                .putLong(input.sourceHigh())
+                .putLong(input.sourceLow())
+                .putLong(input.destinationHigh())
+                .putLong(input.destinationLow());
     return key.putInt(input.ports()).put((byte) input.protocol()).array();
   }
 

@@ -16,7 +16,6 @@ import io.waveline.simulator.network.RouteChange;
 import io.waveline.simulator.network.Switch;
 import io.waveline.simulator.scenario.ExportSpec;
 import io.waveline.simulator.scenario.Scenario;
-import io.waveline.simulator.scenario.SeededRandom;
 import io.waveline.simulator.traffic.Footprint;
 import io.waveline.simulator.traffic.TrafficModel;
 import java.util.ArrayList;
@@ -178,16 +177,14 @@ public final class Simulation {
   }
 
   private Device createDevice(Switch device) {
-    double draw =
-        SeededRandom.deriveFraction(
-            SeededRandom.deriveSeed(scenario.seed(), "opaque"), device.index);
+
     boolean exports = isExporter(device.index);
     return new Device(
         device.name,
         device.role,
         getRegionName(device.racks.first()),
         network.getSwitchAddress(device.index),
-        draw < scenario.fabric().opaqueFraction() ? EcmpHash.OPAQUE : scenario.fabric().ecmpHash(),
+        network.isOpaque(device) ? EcmpHash.OPAQUE : scenario.fabric().ecmpHash(),
         timeline.wrongSeedSwitches.get(device.index)
             ? Integer.reverse(~device.hashSeed)
             : device.hashSeed,

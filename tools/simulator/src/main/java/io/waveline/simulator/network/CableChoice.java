@@ -67,7 +67,10 @@ final class CableChoice {
       int link, int firstMember, int memberCount, double draw, Route route, long timeUs) {
     List<RouteChange.MemberState> states = statesByLink.getOrDefault(link / 2, List.of());
     if (states.isEmpty()) {
-      return 2 * network.getCable(link / 2, firstMember + (int) (draw * memberCount)) + link % 2;
+      return 2
+              * network.getCable(
+                  link / 2, firstMember + selectIndex(link, firstMember, memberCount, draw, route))
+          + link % 2;
     }
     for (RouteChange.MemberState state : states) {
       if (1000 * state.timeMs() > timeUs) {
@@ -82,8 +85,16 @@ final class CableChoice {
     return 2
             * (cables.length == 0
                 ? network.getCable(link / 2, firstMember)
-                : cables[(int) (draw * cables.length)])
+                : cables[selectIndex(link, firstMember, cables.length, draw, route)])
         + link % 2;
+  }
+
+  private int selectIndex(int link, int firstMember, int cableCount, double draw, Route route) {
+    int source = network.getSourceSwitch(2 * network.getCable(link / 2, firstMember) + link % 2);
+    VendorHash hash = source == ClosNetwork.HOST ? null : network.getSwitch(source).bundleHash;
+    return hash == null || cableCount == 1
+        ? (int) (draw * cableCount)
+        : hash.selectMember(route.createKey(network), route.getIngressIfindex(network), cableCount);
   }
 
   private static boolean isUp(int cable, List<RouteChange.MemberState> states, long timeUs) {

@@ -8,6 +8,7 @@ import io.waveline.simulator.scenario.Effect.Scope;
 import io.waveline.simulator.scenario.Event.Tier;
 import io.waveline.simulator.scenario.FabricSpec;
 import io.waveline.simulator.scenario.SeededRandom;
+import io.waveline.simulator.scenario.VendorHashSpec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,6 +62,7 @@ public final class ClosNetwork {
   private final int regionShift;
   private final int[] rackAddresses;
   private final SeededRandom random;
+  private final long opaqueSeed;
 
   public ClosNetwork(FabricSpec spec, long seed) {
     this.spec = spec;
@@ -84,6 +86,25 @@ public final class ClosNetwork {
               | ((rack % spec.racksPerPod()) << hostBits);
     }
     connectTiers();
+    opaqueSeed = SeededRandom.deriveSeed(seed, "opaque");
+    assignVendorHashes(SeededRandom.deriveSeed(seed, "vendor hashes"));
+  }
+
+  /** Returns whether the inventory calls the hash of {@code device} opaque. */
+  public boolean isOpaque(Switch device) {
+    return SeededRandom.deriveFraction(opaqueSeed, device.index) < spec.opaqueFraction();
+  }
+
+  private void assignVendorHashes(long seed) {
+    List<VendorHashSpec> models = spec.vendorHashes();
+    for (Switch device : switches) {
+      if (isOpaque(device) && !models.isEmpty()) {
+        int model = (int) (models.size() * SeededRandom.deriveFraction(seed, device.index));
+        long modelSeed = SeededRandom.deriveSeed(seed, "model " + model);
+        device.vendorHash = new VendorHash(models.get(model), modelSeed, device.hashSeed);
+        device.bundleHash = new VendorHash(models.get(model), modelSeed, ~device.hashSeed);
+      }
+    }
   }
 
   private void connectTiers() {

@@ -93,14 +93,19 @@ public final class Forwarding {
   private int selectLink(Switch device, int rack, long timeUs, Route route) {
     int[] ports = findChangedPorts(device, rack, timeUs, route);
     int memberCount = ports == null ? device.getGroupSize(rack) : ports.length;
-    // The key is created where it is hashed, so that the compiler can avoid allocating it.
-    int member =
-        memberCount == 1
-            ? 0
-            : Ecmp.selectMember(
-                Ecmp.computeHash(device.hashFunction, device.hashSeed, route.createKey(network)),
-                memberCount);
+    int member = memberCount == 1 ? 0 : selectMember(device, route, memberCount);
     return device.getEgressLink(ports == null ? device.getFirstPort(rack) + member : ports[member]);
+  }
+
+  private int selectMember(Switch device, Route route, int memberCount) {
+    if (device.vendorHash != null) {
+      return device.vendorHash.selectMember(
+          route.createKey(network), route.getIngressIfindex(network), memberCount);
+    }
+    // The key is created where it is hashed, so that the compiler can avoid allocating it.
+    return Ecmp.selectMember(
+        Ecmp.computeHash(device.hashFunction, device.hashSeed, route.createKey(network)),
+        memberCount);
   }
 
   private int @Nullable [] findChangedPorts(Switch device, int rack, long timeUs, Route route) {

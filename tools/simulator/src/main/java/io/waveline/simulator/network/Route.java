@@ -83,6 +83,11 @@ public final class Route {
     return Arrays.equals(links, 0, linkCount, other.links, 0, other.linkCount);
   }
 
+  /** Returns the ifindex at the end of the links so far. */
+  int getIngressIfindex(ClosNetwork network) {
+    return network.getSourceIfindex(links[linkCount - 1] ^ 1);
+  }
+
   void clear() {
     linkCount = 0;
     validUntilUs = Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package io.waveline.simulator.network;
 import io.waveline.fabric.EcmpHash;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One switch. Its ports are ordered: those towards the hosts, child by child, and then those away
@@ -19,6 +20,12 @@ public final class Switch {
 
   final EcmpHash hashFunction;
   public final int hashSeed;
+
+  /** Replaces {@link #hashFunction} on an opaque switch of a fabric with vendor hashes. */
+  @Nullable VendorHash vendorHash;
+
+  /** Selects the members of bundles on such a switch. */
+  @Nullable VendorHash bundleHash;
 
   /** The directed link that leaves each port. */
   final IntArrayList egressLinks = new IntArrayList(0);

@@ -4,6 +4,7 @@ import static io.waveline.simulator.scenario.Ranges.requireFraction;
 import static io.waveline.simulator.scenario.Ranges.requireRange;
 
 import io.waveline.fabric.EcmpHash;
+import java.util.List;
 
 /** The shape and the hardware of a multi-region Clos fabric. */
 public record FabricSpec(
@@ -24,7 +25,8 @@ public record FabricSpec(
     double bufferBytes,
     double regionLatencyMs,
     EcmpHash ecmpHash,
-    double opaqueFraction) {
+    double opaqueFraction,
+    List<VendorHashSpec> vendorHashes) {
   public FabricSpec {
     requireRange("regions", regions, 1, 8);
     requireRange("pods_per_region", podsPerRegion, 2, 256);

@@ -27,6 +27,7 @@ scenario:
     region_latency_ms: {log_uniform: [1, 30]}
     ecmp_hash: murmur3
     opaque_fraction: 0
+    vendor_hashes: []
   traffic:
     utilization: {log_uniform: [0.03, 0.2]}
     host_skew: {uniform: [0.3, 1.1]}
