@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import io.waveline.detector.hashing.LabelSample;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
@@ -7,15 +8,16 @@ import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.rounds.CounterMap;
 import java.util.List;
 
-/** The switches' own counts of packets. It follows the summary of the evidence round. */
-record SwitchSummary(DeficitSample records, PortSummary ports, CounterMap sampledHops) {
+/** The switches' own counts of packets and reports of interfaces. It follows the summary of the evidence round. */
+record SwitchSummary(DeficitSample records, PortSummary ports, CounterMap sampledHops, LabelSample labels) {
   static SwitchSummary merge(List<BinaryReader> readers) {
     SwitchSummary merged =
-        new SwitchSummary(new DeficitSample(), new PortSummary(), new CounterMap());
+        new SwitchSummary(new DeficitSample(), new PortSummary(), new CounterMap(), new LabelSample());
     for (BinaryReader reader : readers) {
       merged.records.addFrom(reader);
       merged.ports.addFrom(reader);
       merged.sampledHops.addFrom(reader);
+merged.labels.addFrom(reader);
     }
     return merged;
   }
@@ -24,5 +26,6 @@ record SwitchSummary(DeficitSample records, PortSummary ports, CounterMap sample
     records.writeTo(writer);
     ports.writeTo(writer);
     sampledHops.writeTo(writer);
+labels.writeTo(writer);
   }
 }

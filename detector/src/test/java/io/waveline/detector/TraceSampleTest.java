@@ -1,5 +1,7 @@
 package io.waveline.detector;
 
+import io.waveline.detector.rounds.HashQuery;
+import io.waveline.fabric.hashing.LearnedHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -146,7 +148,7 @@ class TraceSampleTest {
             false,
             0,
             sample,
-            new DeficitMonitor().getQuery());
+            new DeficitMonitor().getQuery(), new HashQuery(LearnedHashes.EMPTY, 1));
 
     List<BinaryReader> summaries = new ArrayList<>();
     for (int worker = 0; worker < workerCount; worker++) {

@@ -1,5 +1,6 @@
 package io.waveline.window;
 
+import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingHistory;
@@ -56,6 +57,11 @@ public record WindowContext(
   public WindowContext withMaintenance(WindowMaintenance newMaintenance) {
     return new WindowContext(
         startMs, topology, previousTopology, routing, settings, newMaintenance);
+  }
+
+  /** Returns this context with routes in which {@code predictor} resolves opaque switches. */
+  public WindowContext withPredictor(MemberPredictor predictor) {
+    return new WindowContext(startMs, topology, previousTopology, routing.withPredictor(predictor), settings, maintenance);
   }
 
   public MaintainedLinks getMaintainedLinks() {

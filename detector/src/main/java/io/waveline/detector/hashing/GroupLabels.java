@@ -30,7 +30,7 @@ record GroupLabels(int[] weights, List<Label> labels) {
    * and no member, since a switch that sprays packets would seem to prefer that member.
    */
   private static final Comparator<Label> LABEL_ORDER =
-      Comparator.comparingLong(GroupLabels::hashFlow)
+      Comparator.<Label>comparingLong(GroupLabels::hashFlow)
           .thenComparing(label -> label.input().ingressIfindex() == 0)
           .thenComparingLong(label -> HashCommon.murmurHash3(hashFlow(label) + label.rank()))
           .thenComparingInt(label -> label.input().ingressIfindex());

@@ -1,5 +1,7 @@
 package io.waveline.detector.hashing;
 
+import io.waveline.window.verdict.HashReport;
+import org.jspecify.annotations.Nullable;
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.HashQuery;
@@ -43,7 +45,7 @@ public final class HashLearner {
 
   /** Decodes the state for the context's topology. */
   public static HashLearner readFrom(Checkpoint checkpoint, WindowContext context) {
-    LearnedHashes models = readModels(checkpoint);
+    LearnedHashes models = checkpoint.readSection(MODELS, LearnedHashes::readFrom).orElse(LearnedHashes.EMPTY);
     IntUnaryOperator mapSwitch =
         context.hasNewTopology()
             ? new TopologyChange(context.previousTopology(), context.topology())::mapSwitch
@@ -53,10 +55,7 @@ public final class HashLearner {
         .orElseGet(HashLearner::new);
   }
 
-  /** Returns the models of {@code checkpoint}, for the topology of its window. */
-  public static LearnedHashes readModels(Checkpoint checkpoint) {
-    return checkpoint.readSection(MODELS, LearnedHashes::readFrom).orElse(LearnedHashes.EMPTY);
-  }
+  
 
   /** Returns the query for a window of about {@code recordCount} records. */
   public HashQuery createQuery(long recordCount) {
@@ -106,6 +105,11 @@ public final class HashLearner {
     return switches;
   }
 
+  /** Returns null if no record has shown a selection by an unknown hash. */
+  public @Nullable HashReport createReport(Topology topology) {
+    return groups.isEmpty() ? null : HashReports.createReport(groups.values(), topology);
+  }
+
   public void writeTo(Checkpoint checkpoint) {
     checkpoint.writeSection(MODELS, collectModels()::writeTo);
     checkpoint.writeSection(
@@ -138,7 +142,7 @@ public final class HashLearner {
     return learner;
   }
 
-  private LearnedHashes collectModels() {
+  public LearnedHashes collectModels() {
     Long2ObjectOpenHashMap<GroupModel> models = new Long2ObjectOpenHashMap<>(groups.size());
     for (GroupState group : groups.values()) {
       if (group.model != null) {

@@ -1,5 +1,6 @@
 package io.waveline.detector.hashing;
 
+import io.waveline.fabric.Bundles;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
@@ -74,29 +75,14 @@ public final class LabelScan {
 
   /** {@code exporters} and {@code exportTimesMs} are indexed by row. */
   public void addRecords(RecordColumns columns, int[] exporters, long[] exportTimesMs) {
-    long hashLimit = Long.MAX_VALUE / query.labelStride();
-    for (int row = 0; row < columns.size && !opaqueSwitches.isEmpty(); row++) {
+    boolean hasUnknownHash = !opaqueSwitches.isEmpty() || !topology.getBundles().isEmpty();
+ long hashLimit = Long.MAX_VALUE / query.labelStride();
+    for (int row = 0; row < columns.size && hasUnknownHash; row++) {
       int exporter = exporters[row];
       if (exporter != Topology.NONE
           && (columns.protocol[row] == TCP || columns.protocol[row] == UDP)
           && GroupLabels.hashFlow(readInput(columns, row, 0), salt) >>> 1 <= hashLimit) {
-        int ingressIfindex = columns.ingressIfindex[row];
-        if (columns.egressIfindex[row] != 0) {
-          addReport(
-              topology.findEgressLink(exporter, columns.egressIfindex[row]),
-              ingressIfindex,
-              columns,
-              row,
-              exportTimesMs[row]);
-        }
-        if (ingressIfindex != 0) {
-          addReport(
-              topology.findIngressLink(exporter, ingressIfindex),
-              0,
-              columns,
-              row,
-              exportTimesMs[row]);
-        }
+        addRecord(columns, row, exporter, exportTimesMs[row]);
       }
     }
   }
@@ -129,31 +115,39 @@ public final class LabelScan {
     return sample;
   }
 
-  /** Adds a label if the switch had to select {@code directedLink} from one unchanged group. */
-  private void addReport(
-      int directedLink, int ingressIfindex, RecordColumns columns, int row, long exportTimeMs) {
-    if (directedLink < 2 * topology.getHostLinkCount()) {
-      return;
-    }
-    int device = topology.getSourceDevice(directedLink);
-    if (!opaqueSwitches.get(device)) {
-      return;
-    }
+  private void addRecord(RecordColumns columns, int row, int exporter, long exportTimeMs) {
     long uncertaintyMs = settings.computeRouteUncertaintyMs();
-    long toMs =
-        Math.min(
-            settings.getTracedToMs(exportTimeMs),
-            (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
+    long toMs = Math.min(settings.getTracedToMs(exportTimeMs), (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
     long fromMs = Math.min(toMs, columns.startUs[row] / 1000 - uncertaintyMs);
-    MemberSet members =
-        routing.findMemberSet(
-            device,
-            new IpAddress(columns.destinationHigh[row], columns.destinationLow[row]),
-            fromMs,
-            toMs);
-    if (members != null) {
-      addLabel(
-          device, members, readInput(columns, row, ingressIfindex), members.findRank(directedLink));
+    int ingressIfindex = columns.ingressIfindex[row];
+    // The tracer hashes the ifindex of a cable, never that of a LAG.
+    boolean hasIngressPort = topology.findIngressLink(exporter, ingressIfindex) != Topology.NONE;
+    addInterface(exporter, columns.egressIfindex[row], 0, readInput(columns, row, hasIngressPort ? ingressIfindex : 0), fromMs, toMs);
+    addInterface(exporter, ingressIfindex, 1, readInput(columns, row, 0), fromMs, toMs);
+  }
+
+  /**
+   * Labels the selection of a next hop, and of a LAG's member. {@code direction} is 0 for an egress
+   * interface and 1 for an ingress interface.
+   */
+  private void addInterface(int exporter, int ifindex, int direction, HashInput input, long fromMs, long toMs) {
+    Bundles lags = topology.getBundles();
+    int outwardLeader = ifindex == 0 ? Topology.NONE : lags.findReportedLeader(exporter, ifindex);
+    if (outwardLeader == Topology.NONE) {
+      return;
+    }
+    int leader = lags.getLeader(outwardLeader ^ direction);
+    int device = topology.getSourceDevice(leader);
+    if (opaqueSwitches.get(device) && !topology.isHostLink(leader >> 1)) {
+      MemberSet members = routing.findMemberSet(device, new IpAddress(input.destinationHigh(), input.destinationLow()), fromMs, toMs);
+      if (members != null) {
+        addLabel(device, members, input, members.findRank(leader));
+      }
+    }
+    int lag = lags.findBundle(leader);
+    if (lag != Topology.NONE && !topology.isHost(device)) {
+      MemberSet members = routing.getLagMembers(lag);
+      addLabel(device, members, input, members.findRank(topology.findEgressLink(exporter, ifindex) ^ direction));
     }
   }
 

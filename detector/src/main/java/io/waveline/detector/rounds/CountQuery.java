@@ -41,7 +41,7 @@ public record CountQuery(
     boolean isLonePacketStalled,
     int sketchShift,
     TraceSample traceSample,
-    DeficitQuery deficits) {
+    DeficitQuery deficits, HashQuery hashing) {
 
   public static final int OFFSET_STEP = 4;
 
@@ -63,6 +63,7 @@ public record CountQuery(
         .writeByte(sketchShift);
     traceSample.writeTo(writer);
     deficits.writeTo(writer);
+ hashing.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -84,6 +85,6 @@ public record CountQuery(
         reader.readBoolean(),
         reader.readByte(),
         TraceSample.readFrom(reader),
-        DeficitQuery.readFrom(reader));
+        DeficitQuery.readFrom(reader), HashQuery.readFrom(reader));
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.detector.shard;
 
+import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceQuery;
@@ -17,7 +18,8 @@ import java.util.Arrays;
 public final class IncrementalScan {
   private final MessageList messages;
   private final byte[] model;
-  private final CountScan scan;
+  private final MemberPredictor predictor;
+ private final CountScan scan;
   private final FlowMessage message = new FlowMessage();
 
   /** The indexes of the messages that wait, by the time up to which they need routes. */
@@ -32,7 +34,14 @@ public final class IncrementalScan {
     this.context = context;
     this.messages = messages;
     this.model = model;
-    scan = new CountScan(context, CountQuery.decode(model), pool);
+    CountQuery query = CountQuery.decode(model);
+ predictor = query.hashing().hashes();
+ scan = new CountScan(context.withPredictor(predictor), query, pool);
+  }
+
+  /** Returns the learned hashes of the model. */
+  public MemberPredictor getPredictor() {
+    return predictor;
   }
 
   public boolean hasModel(byte[] otherModel) {
@@ -41,7 +50,7 @@ public final class IncrementalScan {
 
   public void extendRoutes(WindowContext newContext) {
     context = newContext;
-    scan.extendRoutes(context.routing());
+    scan.extendRoutes(context.routing().withPredictor(predictor));
   }
 
   /**

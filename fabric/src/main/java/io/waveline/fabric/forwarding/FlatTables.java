@@ -1,5 +1,6 @@
 package io.waveline.fabric.forwarding;
 
+import java.util.zip.CRC32;
 import java.util.BitSet;
 import java.util.stream.LongStream;
 
@@ -84,7 +85,11 @@ public record FlatTables(int[] headers, int[] rows, int[] pages, long[] members)
   }
 
   public boolean isOpaque(int device) {
-    return isLearnable(device) || headers[HEADER_LENGTH * device + HASH_FUNCTION] == DISTRUSTED;
+    return isLearnable(device) || isDistrusted(device);
+  }
+
+  public boolean isDistrusted(int device) {
+    return headers[HEADER_LENGTH * device + HASH_FUNCTION] == DISTRUSTED;
   }
 
   /** Returns whether a learned hash applies to {@code device}. */

@@ -1,5 +1,7 @@
 package io.waveline.fabric.forwarding;
 
+import io.waveline.common.IpAddress;
+import org.jspecify.annotations.Nullable;
 import io.waveline.common.ContentHash;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -40,6 +42,33 @@ public final class RoutingView {
   public RoutingView withPredictor(MemberPredictor newPredictor) {
     return new RoutingView(
         topology, fromMs, toMs, digest, forwarding, verifiedSwitches, newPredictor);
+  }
+
+  /**
+   * Returns the group from which switch {@code device} selects toward the host with {@code
+   * destination} throughout the span, or null; see {@link GroupTimeline#findMemberSet}.
+   */
+  public @Nullable MemberSet findMemberSet(int device, IpAddress destination, long spanFromMs, long spanToMs) {
+    if (!coversSpan(spanFromMs, spanToMs) || topology.findHost(destination) == Topology.NONE) {
+      return null;
+    }
+    int destinationClass = (int) (forwarding.classes().getLocation(destination) >>> 32);
+    return forwarding.classes().isAttached(destinationClass, device) ? null : forwarding.tables()[device].getTimeline(destinationClass).findMemberSet(topology, spanFromMs, spanToMs);
+  }
+
+  /**
+   * Returns the member that the source of the LAG with {@code leader} selects, or {@link
+   * MemberPredictor#UNPREDICTED}.
+   */
+  public int predictMember(int leader, HashInput input) {
+    int device = topology.getSourceDevice(leader);
+    int lag = topology.getBundles().findBundle(leader);
+    return lag != Topology.NONE && predictor.hasModel(device) ? predictor.predictLink(device, getLagMembers(lag), input) : MemberPredictor.UNPREDICTED;
+  }
+
+  /** {@code lag} is an index of the topology's bundles. */
+  public MemberSet getLagMembers(int lag) {
+    return forwarding.lagMembers()[lag];
   }
 
   public MemberPredictor getPredictor() {

@@ -26,6 +26,7 @@ final class ViewCompiler {
   private final String[] regions;
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
+ private final MemberSet[] lagMembers;
   private final Map<Prefix, Range> rangeByPrefix = new HashMap<>();
   private DestinationClasses classes;
   private FlatTablesBuilder flatBuilder;
@@ -62,6 +63,8 @@ final class ViewCompiler {
       hasCrc32 |= topology.getDevice(device).ecmpHash() == EcmpHash.CRC32;
     }
     hasCrc32Switch = hasCrc32;
+ lagMembers = new MemberSet[topology.getBundles().size()];
+ Arrays.setAll(lagMembers, lag -> new MemberSet(topology, topology.getBundles().getMembers(lag)));
     classes = new DestinationClasses(topology, /* isPerHost= */ false);
     flatBuilder = FlatTablesBuilder.createEmpty(topology, classes.size());
   }
@@ -100,7 +103,7 @@ final class ViewCompiler {
         fromMs,
         toMs,
         ContentHash.of(digests.getBuffer(), 0, digests.size()),
-        new Forwarding(classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs),
+        new Forwarding(classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs, lagMembers),
         verifiedSwitches,
         MemberPredictor.NONE);
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 /**
  * How one switch selects from one {@link MemberSet}.
  *
+ * @param memberCount the sum of the weights of the members in use
  * @param ranks by slot: the member's rank, or {@link #UNKNOWN}. It is not modified.
  */
 public record GroupModel(SlotSelector selector, int memberCount, int[] ranks) {

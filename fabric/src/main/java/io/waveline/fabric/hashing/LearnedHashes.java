@@ -40,10 +40,9 @@ public final class LearnedHashes implements MemberPredictor {
   public int predictLink(int device, MemberSet members, HashInput input) {
     GroupModel model = findModel(GroupKeys.createKey(device, members, input));
     int rank =
-        model == null || model.memberCount() != members.size()
-            ? GroupModel.UNKNOWN
+        model == null ? GroupModel.UNKNOWN
             : model.predictRank(input);
-    return rank == GroupModel.UNKNOWN ? UNPREDICTED : members.getLink(rank);
+    return rank == GroupModel.UNKNOWN || rank >= members.size() ? UNPREDICTED : members.getLink(rank);
   }
 
   public @Nullable GroupModel findModel(long groupKey) {

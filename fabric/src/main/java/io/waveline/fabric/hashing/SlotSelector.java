@@ -34,10 +34,7 @@ public record SlotSelector(HashFunction function, int seed, BitWindow window, Re
         : NO_SLOT;
   }
 
-  /** Returns a description for operators that switches with the same configuration share. */
-  public String describeFamily() {
-    return function.getName() + ", " + reduction.name().toLowerCase(Locale.ROOT);
-  }
+  
 
   /** Writes all but the function. */
   void writeTo(BinaryWriter writer) {

@@ -1,5 +1,6 @@
 package io.waveline.fabric.tracing;
 
+import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.AddressColumns;
 import io.waveline.fabric.forwarding.Ecmp;
@@ -132,6 +133,10 @@ public final class FlowBatch {
 
   public int size() {
     return size;
+  }
+
+  HashInput createHashInput(int flow, int ingressIfindex) {
+    return new HashInput(sources.getHigh(flow), sources.getLow(flow), destinations.getHigh(flow), destinations.getLow(flow), ports[flow], protocols[flow], ingressIfindex);
   }
 
   public boolean isFull() {

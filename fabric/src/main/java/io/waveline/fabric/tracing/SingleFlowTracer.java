@@ -1,5 +1,6 @@
 package io.waveline.fabric.tracing;
 
+import java.util.Arrays;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.Ecmp;
@@ -142,8 +143,7 @@ final class SingleFlowTracer {
       addTransitions(
           last.getKey(),
           last.getValue(),
-          CableSelector.listHostLinks(
-              topology, destination, 1, Distribution.of(last.getKey().device())),
+          selectMembers(last.getKey().device(), last.getValue(), Distribution.of(topology.findUplink(destination, last.getKey().device()) ^ 1)),
           arrivals);
     }
     StateKey complete = new StateKey(destination, reportedLinks.size());
@@ -176,8 +176,23 @@ final class SingleFlowTracer {
       }
       return false;
     }
-    addTransitions(stateKey, state, CableSelector.expandLeaders(topology, links), nextStates);
+    addTransitions(stateKey, state, selectMembers(stateKey.device(), state, links), nextStates);
     return true;
+  }
+
+  /** Replaces the leader of each LAG by the predicted member, or else by all members. */
+  private Distribution selectMembers(int device, State state, Distribution leaders) {
+    if (trustedTables.isDistrusted(device) || !view.getPredictor().hasModel(device)) {
+      return CableSelector.expandLeaders(topology, leaders);
+    }
+    Distribution.Builder members = new Distribution.Builder();
+    for (int index = 0; index < leaders.size(); index++) {
+      int[] cables = topology.getBundles().expandLink(leaders.keys()[index]);
+      int member = view.predictMember(cables[0], HashInput.of(key, state.ingressIfindex));
+      boolean isPredicted = member != MemberPredictor.UNPREDICTED && Arrays.stream(cables).noneMatch(reportedLinks::contains);
+      members.addEvenly(isPredicted ? new int[] {member} : cables, leaders.probabilities()[index]);
+    }
+    return members.build();
   }
 
   private void addTransitions(
