@@ -29,7 +29,7 @@ final class Diagnosis {
     /** A note states a limit of a correct configuration. */
     @JsonProperty("note")
     boolean isNote() {
-      return check.equals(UNVERIFIED_LOAD)
+      return check.equals(UNVERIFIED_LOAD) || check.equals(HashAdvice.LEARNED_HASHES) || check.equals(HashAdvice.UNLEARNED_HASHES)
           || check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
           || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())
@@ -238,7 +238,10 @@ final class Diagnosis {
         "opaque_hashes",
         counts.opaque() / total,
         "cross a switch whose hash is unknown, so some faults yield only advisories",
-        "State ecmp_hash and ecmp_seed, or export egress interfaces.");
+        "State ecmp_hash and ecmp_seed, or export interfaces from every tier so that the hashes can be learned.");
+    if (diagnostics.hashes() != null) {
+      problems.addAll(HashAdvice.listNotes(diagnostics.hashes()));
+    }
     addCounted(
         "contradictions",
         diagnostics.contradictionCount(),

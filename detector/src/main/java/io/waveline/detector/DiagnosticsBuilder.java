@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import io.waveline.window.verdict.HashReport;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.localization.Positions;
@@ -36,8 +37,7 @@ final class DiagnosticsBuilder {
       boolean hasRecords,
       @Nullable Observation observation,
       CounterMap statistics,
-      BitSet slowHostLinks,
-      boolean isWarmingUp) {
+      BitSet slowHostLinks, @Nullable HashReport hashes, boolean isWarmingUp) {
     Topology topology = context.topology();
     RecordCounts records =
         new RecordCounts(
@@ -128,6 +128,6 @@ final class DiagnosticsBuilder {
         slowHosts,
         problems.listProblems(),
         capacities.findUnverifiedLoad(),
-        LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions));
+        LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions), hashes);
   }
 }

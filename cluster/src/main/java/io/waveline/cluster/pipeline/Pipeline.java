@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline;
 
+import io.waveline.cluster.pipeline.verify.LearnedHashLoader;
 import io.waveline.cluster.pipeline.ingest.CommitLookup;
 import io.waveline.cluster.pipeline.ingest.IngestServer;
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
@@ -67,6 +68,7 @@ public final class Pipeline {
   private final IngestServer server;
   private final AttemptLeader leader;
   private final WindowVerifier verifier;
+ private final LearnedHashLoader hashLoader;
   private final ZoneMonitor zoneMonitor;
 
   /** Requests of attempts that this node has not joined yet. */
@@ -95,7 +97,8 @@ public final class Pipeline {
     owner.setCapacityListener(server::pushStatusIfChanged);
     leader = new AttemptLeader(services);
     zoneMonitor = new ZoneMonitor(services, channel);
-    verifier = new WindowVerifier(services, () -> owner.getFreeBytes() / 4 * 3);
+    hashLoader = new LearnedHashLoader(services);
+ verifier = new WindowVerifier(services, () -> owner.getFreeBytes() / 4 * 3);
   }
 
   /** Opens the segment files and the ingest port. Called on the event loop. */
@@ -149,6 +152,10 @@ public final class Pipeline {
   /** Recomputes a retained window from its segments and compares the digests. */
   public void verifyWindow(long startMs, Consumer<Verification> callback) {
     verifier.verifyWindow(startMs, callback);
+  }
+
+  public LearnedHashLoader getHashLoader() {
+    return hashLoader;
   }
 
   public PipelineStatistics getStatistics() {

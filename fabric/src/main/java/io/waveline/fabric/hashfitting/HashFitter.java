@@ -1,5 +1,8 @@
 package io.waveline.fabric.hashfitting;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.stream.IntStream;
 import io.waveline.fabric.hashing.GroupModel;
 import io.waveline.fabric.hashing.KeyField;
 import io.waveline.fabric.hashing.KeyOrder;
@@ -49,6 +52,19 @@ public final class HashFitter {
           ModelFit.selectBetter(best, fitFunction(functions.get(index), computeIndexBits(index)));
     }
     return Optional.ofNullable(best).map(ModelFit::model);
+  }
+
+  /**
+   * Like {@link #fitKnownHashes}, for a switch that leaves out the members without a label. No input
+   * states that a member of a LAG is down.
+   */
+  public Optional<GroupModel> fitUsedMembers(List<SlotSelector> selectors, List<LinearHash> functions) {
+    IntList usedRanks = IntArrayList.toList(Arrays.stream(samples.ranks).distinct().sorted().flatMap(rank -> IntStream.range(rank, rank + samples.weights[rank])));
+    if (usedRanks.size() == samples.getMemberCount() || usedRanks.size() == 1) {
+      return Optional.empty();
+    }
+    TrainingSet reduced = new TrainingSet(samples.labels.stream().map(label -> new Label(label.input(), usedRanks.indexOf(label.rank()))).toList(), usedRanks.intStream().map(rank -> samples.weights[rank]).toArray());
+    return new HashFitter(reduced, work).fitKnownHashes(selectors, functions).map(model -> new GroupModel(model.selector(), model.memberCount(), Arrays.stream(model.ranks()).map(rank -> rank == GroupModel.UNKNOWN ? rank : usedRanks.getInt(rank)).toArray()));
   }
 
   /**

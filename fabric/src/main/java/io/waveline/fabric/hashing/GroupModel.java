@@ -1,5 +1,6 @@
 package io.waveline.fabric.hashing;
 
+import java.util.Locale;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
@@ -19,6 +20,11 @@ public record GroupModel(SlotSelector selector, int memberCount, int[] ranks) {
   public int predictRank(HashInput input) {
     int slot = selector.selectSlot(input, memberCount);
     return slot == SlotSelector.NO_SLOT ? UNKNOWN : ranks[slot];
+  }
+
+  /** Returns a description for operators. */
+  public String describeSelection() {
+    return "%s, %s over %d members".formatted(selector.function().getName(), selector.reduction().name().toLowerCase(Locale.ROOT), memberCount);
   }
 
   public boolean hasUnknownSlot() {

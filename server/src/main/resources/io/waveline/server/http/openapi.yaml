@@ -765,6 +765,14 @@ components:
                 to_device: {type: string}
                 to_ifindex: {type: integer}
                 probability: {type: number}
+        learned_hashes:
+          type: array
+          description: The selections on the path that rest on a hash that was learned from records.
+          items:
+            type: object
+            properties:
+              device: {type: string}
+              hash: {type: string}
     Settings:
       type: object
       properties:

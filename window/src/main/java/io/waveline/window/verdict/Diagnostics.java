@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param unverifiedLoad a busy link whose load rests on a speed or on sampling intervals that the
  *     inventory does not mark as verified; absent if there is none
  * @param unmonitored absent if the detector did not run, and in verdicts of analysis version 2
+ * @param hashes absent if no record shows a selection by an unknown hash
  */
 public record Diagnostics(
     boolean warmingUp,
@@ -33,7 +34,7 @@ public record Diagnostics(
     List<String> slowHosts,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<InputProblem> inputProblems,
     @Nullable LinkLoad unverifiedLoad,
-    @Nullable UnmonitoredLinks unmonitored) {
+    @Nullable UnmonitoredLinks unmonitored, @Nullable HashReport hashes) {
   public static final Diagnostics NONE =
       new Diagnostics(
           true,
@@ -48,8 +49,7 @@ public record Diagnostics(
           0,
           List.of(),
           List.of(),
-          null,
-          null);
+          null, null, null);
 
   /**
    * The window's records by use. The first four counts are disjoint; the last three are subsets of
