@@ -1,5 +1,7 @@
 package io.waveline.detector;
 
+import io.waveline.detector.hashing.HashLearner;
+import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.WindowCoverage;
@@ -79,6 +81,7 @@ public final class Detector {
   private final DetectorState state;
   private final NullModel model;
   private final OutsideLoad outsideLoad;
+ private final HashLearner hashes;
 
   private final BitSet slowHostLinks;
   private final byte[] firstQuery;
@@ -106,9 +109,10 @@ public final class Detector {
       GroupHistograms histograms,
       EvidenceQuery query,
       HeaderWindow headers) {
-    byte[] encodeQuery() {
+ byte[] encodeQuery(LabelRequest labels) {
       BinaryWriter writer = new BinaryWriter().writeRaw(query.encode());
       headers.getQuery().writeTo(writer);
+ labels.writeTo(writer);
       return writer.toByteArray();
     }
   }
@@ -122,6 +126,7 @@ public final class Detector {
     model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
     slowHostLinks = model.findSlowHostLinks();
     outsideLoad = OutsideLoad.readFrom(previous);
+ hashes = HashLearner.readFrom(previous, context);
     CountQuery latestQuery = createCountQuery();
     byte[] latestModel = latestQuery.encode();
     // Each window of the warm-up changes the model so much that the next one must have it.
@@ -136,11 +141,12 @@ public final class Detector {
             .filter(_ -> !context.hasNewTopology());
     firstQuery = earlierModel.orElse(latestModel);
     countQuery = earlierModel.map(CountQuery::decode).orElse(latestQuery);
+ setContext(context);
   }
 
   /** Replaces the context by one with more routes. */
   public void setContext(WindowContext context) {
-    this.context = context;
+ this.context = context.withPredictor(countQuery.hashing().hashes());
   }
 
   public byte[] getFirstQuery() {
@@ -182,7 +188,7 @@ public final class Detector {
           yield countQuery.encode();
         }
         counted = screenLinks(statistics, summaries, coverage);
-        yield counted.encodeQuery();
+        yield counted.encodeQuery(hashes.verifyModels(statistics));
       }
       case EVIDENCE -> {
         detection =
@@ -203,6 +209,7 @@ public final class Detector {
   public void writeTo(Checkpoint checkpoint) {
     state.writeTo(checkpoint, parallelism);
     outsideLoad.writeTo(checkpoint);
+ hashes.writeTo(checkpoint);
     nextModel.ifPresent(
         encoded -> checkpoint.writeSection(NEXT_MODEL, writer -> writer.writeBytes(encoded)));
   }
@@ -242,7 +249,7 @@ public final class Detector {
         exports.isLonePacketStalled(),
         state.traffic().getSketchShift(),
         state.traffic().selectTraceSample(topology),
-        state.watchlist().switches.getQuery());
+        state.watchlist().switches.getQuery(), hashes.createQuery(state.traffic().getRecordCount()));
   }
 
   private CountedWindow screenLinks(
@@ -315,7 +322,8 @@ public final class Detector {
 
   private Detection concludeWindow(
       EvidenceSummary summary, SwitchSummary switches, CountedWindow window) {
-    Observation observation = window.observation;
+    hashes.fitModels(switches.labels(), context.topology());
+ Observation observation = window.observation;
     observation.counts().setDeferredCounts(window.query.links(), summary.getDeferredCounts());
     // The few flows that a route change makes ambiguous stay in the exposure of the fabric's rates.
     CounterMap exclusions = observation.hasExcludedFlows() ? window.statistics : new CounterMap();
@@ -502,7 +510,6 @@ public final class Detector {
         hasRecords,
         window == null ? null : window.observation,
         window == null ? new CounterMap() : window.statistics,
-        listSlowHostLinks(),
-        isWarmingUp());
+        listSlowHostLinks(), hashes.createReport(context.topology()), isWarmingUp());
   }
 }

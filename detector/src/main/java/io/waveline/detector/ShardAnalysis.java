@@ -1,5 +1,6 @@
 package io.waveline.detector;
 
+import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
@@ -51,7 +52,7 @@ public final class ShardAnalysis {
       new SwitchSummary(
               sample,
               ports.createSummary(query.links()),
-              headers.answerQuery(HopQuery.readFrom(reader)))
+              headers.answerQuery(HopQuery.readFrom(reader)), scan.collectLabels(LabelRequest.readFrom(reader)))
           .writeTo(writer);
       return writer.toByteArray();
     }

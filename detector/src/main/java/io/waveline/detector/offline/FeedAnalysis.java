@@ -105,6 +105,11 @@ public final class FeedAnalysis implements Closeable {
     maintenance = List.copyOf(periods);
   }
 
+  /** Returns the checkpoint after the latest window. */
+  public byte[] getCheckpoint() {
+    return checkpoint;
+  }
+
   /** Returns the next window's result, or null after the last window. */
   public @Nullable AnalyzedWindow analyzeNextWindow() {
     Input input = nextInput == null ? readInput() : nextInput.join();

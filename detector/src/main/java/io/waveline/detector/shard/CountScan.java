@@ -1,5 +1,6 @@
 package io.waveline.detector.shard;
 
+import io.waveline.detector.hashing.LabelScan;
 import static io.waveline.detector.shard.RecordTraits.ACK_ONLY;
 import static io.waveline.detector.shard.RecordTraits.KNOWN_HOSTS;
 import static io.waveline.detector.shard.RecordTraits.LONE_PACKET;
@@ -52,6 +53,7 @@ public final class CountScan {
   private final ExcludedFlows excluded;
   private final OutlierRecorder outliers;
   private final DeficitSampler deficits;
+ private final LabelScan labels;
   private final InterfaceScan interfaces;
   private final CableScan cables;
   private final OutsideScan outside;
@@ -78,6 +80,7 @@ public final class CountScan {
   public CountScan(WindowContext context, CountQuery query, CounterPool pool) {
     this.query = query;
     deficits = new DeficitSampler(context.topology(), query.deficits());
+ labels = new LabelScan(context, query.hashing());
     Int2ObjectMap<ExporterCorrection> corrections = query.corrections();
     tally = new ExportTally(context.topology().getSwitchCount(), corrections);
     sampleFilter = new SampleFilter(context.topology(), corrections, tally);
@@ -119,6 +122,7 @@ public final class CountScan {
 
   void extendRoutes(RoutingView routing) {
     traced.tracer.extendView(routing);
+ labels.extendRoutes(routing);
   }
 
   /** Returns the links' counts so far, which {@link #createSummary} then leaves out. */
@@ -134,6 +138,7 @@ public final class CountScan {
     trafficSample.addStatistics(statistics);
     outside.addStatistics(statistics);
     excluded.addStatistics(statistics);
+ labels.addStatistics(statistics);
     CountSummary summary = encoder.createSummary(statistics, retained.groups.createHistograms());
     isSummarized = true;
     if (!retained.outliers.hasOverflowed()) {
@@ -156,7 +161,11 @@ public final class CountScan {
     return summary;
   }
 
-  public DeficitSample getDeficitSample() {
+  LabelScan getLabels() {
+ return labels;
+}
+
+ public DeficitSample getDeficitSample() {
     return deficits.getSample();
   }
 
@@ -179,7 +188,8 @@ public final class CountScan {
     if (!isSummarized) {
       cables.scanChunk();
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
-      trafficSample.addChunk(chunks, traits);
+      labels.addRecords(columns, chunks.exporters, chunks.exportTimesMs);
+ trafficSample.addChunk(chunks, traits);
       repetitions.scanChunk(chunks, traits, tally);
       interfaces.scanChunk();
     }

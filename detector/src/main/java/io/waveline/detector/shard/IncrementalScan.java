@@ -1,5 +1,7 @@
 package io.waveline.detector.shard;
 
+import io.waveline.detector.hashing.LabelRequest;
+import io.waveline.detector.hashing.LabelSample;
 import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
@@ -39,10 +41,7 @@ public final class IncrementalScan {
  scan = new CountScan(context.withPredictor(predictor), query, pool);
   }
 
-  /** Returns the learned hashes of the model. */
-  public MemberPredictor getPredictor() {
-    return predictor;
-  }
+  
 
   public boolean hasModel(byte[] otherModel) {
     return Arrays.equals(model, otherModel);
@@ -102,7 +101,11 @@ public final class IncrementalScan {
         });
   }
 
-  private void countMessage(int index) {
+  public LabelSample collectLabels(LabelRequest request) {
+ return scan.getLabels().collectLabels(request);
+}
+
+ private void countMessage(int index) {
     scan.addMessage(messages.getMessage(index, message), messages.getExporterSwitch(index));
   }
 

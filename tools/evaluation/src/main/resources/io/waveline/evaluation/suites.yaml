@@ -141,6 +141,15 @@ suites:
     sflow: {export: {protocol: sflow5, sampling_mode: packet, sampling_interval: 4096}, fabric: {host_gbps: 10}, events: mixed_faults}
     some-opaque: {fabric: {opaque_fraction: {uniform: [0.1, 0.6]}}, events: mixed_faults}
     all-opaque: {fabric: {opaque_fraction: 1}, events: mixed_faults}
+    vendor-hashes:
+      fabric:
+        opaque_fraction: 1
+        vendor_hashes:
+          - {algorithm: crc16, key: {choice: [five_tuple, shuffled, symmetric, ingress]}, selection: {choice: [modulo, modulo, threshold, buckets]}}
+          - {algorithm: crc32, key: {choice: [five_tuple, shuffled, symmetric, ingress]}, selection: {choice: [modulo, modulo, threshold, buckets]}}
+          - {algorithm: {choice: [crc16, crc32, xor]}, key: {choice: [five_tuple, shuffled]}, selection: {choice: [modulo, threshold, resilient]}}
+      export: {every_hop: true, interfaces: true, records_per_host_second: {log_uniform: [6, 20]}}
+      events: mixed_faults
     opaque-every-hop:
       fabric: {opaque_fraction: 1}
       export: {every_hop: true, interfaces: true, records_per_host_second: {log_uniform: [6, 20]}}
