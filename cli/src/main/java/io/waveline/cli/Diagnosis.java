@@ -29,7 +29,9 @@ final class Diagnosis {
     /** A note states a limit of a correct configuration. */
     @JsonProperty("note")
     boolean isNote() {
-      return check.equals(UNVERIFIED_LOAD) || check.equals(HashAdvice.LEARNED_HASHES) || check.equals(HashAdvice.UNLEARNED_HASHES)
+      return check.equals(UNVERIFIED_LOAD)
+          || check.equals(HashAdvice.LEARNED_HASHES)
+          || check.equals(HashAdvice.UNLEARNED_HASHES)
           || check.equals(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER.getLabel())
           || check.equals(InputProblem.Kind.IRREGULAR_UPLINKS.getLabel())
           || check.equals(GapCause.ONE_DIRECTION.getLabel())

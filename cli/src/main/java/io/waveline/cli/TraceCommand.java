@@ -93,7 +93,14 @@ final class TraceCommand implements Callable<Integer> {
         rows,
         List.of("HOP", "LINK", "FROM", "IFINDEX", "TO", "IFINDEX", "PROBABILITY"),
         row -> row);
-    path.learnedHashes().forEach(learned -> out.println("Learned hash of " + OutputOptions.formatCell(learned.device()) + ": " + learned.hash()));
+    path.learnedHashes()
+        .forEach(
+            learned ->
+                out.println(
+                    "Learned hash of "
+                        + OutputOptions.formatCell(learned.device())
+                        + ": "
+                        + learned.hash()));
   }
 
   private static String encodeEndpoint(String parameter, String endpoint) {

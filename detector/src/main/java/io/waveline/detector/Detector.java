@@ -1,7 +1,5 @@
 package io.waveline.detector;
 
-import io.waveline.detector.hashing.HashLearner;
-import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.WindowCoverage;
@@ -14,6 +12,8 @@ import io.waveline.detector.baseline.NullModel;
 import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.exporters.SliceLatencies;
+import io.waveline.detector.hashing.HashLearner;
+import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.detector.inference.Inference;
 import io.waveline.detector.inference.Reports;
 import io.waveline.detector.lifecycle.Lifecycle;
@@ -81,7 +81,7 @@ public final class Detector {
   private final DetectorState state;
   private final NullModel model;
   private final OutsideLoad outsideLoad;
- private final HashLearner hashes;
+  private final HashLearner hashes;
 
   private final BitSet slowHostLinks;
   private final byte[] firstQuery;
@@ -109,10 +109,10 @@ public final class Detector {
       GroupHistograms histograms,
       EvidenceQuery query,
       HeaderWindow headers) {
- byte[] encodeQuery(LabelRequest labels) {
+    byte[] encodeQuery(LabelRequest labels) {
       BinaryWriter writer = new BinaryWriter().writeRaw(query.encode());
       headers.getQuery().writeTo(writer);
- labels.writeTo(writer);
+      labels.writeTo(writer);
       return writer.toByteArray();
     }
   }
@@ -126,7 +126,7 @@ public final class Detector {
     model = new NullModel(context.topology(), this.state.rates(), this.state.baselines());
     slowHostLinks = model.findSlowHostLinks();
     outsideLoad = OutsideLoad.readFrom(previous);
- hashes = HashLearner.readFrom(previous, context);
+    hashes = HashLearner.readFrom(previous, context);
     CountQuery latestQuery = createCountQuery();
     byte[] latestModel = latestQuery.encode();
     // Each window of the warm-up changes the model so much that the next one must have it.
@@ -141,12 +141,12 @@ public final class Detector {
             .filter(_ -> !context.hasNewTopology());
     firstQuery = earlierModel.orElse(latestModel);
     countQuery = earlierModel.map(CountQuery::decode).orElse(latestQuery);
- setContext(context);
+    setContext(context);
   }
 
   /** Replaces the context by one with more routes. */
   public void setContext(WindowContext context) {
- this.context = context.withPredictor(countQuery.hashing().hashes());
+    this.context = context.withPredictor(countQuery.hashing().hashes());
   }
 
   public byte[] getFirstQuery() {
@@ -209,7 +209,7 @@ public final class Detector {
   public void writeTo(Checkpoint checkpoint) {
     state.writeTo(checkpoint, parallelism);
     outsideLoad.writeTo(checkpoint);
- hashes.writeTo(checkpoint);
+    hashes.writeTo(checkpoint);
     nextModel.ifPresent(
         encoded -> checkpoint.writeSection(NEXT_MODEL, writer -> writer.writeBytes(encoded)));
   }
@@ -249,7 +249,8 @@ public final class Detector {
         exports.isLonePacketStalled(),
         state.traffic().getSketchShift(),
         state.traffic().selectTraceSample(topology),
-        state.watchlist().switches.getQuery(), hashes.createQuery(state.traffic().getRecordCount()));
+        state.watchlist().switches.getQuery(),
+        hashes.createQuery(state.traffic().getRecordCount()));
   }
 
   private CountedWindow screenLinks(
@@ -323,7 +324,7 @@ public final class Detector {
   private Detection concludeWindow(
       EvidenceSummary summary, SwitchSummary switches, CountedWindow window) {
     hashes.fitModels(switches.labels(), context.topology());
- Observation observation = window.observation;
+    Observation observation = window.observation;
     observation.counts().setDeferredCounts(window.query.links(), summary.getDeferredCounts());
     // The few flows that a route change makes ambiguous stay in the exposure of the fabric's rates.
     CounterMap exclusions = observation.hasExcludedFlows() ? window.statistics : new CounterMap();
@@ -362,7 +363,11 @@ public final class Detector {
             context.topology());
     Positions positions =
         new Positions(
-            context.routing(), state.watchlist().ports, state.attachments(), window.statistics);
+            context.routing(),
+            state.watchlist().ports,
+            state.attachments(),
+            window.statistics,
+            hashes.findRefutedSwitches());
     state
         .watchlist()
         .switches
@@ -510,6 +515,8 @@ public final class Detector {
         hasRecords,
         window == null ? null : window.observation,
         window == null ? new CounterMap() : window.statistics,
-        listSlowHostLinks(), hashes.createReport(context.topology()), isWarmingUp());
+        listSlowHostLinks(),
+        hashes.createReport(context.topology()),
+        isWarmingUp());
   }
 }

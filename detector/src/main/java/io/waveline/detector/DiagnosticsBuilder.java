@@ -1,6 +1,5 @@
 package io.waveline.detector;
 
-import io.waveline.window.verdict.HashReport;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.exporters.ExporterModels;
 import io.waveline.detector.localization.Positions;
@@ -15,6 +14,7 @@ import io.waveline.window.verdict.Diagnostics.Contradiction;
 import io.waveline.window.verdict.Diagnostics.LongTimeout;
 import io.waveline.window.verdict.Diagnostics.RecordCounts;
 import io.waveline.window.verdict.Diagnostics.UncoveredLink;
+import io.waveline.window.verdict.HashReport;
 import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.Rounding;
 import java.util.Arrays;
@@ -37,7 +37,9 @@ final class DiagnosticsBuilder {
       boolean hasRecords,
       @Nullable Observation observation,
       CounterMap statistics,
-      BitSet slowHostLinks, @Nullable HashReport hashes, boolean isWarmingUp) {
+      BitSet slowHostLinks,
+      @Nullable HashReport hashes,
+      boolean isWarmingUp) {
     Topology topology = context.topology();
     RecordCounts records =
         new RecordCounts(
@@ -82,7 +84,12 @@ final class DiagnosticsBuilder {
             state.watchlist().switches.ports.findOverstatedLinks(topology));
     capacities.addProblems(problems);
     Positions positions =
-        new Positions(context.routing(), state.watchlist().ports, state.attachments(), statistics);
+        new Positions(
+            context.routing(),
+            state.watchlist().ports,
+            state.attachments(),
+            statistics,
+            new BitSet());
     if (observation != null) {
       positions.addProblems(problems);
     }
@@ -128,6 +135,7 @@ final class DiagnosticsBuilder {
         slowHosts,
         problems.listProblems(),
         capacities.findUnverifiedLoad(),
-        LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions), hashes);
+        LinkClassifier.classifyLinks(topology, hasRecords, observation, records, state, positions),
+        hashes);
   }
 }

@@ -1,9 +1,9 @@
 package io.waveline.detector;
 
-import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
+import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.detector.ports.PortCollector;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceQuery;
@@ -52,7 +52,8 @@ public final class ShardAnalysis {
       new SwitchSummary(
               sample,
               ports.createSummary(query.links()),
-              headers.answerQuery(HopQuery.readFrom(reader)), scan.collectLabels(LabelRequest.readFrom(reader)))
+              headers.answerQuery(HopQuery.readFrom(reader)),
+              scan.collectLabels(LabelRequest.readFrom(reader)))
           .writeTo(writer);
       return writer.toByteArray();
     }

@@ -1,23 +1,28 @@
 package io.waveline.detector;
 
-import io.waveline.detector.hashing.LabelSample;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.deficit.DeficitSample;
+import io.waveline.detector.hashing.LabelSample;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.rounds.CounterMap;
 import java.util.List;
 
-/** The switches' own counts of packets and reports of interfaces. It follows the summary of the evidence round. */
-record SwitchSummary(DeficitSample records, PortSummary ports, CounterMap sampledHops, LabelSample labels) {
+/**
+ * The switches' own counts of packets and reports of interfaces. It follows the summary of the
+ * evidence round.
+ */
+record SwitchSummary(
+    DeficitSample records, PortSummary ports, CounterMap sampledHops, LabelSample labels) {
   static SwitchSummary merge(List<BinaryReader> readers) {
     SwitchSummary merged =
-        new SwitchSummary(new DeficitSample(), new PortSummary(), new CounterMap(), new LabelSample());
+        new SwitchSummary(
+            new DeficitSample(), new PortSummary(), new CounterMap(), new LabelSample());
     for (BinaryReader reader : readers) {
       merged.records.addFrom(reader);
       merged.ports.addFrom(reader);
       merged.sampledHops.addFrom(reader);
-merged.labels.addFrom(reader);
+      merged.labels.addFrom(reader);
     }
     return merged;
   }
@@ -26,6 +31,6 @@ merged.labels.addFrom(reader);
     records.writeTo(writer);
     ports.writeTo(writer);
     sampledHops.writeTo(writer);
-labels.writeTo(writer);
+    labels.writeTo(writer);
   }
 }

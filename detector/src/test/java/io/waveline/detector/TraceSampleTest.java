@@ -1,7 +1,5 @@
 package io.waveline.detector;
 
-import io.waveline.detector.rounds.HashQuery;
-import io.waveline.fabric.hashing.LearnedHashes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -11,6 +9,7 @@ import io.waveline.detector.deficit.DeficitMonitor;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.ExporterCorrection;
+import io.waveline.detector.rounds.HashQuery;
 import io.waveline.detector.rounds.LinkCounts;
 import io.waveline.detector.rounds.Round;
 import io.waveline.detector.rounds.TraceSample;
@@ -21,6 +20,7 @@ import io.waveline.detector.shard.CountScan;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.hashing.LearnedHashes;
 import io.waveline.flow.FlowMessage;
 import io.waveline.window.WindowContext;
 import java.util.ArrayList;
@@ -148,7 +148,8 @@ class TraceSampleTest {
             false,
             0,
             sample,
-            new DeficitMonitor().getQuery(), new HashQuery(LearnedHashes.EMPTY, 1));
+            new DeficitMonitor().getQuery(),
+            new HashQuery(LearnedHashes.EMPTY, 1));
 
     List<BinaryReader> summaries = new ArrayList<>();
     for (int worker = 0; worker < workerCount; worker++) {

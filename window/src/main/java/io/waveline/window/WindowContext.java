@@ -1,8 +1,8 @@
 package io.waveline.window;
 
-import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.fabric.forwarding.RoutingHistory;
 import io.waveline.fabric.forwarding.RoutingView;
 
@@ -61,7 +61,13 @@ public record WindowContext(
 
   /** Returns this context with routes in which {@code predictor} resolves opaque switches. */
   public WindowContext withPredictor(MemberPredictor predictor) {
-    return new WindowContext(startMs, topology, previousTopology, routing.withPredictor(predictor), settings, maintenance);
+    return new WindowContext(
+        startMs,
+        topology,
+        previousTopology,
+        routing.withPredictor(predictor),
+        settings,
+        maintenance);
   }
 
   public MaintainedLinks getMaintainedLinks() {

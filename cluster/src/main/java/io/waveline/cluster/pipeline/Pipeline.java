@@ -1,6 +1,5 @@
 package io.waveline.cluster.pipeline;
 
-import io.waveline.cluster.pipeline.verify.LearnedHashLoader;
 import io.waveline.cluster.pipeline.ingest.CommitLookup;
 import io.waveline.cluster.pipeline.ingest.IngestServer;
 import io.waveline.cluster.pipeline.ingest.ShardOwner;
@@ -22,6 +21,7 @@ import io.waveline.cluster.pipeline.protocol.StepFailure;
 import io.waveline.cluster.pipeline.protocol.TreeRequest;
 import io.waveline.cluster.pipeline.tree.LocalAnalyses;
 import io.waveline.cluster.pipeline.tree.TreeNode;
+import io.waveline.cluster.pipeline.verify.LearnedHashLoader;
 import io.waveline.cluster.pipeline.verify.Verification;
 import io.waveline.cluster.pipeline.verify.WindowVerifier;
 import io.waveline.cluster.state.ClusterState;
@@ -68,7 +68,7 @@ public final class Pipeline {
   private final IngestServer server;
   private final AttemptLeader leader;
   private final WindowVerifier verifier;
- private final LearnedHashLoader hashLoader;
+  private final LearnedHashLoader hashLoader;
   private final ZoneMonitor zoneMonitor;
 
   /** Requests of attempts that this node has not joined yet. */
@@ -98,7 +98,7 @@ public final class Pipeline {
     leader = new AttemptLeader(services);
     zoneMonitor = new ZoneMonitor(services, channel);
     hashLoader = new LearnedHashLoader(services);
- verifier = new WindowVerifier(services, () -> owner.getFreeBytes() / 4 * 3);
+    verifier = new WindowVerifier(services, () -> owner.getFreeBytes() / 4 * 3);
   }
 
   /** Opens the segment files and the ingest port. Called on the event loop. */

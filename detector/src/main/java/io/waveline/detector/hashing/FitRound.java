@@ -108,7 +108,8 @@ final class FitRound {
     GroupLabels misses =
         group.misses == null ? received.get() : group.misses.mergeLabels(received.get());
     GroupModel model = group.model;
-    if (model != null && Arrays.stream(model.ranks()).allMatch(rank -> rank < misses.weights().length)) {
+    if (model != null
+        && Arrays.stream(model.ranks()).allMatch(rank -> rank < misses.weights().length)) {
       // The workers may have had an earlier table.
       misses
           .labels()
@@ -146,7 +147,10 @@ final class FitRound {
             .filter(LinearHash.class::isInstance)
             .map(LinearHash.class::cast)
             .toList();
-    Optional<GroupModel> fitted = fitter.fitKnownHashes(selectors, functions).or(() -> fitter.fitUsedMembers(selectors, functions));
+    Optional<GroupModel> fitted =
+        fitter
+            .fitKnownHashes(selectors, functions)
+            .or(() -> fitter.fitUsedMembers(selectors, functions));
     if (fitted.isEmpty()) {
       if (labels.size() < misses.getCapacity()
           || (creditUnits > 0 && searchUnits >= MAX_WINDOW_SEARCH_UNITS)) {

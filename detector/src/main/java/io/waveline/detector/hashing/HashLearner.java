@@ -1,7 +1,5 @@
 package io.waveline.detector.hashing;
 
-import io.waveline.window.verdict.HashReport;
-import org.jspecify.annotations.Nullable;
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.HashQuery;
@@ -13,12 +11,14 @@ import io.waveline.fabric.hashing.LearnedHashes;
 import io.waveline.window.WindowContext;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
+import io.waveline.window.verdict.HashReport;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The localizer's side of hash learning, and its part of the checkpoint. */
 public final class HashLearner {
@@ -45,7 +45,8 @@ public final class HashLearner {
 
   /** Decodes the state for the context's topology. */
   public static HashLearner readFrom(Checkpoint checkpoint, WindowContext context) {
-    LearnedHashes models = checkpoint.readSection(MODELS, LearnedHashes::readFrom).orElse(LearnedHashes.EMPTY);
+    LearnedHashes models =
+        checkpoint.readSection(MODELS, LearnedHashes::readFrom).orElse(LearnedHashes.EMPTY);
     IntUnaryOperator mapSwitch =
         context.hasNewTopology()
             ? new TopologyChange(context.previousTopology(), context.topology())::mapSwitch
@@ -54,8 +55,6 @@ public final class HashLearner {
         .readSection(GROUPS, reader -> readGroups(reader, models, mapSwitch))
         .orElseGet(HashLearner::new);
   }
-
-  
 
   /** Returns the query for a window of about {@code recordCount} records. */
   public HashQuery createQuery(long recordCount) {

@@ -1,11 +1,11 @@
 package io.waveline.detector.hashing;
 
-import io.waveline.fabric.Bundles;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.IpAddress;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.HashQuery;
+import io.waveline.fabric.Bundles;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.Ecmp;
@@ -76,7 +76,7 @@ public final class LabelScan {
   /** {@code exporters} and {@code exportTimesMs} are indexed by row. */
   public void addRecords(RecordColumns columns, int[] exporters, long[] exportTimesMs) {
     boolean hasUnknownHash = !opaqueSwitches.isEmpty() || !topology.getBundles().isEmpty();
- long hashLimit = Long.MAX_VALUE / query.labelStride();
+    long hashLimit = Long.MAX_VALUE / query.labelStride();
     for (int row = 0; row < columns.size && hasUnknownHash; row++) {
       int exporter = exporters[row];
       if (exporter != Topology.NONE
@@ -117,12 +117,21 @@ public final class LabelScan {
 
   private void addRecord(RecordColumns columns, int row, int exporter, long exportTimeMs) {
     long uncertaintyMs = settings.computeRouteUncertaintyMs();
-    long toMs = Math.min(settings.getTracedToMs(exportTimeMs), (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
+    long toMs =
+        Math.min(
+            settings.getTracedToMs(exportTimeMs),
+            (columns.endUs[row] + columns.timeResolutionUs[row]) / 1000 + uncertaintyMs);
     long fromMs = Math.min(toMs, columns.startUs[row] / 1000 - uncertaintyMs);
     int ingressIfindex = columns.ingressIfindex[row];
     // The tracer hashes the ifindex of a cable, never that of a LAG.
     boolean hasIngressPort = topology.findIngressLink(exporter, ingressIfindex) != Topology.NONE;
-    addInterface(exporter, columns.egressIfindex[row], 0, readInput(columns, row, hasIngressPort ? ingressIfindex : 0), fromMs, toMs);
+    addInterface(
+        exporter,
+        columns.egressIfindex[row],
+        0,
+        readInput(columns, row, hasIngressPort ? ingressIfindex : 0),
+        fromMs,
+        toMs);
     addInterface(exporter, ingressIfindex, 1, readInput(columns, row, 0), fromMs, toMs);
   }
 
@@ -130,7 +139,8 @@ public final class LabelScan {
    * Labels the selection of a next hop, and of a LAG's member. {@code direction} is 0 for an egress
    * interface and 1 for an ingress interface.
    */
-  private void addInterface(int exporter, int ifindex, int direction, HashInput input, long fromMs, long toMs) {
+  private void addInterface(
+      int exporter, int ifindex, int direction, HashInput input, long fromMs, long toMs) {
     Bundles lags = topology.getBundles();
     int outwardLeader = ifindex == 0 ? Topology.NONE : lags.findReportedLeader(exporter, ifindex);
     if (outwardLeader == Topology.NONE) {
@@ -139,7 +149,9 @@ public final class LabelScan {
     int leader = lags.getLeader(outwardLeader ^ direction);
     int device = topology.getSourceDevice(leader);
     if (opaqueSwitches.get(device) && !topology.isHostLink(leader >> 1)) {
-      MemberSet members = routing.findMemberSet(device, new IpAddress(input.destinationHigh(), input.destinationLow()), fromMs, toMs);
+      MemberSet members =
+          routing.findMemberSet(
+              device, new IpAddress(input.destinationHigh(), input.destinationLow()), fromMs, toMs);
       if (members != null) {
         addLabel(device, members, input, members.findRank(leader));
       }
@@ -147,7 +159,11 @@ public final class LabelScan {
     int lag = lags.findBundle(leader);
     if (lag != Topology.NONE && !topology.isHost(device)) {
       MemberSet members = routing.getLagMembers(lag);
-      addLabel(device, members, input, members.findRank(topology.findEgressLink(exporter, ifindex) ^ direction));
+      addLabel(
+          device,
+          members,
+          input,
+          members.findRank(topology.findEgressLink(exporter, ifindex) ^ direction));
     }
   }
 

@@ -10,6 +10,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import io.waveline.window.verdict.InputProblem;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,16 +34,27 @@ public final class Positions {
   private final PossiblePaths paths;
   private final HostAttachments hosts;
   private final CounterMap statistics;
+
+  /**
+   * The switches whose learned hash has just failed, so that recent traces through them are wrong.
+   */
+  private final BitSet refutedSwitches;
+
   private final Map<Integer, Double> contradictedSwitches;
 
   public Positions(
-      RoutingView routing, PortProfile ports, HostAttachments hosts, CounterMap statistics) {
+      RoutingView routing,
+      PortProfile ports,
+      HostAttachments hosts,
+      CounterMap statistics,
+      BitSet refutedSwitches) {
     this.hosts = hosts;
     this.statistics = statistics;
     this.routing = routing;
     topology = routing.getTopology();
     paths = new PossiblePaths(routing);
     contradictedSwitches = ports.findContradictedSwitches();
+    this.refutedSwitches = refutedSwitches;
   }
 
   /**
@@ -78,7 +90,7 @@ public final class Positions {
                   .findFaultyLinks(evidence, evidenceByLink),
               "the slow flows would meet the same impairment on another link if a switch's hash or routes were misstated");
     }
-    if (contradictedSwitches.isEmpty()) {
+    if (contradictedSwitches.isEmpty() && refutedSwitches.isEmpty()) {
       return location;
     }
     IntStream ownGroups =
@@ -86,7 +98,7 @@ public final class Positions {
     return addLinks(
         location,
         IntStream.concat(ownGroups, findAlternatives(evidence, this::listUncontradictedHops)),
-        "the interfaces that switches report contradict links.csv or the routes (see 'waveline doctor'), so the link is uncertain");
+        "the interfaces that switches report contradict links.csv, the routes or a learned hash (see 'waveline doctor'), so the link is uncertain");
   }
 
   /** Returns whether the slow flows of a host link may have taken a link that is not listed. */
@@ -213,7 +225,8 @@ public final class Positions {
   }
 
   private boolean isContradicted(int directedLink) {
-    return contradictedSwitches.containsKey(topology.getSourceDevice(directedLink));
+    int device = topology.getSourceDevice(directedLink);
+    return contradictedSwitches.containsKey(device) || refutedSwitches.get(device);
   }
 
   /** A wrong port misleads the later hops, and an unexpected ingress refutes the earlier ones. */

@@ -41,7 +41,8 @@ public record CountQuery(
     boolean isLonePacketStalled,
     int sketchShift,
     TraceSample traceSample,
-    DeficitQuery deficits, HashQuery hashing) {
+    DeficitQuery deficits,
+    HashQuery hashing) {
 
   public static final int OFFSET_STEP = 4;
 
@@ -63,7 +64,7 @@ public record CountQuery(
         .writeByte(sketchShift);
     traceSample.writeTo(writer);
     deficits.writeTo(writer);
- hashing.writeTo(writer);
+    hashing.writeTo(writer);
     return writer.toByteArray();
   }
 
@@ -85,6 +86,7 @@ public record CountQuery(
         reader.readBoolean(),
         reader.readByte(),
         TraceSample.readFrom(reader),
-        DeficitQuery.readFrom(reader), HashQuery.readFrom(reader));
+        DeficitQuery.readFrom(reader),
+        HashQuery.readFrom(reader));
   }
 }

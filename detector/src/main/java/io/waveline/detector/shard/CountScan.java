@@ -1,6 +1,5 @@
 package io.waveline.detector.shard;
 
-import io.waveline.detector.hashing.LabelScan;
 import static io.waveline.detector.shard.RecordTraits.ACK_ONLY;
 import static io.waveline.detector.shard.RecordTraits.KNOWN_HOSTS;
 import static io.waveline.detector.shard.RecordTraits.LONE_PACKET;
@@ -11,6 +10,7 @@ import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
 import io.waveline.detector.deficit.DeficitSample;
 import io.waveline.detector.deficit.DeficitSampler;
+import io.waveline.detector.hashing.LabelScan;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.CounterMap;
@@ -53,7 +53,7 @@ public final class CountScan {
   private final ExcludedFlows excluded;
   private final OutlierRecorder outliers;
   private final DeficitSampler deficits;
- private final LabelScan labels;
+  private final LabelScan labels;
   private final InterfaceScan interfaces;
   private final CableScan cables;
   private final OutsideScan outside;
@@ -80,7 +80,7 @@ public final class CountScan {
   public CountScan(WindowContext context, CountQuery query, CounterPool pool) {
     this.query = query;
     deficits = new DeficitSampler(context.topology(), query.deficits());
- labels = new LabelScan(context, query.hashing());
+    labels = new LabelScan(context, query.hashing());
     Int2ObjectMap<ExporterCorrection> corrections = query.corrections();
     tally = new ExportTally(context.topology().getSwitchCount(), corrections);
     sampleFilter = new SampleFilter(context.topology(), corrections, tally);
@@ -122,7 +122,7 @@ public final class CountScan {
 
   void extendRoutes(RoutingView routing) {
     traced.tracer.extendView(routing);
- labels.extendRoutes(routing);
+    labels.extendRoutes(routing);
   }
 
   /** Returns the links' counts so far, which {@link #createSummary} then leaves out. */
@@ -138,7 +138,7 @@ public final class CountScan {
     trafficSample.addStatistics(statistics);
     outside.addStatistics(statistics);
     excluded.addStatistics(statistics);
- labels.addStatistics(statistics);
+    labels.addStatistics(statistics);
     CountSummary summary = encoder.createSummary(statistics, retained.groups.createHistograms());
     isSummarized = true;
     if (!retained.outliers.hasOverflowed()) {
@@ -162,10 +162,10 @@ public final class CountScan {
   }
 
   LabelScan getLabels() {
- return labels;
-}
+    return labels;
+  }
 
- public DeficitSample getDeficitSample() {
+  public DeficitSample getDeficitSample() {
     return deficits.getSample();
   }
 
@@ -189,7 +189,7 @@ public final class CountScan {
       cables.scanChunk();
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
       labels.addRecords(columns, chunks.exporters, chunks.exportTimesMs);
- trafficSample.addChunk(chunks, traits);
+      trafficSample.addChunk(chunks, traits);
       repetitions.scanChunk(chunks, traits, tally);
       interfaces.scanChunk();
     }

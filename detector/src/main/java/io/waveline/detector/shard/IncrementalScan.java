@@ -2,11 +2,11 @@ package io.waveline.detector.shard;
 
 import io.waveline.detector.hashing.LabelRequest;
 import io.waveline.detector.hashing.LabelSample;
-import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.detector.rounds.CountQuery;
 import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
+import io.waveline.fabric.forwarding.MemberPredictor;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.window.MessageList;
@@ -21,7 +21,7 @@ public final class IncrementalScan {
   private final MessageList messages;
   private final byte[] model;
   private final MemberPredictor predictor;
- private final CountScan scan;
+  private final CountScan scan;
   private final FlowMessage message = new FlowMessage();
 
   /** The indexes of the messages that wait, by the time up to which they need routes. */
@@ -37,11 +37,9 @@ public final class IncrementalScan {
     this.messages = messages;
     this.model = model;
     CountQuery query = CountQuery.decode(model);
- predictor = query.hashing().hashes();
- scan = new CountScan(context.withPredictor(predictor), query, pool);
+    predictor = query.hashing().hashes();
+    scan = new CountScan(context.withPredictor(predictor), query, pool);
   }
-
-  
 
   public boolean hasModel(byte[] otherModel) {
     return Arrays.equals(model, otherModel);
@@ -102,10 +100,10 @@ public final class IncrementalScan {
   }
 
   public LabelSample collectLabels(LabelRequest request) {
- return scan.getLabels().collectLabels(request);
-}
+    return scan.getLabels().collectLabels(request);
+  }
 
- private void countMessage(int index) {
+  private void countMessage(int index) {
     scan.addMessage(messages.getMessage(index, message), messages.getExporterSwitch(index));
   }
 

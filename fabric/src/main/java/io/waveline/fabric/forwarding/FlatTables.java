@@ -1,8 +1,8 @@
 package io.waveline.fabric.forwarding;
 
-import java.util.zip.CRC32;
 import java.util.BitSet;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 
 /**
  * The routes in force at the end of a view as flat arrays, for the tracer's inner loop. One hop

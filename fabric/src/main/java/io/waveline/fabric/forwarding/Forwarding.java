@@ -13,4 +13,5 @@ public record Forwarding(
     DeviceTable[] tables,
     FlatTables flatTables,
     boolean hasCrc32Switch,
-    long latestFirstRouteMs, MemberSet[] lagMembers) {}
+    long latestFirstRouteMs,
+    MemberSet[] lagMembers) {}

@@ -7,9 +7,9 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
- * The links among which a switch selects, without the order in which an input lists them. A member
- * is identified by its rank: its first index in the order of ifindexes, where it is repeated by its
- * weight. Ranks and signatures do not depend on the topology's numbering of links.
+ * The links among which a switch selects. A member is identified by its rank: its first index in
+ * the order of ifindexes, where it is repeated by its weight. Ranks and signatures do not depend on
+ * the topology's numbering of links.
  */
 public final class MemberSet {
   private final int[] directedLinks;
@@ -25,11 +25,16 @@ public final class MemberSet {
                 topology.getSourceIfindex(first), topology.getSourceIfindex(second)));
     signature =
         Arrays.stream(directedLinks)
-            .map(link -> HashCommon.murmurHash3(topology.getSourceIfindex(link)))
-            .sum();
+            .reduce(
+                directedLinks.length,
+                (hash, link) ->
+                    HashCommon.murmurHash3(31 * hash + topology.getSourceIfindex(link)));
   }
 
-  /** Returns a hash of the members' ifindexes and weights. */
+  /**
+   * Returns a hash of the ifindexes as the input lists them. That need not be the switch's order,
+   * but when it changes, the switch's order may have changed too.
+   */
   public int getSignature() {
     return signature;
   }

@@ -1,8 +1,7 @@
 package io.waveline.fabric.forwarding;
 
-import io.waveline.common.IpAddress;
-import org.jspecify.annotations.Nullable;
 import io.waveline.common.ContentHash;
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of one topology over an inclusive span of time. Immutable and thread-safe. */
 public final class RoutingView {
@@ -48,12 +48,18 @@ public final class RoutingView {
    * Returns the group from which switch {@code device} selects toward the host with {@code
    * destination} throughout the span, or null; see {@link GroupTimeline#findMemberSet}.
    */
-  public @Nullable MemberSet findMemberSet(int device, IpAddress destination, long spanFromMs, long spanToMs) {
+  public @Nullable MemberSet findMemberSet(
+      int device, IpAddress destination, long spanFromMs, long spanToMs) {
     if (!coversSpan(spanFromMs, spanToMs) || topology.findHost(destination) == Topology.NONE) {
       return null;
     }
     int destinationClass = (int) (forwarding.classes().getLocation(destination) >>> 32);
-    return forwarding.classes().isAttached(destinationClass, device) ? null : forwarding.tables()[device].getTimeline(destinationClass).findMemberSet(topology, spanFromMs, spanToMs);
+    return forwarding.classes().isAttached(destinationClass, device)
+        ? null
+        : forwarding
+            .tables()[device]
+            .getTimeline(destinationClass)
+            .findMemberSet(topology, spanFromMs, spanToMs);
   }
 
   /**
@@ -63,7 +69,9 @@ public final class RoutingView {
   public int predictMember(int leader, HashInput input) {
     int device = topology.getSourceDevice(leader);
     int lag = topology.getBundles().findBundle(leader);
-    return lag != Topology.NONE && predictor.hasModel(device) ? predictor.predictLink(device, getLagMembers(lag), input) : MemberPredictor.UNPREDICTED;
+    return lag != Topology.NONE && predictor.hasModel(device)
+        ? predictor.predictLink(device, getLagMembers(lag), input)
+        : MemberPredictor.UNPREDICTED;
   }
 
   /** {@code lag} is an index of the topology's bundles. */

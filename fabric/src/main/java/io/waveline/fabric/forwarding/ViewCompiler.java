@@ -26,7 +26,7 @@ final class ViewCompiler {
   private final String[] regions;
   private final CompiledSwitch[] switches;
   private final boolean hasCrc32Switch;
- private final MemberSet[] lagMembers;
+  private final MemberSet[] lagMembers;
   private final Map<Prefix, Range> rangeByPrefix = new HashMap<>();
   private DestinationClasses classes;
   private FlatTablesBuilder flatBuilder;
@@ -63,8 +63,9 @@ final class ViewCompiler {
       hasCrc32 |= topology.getDevice(device).ecmpHash() == EcmpHash.CRC32;
     }
     hasCrc32Switch = hasCrc32;
- lagMembers = new MemberSet[topology.getBundles().size()];
- Arrays.setAll(lagMembers, lag -> new MemberSet(topology, topology.getBundles().getMembers(lag)));
+    lagMembers = new MemberSet[topology.getBundles().size()];
+    Arrays.setAll(
+        lagMembers, lag -> new MemberSet(topology, topology.getBundles().getMembers(lag)));
     classes = new DestinationClasses(topology, /* isPerHost= */ false);
     flatBuilder = FlatTablesBuilder.createEmpty(topology, classes.size());
   }
@@ -103,7 +104,8 @@ final class ViewCompiler {
         fromMs,
         toMs,
         ContentHash.of(digests.getBuffer(), 0, digests.size()),
-        new Forwarding(classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs, lagMembers),
+        new Forwarding(
+            classes, tables, flatBuilder.build(), hasCrc32Switch, latestFirstRouteMs, lagMembers),
         verifiedSwitches,
         MemberPredictor.NONE);
   }

@@ -1,18 +1,18 @@
 package io.waveline.fabric.hashfitting;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
 import io.waveline.fabric.hashing.GroupModel;
 import io.waveline.fabric.hashing.KeyField;
 import io.waveline.fabric.hashing.KeyOrder;
 import io.waveline.fabric.hashing.LinearHash;
 import io.waveline.fabric.hashing.SlotSelector;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Fits a model to the labels of one group: quickly from what is known, or by a search. */
@@ -55,16 +55,36 @@ public final class HashFitter {
   }
 
   /**
-   * Like {@link #fitKnownHashes}, for a switch that leaves out the members without a label. No input
-   * states that a member of a LAG is down.
+   * Like {@link #fitKnownHashes}, for a switch that leaves out the members without a label. No
+   * input states that a member of a LAG is down.
    */
-  public Optional<GroupModel> fitUsedMembers(List<SlotSelector> selectors, List<LinearHash> functions) {
-    IntList usedRanks = IntArrayList.toList(Arrays.stream(samples.ranks).distinct().sorted().flatMap(rank -> IntStream.range(rank, rank + samples.weights[rank])));
+  public Optional<GroupModel> fitUsedMembers(
+      List<SlotSelector> selectors, List<LinearHash> functions) {
+    IntList usedRanks =
+        IntArrayList.toList(
+            Arrays.stream(samples.ranks)
+                .distinct()
+                .sorted()
+                .flatMap(rank -> IntStream.range(rank, rank + samples.weights[rank])));
     if (usedRanks.size() == samples.getMemberCount() || usedRanks.size() == 1) {
       return Optional.empty();
     }
-    TrainingSet reduced = new TrainingSet(samples.labels.stream().map(label -> new Label(label.input(), usedRanks.indexOf(label.rank()))).toList(), usedRanks.intStream().map(rank -> samples.weights[rank]).toArray());
-    return new HashFitter(reduced, work).fitKnownHashes(selectors, functions).map(model -> new GroupModel(model.selector(), model.memberCount(), Arrays.stream(model.ranks()).map(rank -> rank == GroupModel.UNKNOWN ? rank : usedRanks.getInt(rank)).toArray()));
+    TrainingSet reduced =
+        new TrainingSet(
+            samples.labels.stream()
+                .map(label -> new Label(label.input(), usedRanks.indexOf(label.rank())))
+                .toList(),
+            usedRanks.intStream().map(rank -> samples.weights[rank]).toArray());
+    return new HashFitter(reduced, work)
+        .fitKnownHashes(selectors, functions)
+        .map(
+            model ->
+                new GroupModel(
+                    model.selector(),
+                    model.memberCount(),
+                    Arrays.stream(model.ranks())
+                        .map(rank -> rank == GroupModel.UNKNOWN ? rank : usedRanks.getInt(rank))
+                        .toArray()));
   }
 
   /**

@@ -1,11 +1,11 @@
 package io.waveline.fabric.hashing;
 
-import java.util.Locale;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Locale;
 
 /**
  * How one switch selects from one {@link MemberSet}.
@@ -24,7 +24,11 @@ public record GroupModel(SlotSelector selector, int memberCount, int[] ranks) {
 
   /** Returns a description for operators. */
   public String describeSelection() {
-    return "%s, %s over %d members".formatted(selector.function().getName(), selector.reduction().name().toLowerCase(Locale.ROOT), memberCount);
+    return "%s, %s over %d members"
+        .formatted(
+            selector.function().getName(),
+            selector.reduction().name().toLowerCase(Locale.ROOT),
+            memberCount);
   }
 
   public boolean hasUnknownSlot() {

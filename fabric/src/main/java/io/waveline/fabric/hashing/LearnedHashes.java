@@ -39,10 +39,10 @@ public final class LearnedHashes implements MemberPredictor {
   @Override
   public int predictLink(int device, MemberSet members, HashInput input) {
     GroupModel model = findModel(GroupKeys.createKey(device, members, input));
-    int rank =
-        model == null ? GroupModel.UNKNOWN
-            : model.predictRank(input);
-    return rank == GroupModel.UNKNOWN || rank >= members.size() ? UNPREDICTED : members.getLink(rank);
+    int rank = model == null ? GroupModel.UNKNOWN : model.predictRank(input);
+    return rank == GroupModel.UNKNOWN || rank >= members.size()
+        ? UNPREDICTED
+        : members.getLink(rank);
   }
 
   public @Nullable GroupModel findModel(long groupKey) {

@@ -4,7 +4,6 @@ import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.forwarding.HashInput;
 import java.util.List;
-import java.util.Locale;
 
 /** Maps a packet to a slot of a switch's member table. */
 public record SlotSelector(HashFunction function, int seed, BitWindow window, Reduction reduction) {
@@ -33,8 +32,6 @@ public record SlotSelector(HashFunction function, int seed, BitWindow window, Re
         ? reduction.reduceValue(window.extractValue(hash), window.width(), memberCount)
         : NO_SLOT;
   }
-
-  
 
   /** Writes all but the function. */
   void writeTo(BinaryWriter writer) {

@@ -1,10 +1,10 @@
 package io.waveline.fabric.tracing;
 
-import io.waveline.fabric.forwarding.HashInput;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.AddressColumns;
 import io.waveline.fabric.forwarding.Ecmp;
 import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.HashInput;
 import java.util.Arrays;
 
 /** Reusable columns of flows to trace, and after {@link Tracer#trace} their hosts and paths. */
@@ -136,7 +136,14 @@ public final class FlowBatch {
   }
 
   HashInput createHashInput(int flow, int ingressIfindex) {
-    return new HashInput(sources.getHigh(flow), sources.getLow(flow), destinations.getHigh(flow), destinations.getLow(flow), ports[flow], protocols[flow], ingressIfindex);
+    return new HashInput(
+        sources.getHigh(flow),
+        sources.getLow(flow),
+        destinations.getHigh(flow),
+        destinations.getLow(flow),
+        ports[flow],
+        protocols[flow],
+        ingressIfindex);
   }
 
   public boolean isFull() {

@@ -252,8 +252,18 @@ final class PathWalker {
                 isAck ? Topology.NONE : batch.sourceSwitches[flow],
                 isAck ? Topology.NONE : batch.ingressCables[flow]));
         int lastIndex = paths.getHopCount(flow) - 1;
-        int downlink = selectDownlink(batch.getSources(!isAck), flow, paths.getStatus(flow), isAck ? Topology.NONE : batch.egressCables[flow]);
-        paths.setHop(flow, lastIndex, bundles.isBundle(downlink) ? predictMember(batch, paths, flow, lastIndex, downlink) : downlink);
+        int downlink =
+            selectDownlink(
+                batch.getSources(!isAck),
+                flow,
+                paths.getStatus(flow),
+                isAck ? Topology.NONE : batch.egressCables[flow]);
+        paths.setHop(
+            flow,
+            lastIndex,
+            bundles.isBundle(downlink)
+                ? predictMember(batch, paths, flow, lastIndex, downlink)
+                : downlink);
       }
     }
   }
@@ -463,7 +473,12 @@ final class PathWalker {
     GroupTimeline timeline = tables[device].getTimeline(destinationClasses[flow]);
     int link =
         isLearned
-            ? view.predictLink(device, timeline, createHashInput(batch, paths, flow, paths.getHopCount(flow), device), fromMs, toMs)
+            ? view.predictLink(
+                device,
+                timeline,
+                createHashInput(batch, paths, flow, paths.getHopCount(flow), device),
+                fromMs,
+                toMs)
             : UNPREDICTED;
     if (pinnedSwitches[flow] != device) {
       return link == UNPREDICTED
@@ -490,7 +505,9 @@ final class PathWalker {
         statedTables.isLinux(device)
             ? timeline.selectLinuxLink(
                 Ecmp.computeHash(
-                    stated.ecmpHash(), stated.ecmpSeed(), createHashInput(batch, paths, flow, paths.getHopCount(flow), device)),
+                    stated.ecmpHash(),
+                    stated.ecmpSeed(),
+                    createHashInput(batch, paths, flow, paths.getHopCount(flow), device)),
                 fromMs,
                 toMs)
             : timeline.selectLink(statedTables.computeHash(device, keys, flow), fromMs, toMs);
@@ -506,26 +523,39 @@ final class PathWalker {
         link, link < 0 ? Topology.NONE : topology.getTargetDevice(link), isChanged);
   }
 
-  /** Returns the predicted cable if the bundle {@code hop} is one LAG, and otherwise {@code hop}. */
+  /**
+   * Returns the predicted cable if the bundle {@code hop} is one LAG, and otherwise {@code hop}.
+   */
   private int predictMember(FlowBatch batch, PathColumns paths, int flow, int hopIndex, int hop) {
     int[] links = bundles.getBundle(hop).directedLinks();
     int device = topology.getSourceDevice(links[0]);
-    if (!view.getPredictor().hasModel(device) || trustedTables.isDistrusted(device) || !Arrays.equals(links, topology.getBundles().expandLink(links[0]))) {
+    if (!view.getPredictor().hasModel(device)
+        || trustedTables.isDistrusted(device)
+        || !Arrays.equals(links, topology.getBundles().expandLink(links[0]))) {
       return hop;
     }
-    int member = view.predictMember(links[0], createHashInput(batch, paths, flow, hopIndex, device));
+    int member =
+        view.predictMember(links[0], createHashInput(batch, paths, flow, hopIndex, device));
     return member == UNPREDICTED ? hop : member;
   }
 
   /** Returns the input from which {@code device} selects hop {@code hopIndex} of a path. */
-  private HashInput createHashInput(FlowBatch batch, PathColumns paths, int flow, int hopIndex, int device) {
+  private HashInput createHashInput(
+      FlowBatch batch, PathColumns paths, int flow, int hopIndex, int device) {
     boolean isAck = paths.equals(batch.getAckPaths());
     int ingressLink = paths.getHop(flow, hopIndex - 1);
-    if (hopIndex == 1 && hasCableChoices && topology.getPortCount(batch.getSources(isAck).hosts[flow]) > 1) {
+    if (hopIndex == 1
+        && hasCableChoices
+        && topology.getPortCount(batch.getSources(isAck).hosts[flow]) > 1) {
       ingressLink = isAck ? Topology.NONE : batch.ingressCables[flow];
     }
-    boolean isKnown = ingressLink != Topology.NONE && !bundles.isBundle(ingressLink) && topology.getTargetDevice(ingressLink) == device;
-    return batch.createHashInput(flow, isKnown ? topology.getTargetIfindex(ingressLink) : 0).swapFields(isAck, isAck);
+    boolean isKnown =
+        ingressLink != Topology.NONE
+            && !bundles.isBundle(ingressLink)
+            && topology.getTargetDevice(ingressLink) == device;
+    return batch
+        .createHashInput(flow, isKnown ? topology.getTargetIfindex(ingressLink) : 0)
+        .swapFields(isAck, isAck);
   }
 
   private Frontiers getFrontiers() {

@@ -1,6 +1,5 @@
 package io.waveline.fabric.tracing;
 
-import java.util.Arrays;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.Ecmp;
@@ -14,6 +13,7 @@ import io.waveline.fabric.forwarding.RoutingView;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,7 +143,10 @@ final class SingleFlowTracer {
       addTransitions(
           last.getKey(),
           last.getValue(),
-          selectMembers(last.getKey().device(), last.getValue(), Distribution.of(topology.findUplink(destination, last.getKey().device()) ^ 1)),
+          selectMembers(
+              last.getKey().device(),
+              last.getValue(),
+              Distribution.of(topology.findUplink(destination, last.getKey().device()) ^ 1)),
           arrivals);
     }
     StateKey complete = new StateKey(destination, reportedLinks.size());
@@ -189,7 +192,9 @@ final class SingleFlowTracer {
     for (int index = 0; index < leaders.size(); index++) {
       int[] cables = topology.getBundles().expandLink(leaders.keys()[index]);
       int member = view.predictMember(cables[0], HashInput.of(key, state.ingressIfindex));
-      boolean isPredicted = member != MemberPredictor.UNPREDICTED && Arrays.stream(cables).noneMatch(reportedLinks::contains);
+      boolean isPredicted =
+          member != MemberPredictor.UNPREDICTED
+              && Arrays.stream(cables).noneMatch(reportedLinks::contains);
       members.addEvenly(isPredicted ? new int[] {member} : cables, leaders.probabilities()[index]);
     }
     return members.build();

@@ -1,34 +1,34 @@
 package io.waveline.server.http;
 
-import io.waveline.cluster.state.CommittedWindow;
-import io.waveline.fabric.hashing.GroupKeys;
-import io.waveline.fabric.hashing.GroupModel;
-import io.waveline.fabric.forwarding.HashInput;
 import com.fasterxml.jackson.annotation.JsonSetter;
-import io.waveline.fabric.hashing.LearnedHashes;
-import java.util.LinkedHashSet;
-import io.waveline.fabric.forwarding.MemberPredictor;
-import io.waveline.fabric.forwarding.MemberSet;
 import com.fasterxml.jackson.annotation.Nulls;
-import java.util.Optional;
-import java.util.Set;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
 import io.waveline.cluster.state.ClusterState;
+import io.waveline.cluster.state.CommittedWindow;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.HashInput;
+import io.waveline.fabric.forwarding.MemberPredictor;
+import io.waveline.fabric.forwarding.MemberSet;
+import io.waveline.fabric.hashing.GroupKeys;
+import io.waveline.fabric.hashing.GroupModel;
+import io.waveline.fabric.hashing.LearnedHashes;
 import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.fabric.tracing.TracedPath;
 import io.waveline.fabric.tracing.Tracer;
 import io.waveline.server.NodeAccess;
 import io.waveline.window.WindowContext;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The path of one flow at one time. */
@@ -44,7 +44,10 @@ public final class TraceEndpoints {
    * One direction. A hop lists several links where a switch's hash is opaque, or a bundle or a host
    * selects the cable.
    */
-  public record Path(String status, List<List<Hop>> hops, @JsonSetter(nulls = Nulls.AS_EMPTY) List<LearnedHash> learnedHashes) {}
+  public record Path(
+      String status,
+      List<List<Hop>> hops,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<LearnedHash> learnedHashes) {}
 
   /** A selection on a path that rests on a hash that was learned from records. */
   public record LearnedHash(String device, String hash) {}
@@ -87,21 +90,40 @@ public final class TraceEndpoints {
         context,
         new Trace(
             timeMs,
-            tracePath(window, hashes, key, timeMs), tracePath(window, hashes, key.reverse(), timeMs)));
+            tracePath(window, hashes, key, timeMs),
+            tracePath(window, hashes, key.reverse(), timeMs)));
   }
 
   /** Returns the hashes of the latest window, if they are available and for {@code topology}. */
   private LearnedHashes loadHashes(Topology topology) {
-    Optional<LearnedHashes> hashes = node.await((analyzer, callback) -> {
-      CommittedWindow latest = analyzer.getState().getLastWindow();
-      if (latest == null) {
-        callback.accept(Optional.empty());
-        return;
-      }
-      analyzer.getRouting().queryContext(latest.line().startMs(), found ->
-          found.filter(window -> window.topology().getContentHash().equals(topology.getContentHash()))
-              .ifPresentOrElse(window -> analyzer.getPipeline().getHashLoader().loadHashes(latest, window, callback), () -> callback.accept(Optional.empty())));
-    });
+    Optional<LearnedHashes> hashes =
+        node.await(
+            (analyzer, callback) -> {
+              CommittedWindow latest = analyzer.getState().getLastWindow();
+              if (latest == null) {
+                callback.accept(Optional.empty());
+                return;
+              }
+              analyzer
+                  .getRouting()
+                  .queryContext(
+                      latest.line().startMs(),
+                      found ->
+                          found
+                              .filter(
+                                  window ->
+                                      window
+                                          .topology()
+                                          .getContentHash()
+                                          .equals(topology.getContentHash()))
+                              .ifPresentOrElse(
+                                  window ->
+                                      analyzer
+                                          .getPipeline()
+                                          .getHashLoader()
+                                          .loadHashes(latest, window, callback),
+                                  () -> callback.accept(Optional.empty())));
+            });
     return hashes.orElse(LearnedHashes.EMPTY);
   }
 
@@ -160,30 +182,36 @@ public final class TraceEndpoints {
         Requests.parseLong(parameter, Requests.requireParameter(context, parameter), 0, 65_535);
   }
 
-  private static Path tracePath(WindowContext window, LearnedHashes hashes, FlowKey key, long timeMs) {
+  private static Path tracePath(
+      WindowContext window, LearnedHashes hashes, FlowKey key, long timeMs) {
     Topology topology = window.topology();
     Set<LearnedHash> usedHashes = new LinkedHashSet<>();
-    MemberPredictor recorder = new MemberPredictor() {
-      @Override
-      public boolean hasModel(int device) {
-        return hashes.hasModel(device);
-      }
+    MemberPredictor recorder =
+        new MemberPredictor() {
+          @Override
+          public boolean hasModel(int device) {
+            return hashes.hasModel(device);
+          }
 
-      @Override
-      public int predictLink(int device, MemberSet members, HashInput input) {
-        int link = hashes.predictLink(device, members, input);
-        GroupModel model = hashes.findModel(GroupKeys.createKey(device, members, input));
-        if (model != null && link != UNPREDICTED) {
-          usedHashes.add(new LearnedHash(topology.getDeviceName(device), model.describeSelection()));
-        }
-        return link;
-      }
-    };
+          @Override
+          public int predictLink(int device, MemberSet members, HashInput input) {
+            int link = hashes.predictLink(device, members, input);
+            GroupModel model = hashes.findModel(GroupKeys.createKey(device, members, input));
+            if (model != null && link != UNPREDICTED) {
+              usedHashes.add(
+                  new LearnedHash(topology.getDeviceName(device), model.describeSelection()));
+            }
+            return link;
+          }
+        };
     long uncertaintyMs = window.settings().computeRouteUncertaintyMs();
-    TracedPath path = new Tracer(window.routing().withPredictor(recorder)).traceFlow(key, timeMs - uncertaintyMs, timeMs + uncertaintyMs);
+    TracedPath path =
+        new Tracer(window.routing().withPredictor(recorder))
+            .traceFlow(key, timeMs - uncertaintyMs, timeMs + uncertaintyMs);
     return new Path(
         path.status().name().toLowerCase(Locale.ROOT),
-        path.hops().stream().map(bundle -> describeHop(topology, bundle)).toList(), List.copyOf(usedHashes));
+        path.hops().stream().map(bundle -> describeHop(topology, bundle)).toList(),
+        List.copyOf(usedHashes));
   }
 
   private static List<Hop> describeHop(Topology topology, LinkBundle bundle) {

@@ -34,7 +34,8 @@ public record Diagnostics(
     List<String> slowHosts,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<InputProblem> inputProblems,
     @Nullable LinkLoad unverifiedLoad,
-    @Nullable UnmonitoredLinks unmonitored, @Nullable HashReport hashes) {
+    @Nullable UnmonitoredLinks unmonitored,
+    @Nullable HashReport hashes) {
   public static final Diagnostics NONE =
       new Diagnostics(
           true,
@@ -49,7 +50,9 @@ public record Diagnostics(
           0,
           List.of(),
           List.of(),
-          null, null, null);
+          null,
+          null,
+          null);
 
   /**
    * The window's records by use. The first four counts are disjoint; the last three are subsets of

@@ -1,39 +1,40 @@
 package io.waveline.benchmarks.fabric;
 
-import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.detector.hashing.HashLearner;
+import io.waveline.detector.offline.FeedAnalysis;
 import io.waveline.detector.policy.AlarmPolicy;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.fabric.tracing.FlowBatch;
+import io.waveline.fabric.tracing.PathColumns;
+import io.waveline.fabric.tracing.TraceStatus;
+import io.waveline.fabric.tracing.Tracer;
+import io.waveline.flow.DatagramSource;
+import io.waveline.flow.admission.AdmissionSettings;
+import io.waveline.simulator.Partition;
+import io.waveline.simulator.SimulatedRouteFeed;
+import io.waveline.simulator.Simulation;
+import io.waveline.simulator.network.ClosNetwork;
+import io.waveline.simulator.network.Route;
+import io.waveline.simulator.scenario.Scenario;
+import io.waveline.simulator.scenario.ScenarioLoader;
+import io.waveline.simulator.traffic.Flow;
 import io.waveline.window.AnalysisSettings;
+import io.waveline.window.WindowContext;
+import io.waveline.window.checkpoint.Checkpoint;
+import io.waveline.window.verdict.HashReport;
+import io.waveline.window.verdict.WindowLine;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.waveline.window.checkpoint.Checkpoint;
-import io.waveline.simulator.network.ClosNetwork;
-import java.util.stream.Collectors;
-import io.waveline.flow.DatagramSource;
-import io.waveline.detector.offline.FeedAnalysis;
-import io.waveline.simulator.traffic.Flow;
-import io.waveline.fabric.tracing.FlowBatch;
-import io.waveline.detector.hashing.HashLearner;
-import io.waveline.window.verdict.HashReport;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.waveline.simulator.Partition;
-import io.waveline.fabric.tracing.PathColumns;
 import java.util.Random;
-import io.waveline.simulator.network.Route;
-import io.waveline.fabric.routes.RouteBatch;
-import io.waveline.fabric.forwarding.RoutingHistory;
-import io.waveline.simulator.scenario.Scenario;
-import io.waveline.simulator.scenario.ScenarioLoader;
-import io.waveline.simulator.SimulatedRouteFeed;
-import io.waveline.simulator.Simulation;
-import io.waveline.fabric.Topology;
-import io.waveline.fabric.tracing.TraceStatus;
-import io.waveline.fabric.tracing.Tracer;
-import io.waveline.window.WindowContext;
-import io.waveline.window.verdict.WindowLine;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Analyzes a scenario, and compares the traces of a sample of each window's flows, in both
  * directions and without reported interfaces, with their true paths. Arguments: SCENARIO SEED
@@ -56,22 +57,51 @@ public final class HashLearningBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    Map<String, String> overrides = Arrays.stream(arguments).skip(2).map(argument -> argument.split("=", 2)).collect(Collectors.toMap(parts -> parts[0], parts -> parts[1]));
-    new HashLearningBenchmark(ScenarioLoader.load(arguments[0], Long.parseLong(arguments[1]), overrides)).analyzeWindows();
+    Map<String, String> overrides =
+        Arrays.stream(arguments)
+            .skip(2)
+            .map(argument -> argument.split("=", 2))
+            .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1]));
+    new HashLearningBenchmark(
+            ScenarioLoader.load(arguments[0], Long.parseLong(arguments[1]), overrides))
+        .analyzeWindows();
   }
 
   private void analyzeWindows() throws IOException {
     System.out.println("# " + simulation.getScenario().fabric());
     System.out.println("time_s correct wrong inexact learned_switches checkpoint_bytes step_ms");
-    DatagramSource source = simulation.openSource(Partition.ALL, simulation.getStartMs(), simulation.getEndMs(), (flow, _, _, _, _) -> sampleFlow(flow));
-    try (FeedAnalysis analysis = new FeedAnalysis(topology, new SimulatedRouteFeed(simulation)::readThrough, source, AnalysisSettings.DEFAULT, AdmissionSettings.DEFAULTS, AlarmPolicy.DEFAULT, 1)) {
+    DatagramSource source =
+        simulation.openSource(
+            Partition.ALL,
+            simulation.getStartMs(),
+            simulation.getEndMs(),
+            (flow, _, _, _, _) -> sampleFlow(flow));
+    try (FeedAnalysis analysis =
+        new FeedAnalysis(
+            topology,
+            new SimulatedRouteFeed(simulation)::readThrough,
+            source,
+            AnalysisSettings.DEFAULT,
+            AdmissionSettings.DEFAULTS,
+            AlarmPolicy.DEFAULT,
+            1)) {
       long startNs = System.nanoTime();
-      for (FeedAnalysis.AnalyzedWindow window; (window = analysis.analyzeNextWindow()) != null; startNs = System.nanoTime()) {
+      for (FeedAnalysis.AnalyzedWindow window;
+          (window = analysis.analyzeNextWindow()) != null;
+          startNs = System.nanoTime()) {
         long elapsedMs = (System.nanoTime() - startNs) / 1_000_000;
         WindowLine line = window.verdict().window();
         HashReport report = window.verdict().details().diagnostics().hashes();
-        System.out.printf("%d %s %d %d %d%n", (line.endMs() - simulation.getStartMs()) / 1000, compareTraces(line.endMs(), analysis.getCheckpoint()), report == null ? 0 : report.learnedSwitchCount(), analysis.getCheckpoint().length, elapsedMs);
-        window.events().forEach(event -> System.out.println("# alarm " + event.type() + " " + event.link()));
+        System.out.printf(
+            "%d %s %d %d %d%n",
+            (line.endMs() - simulation.getStartMs()) / 1000,
+            compareTraces(line.endMs(), analysis.getCheckpoint()),
+            report == null ? 0 : report.learnedSwitchCount(),
+            analysis.getCheckpoint().length,
+            elapsedMs);
+        window
+            .events()
+            .forEach(event -> System.out.println("# alarm " + event.type() + " " + event.link()));
       }
     }
   }
@@ -85,12 +115,20 @@ public final class HashLearningBenchmark {
     }
   }
 
-  /** Returns the shares of the sample with a correct, a wrong and an inexact trace, and clears it. */
+  /**
+   * Returns the shares of the sample with a correct, a wrong and an inexact trace, and clears it.
+   */
   private String compareTraces(long timeMs, byte[] checkpoint) {
-    WindowContext context = WindowContext.create(timeMs, topology, topology, history, AnalysisSettings.DEFAULT);
+    WindowContext context =
+        WindowContext.create(timeMs, topology, topology, history, AnalysisSettings.DEFAULT);
     FlowBatch batch = new FlowBatch();
     sample.forEach(route -> batch.add(route.createKey(simulation.getNetwork()), timeMs, timeMs));
-    new Tracer(context.routing().withPredictor(HashLearner.readFrom(Checkpoint.decode(checkpoint), context).collectModels())).trace(batch);
+    new Tracer(
+            context
+                .routing()
+                .withPredictor(
+                    HashLearner.readFrom(Checkpoint.decode(checkpoint), context).collectModels()))
+        .trace(batch);
     double exactCount = 0;
     double correctCount = 0;
     for (int flow = 0; flow < batch.size(); flow++) {
@@ -102,10 +140,21 @@ public final class HashLearningBenchmark {
     }
     sample.clear();
     recordCount = 0;
-    return String.format(Locale.ROOT, "%.4f %.4f %.4f", correctCount / batch.size(), (exactCount - correctCount) / batch.size(), 1 - exactCount / batch.size());
+    return String.format(
+        Locale.ROOT,
+        "%.4f %.4f %.4f",
+        correctCount / batch.size(),
+        (exactCount - correctCount) / batch.size(),
+        1 - exactCount / batch.size());
   }
 
   private boolean matchesRoute(PathColumns paths, int flow, Route route) {
-    return paths.getHopCount(flow) == route.getLinkCount() && IntStream.range(0, route.getLinkCount()).allMatch(hop -> topology.getLinkId(paths.getHop(flow, hop) >> 1).equals(ClosNetwork.getLinkId(route.getLink(hop) >> 1)));
+    return paths.getHopCount(flow) == route.getLinkCount()
+        && IntStream.range(0, route.getLinkCount())
+            .allMatch(
+                hop ->
+                    topology
+                        .getLinkId(paths.getHop(flow, hop) >> 1)
+                        .equals(ClosNetwork.getLinkId(route.getLink(hop) >> 1)));
   }
 }
