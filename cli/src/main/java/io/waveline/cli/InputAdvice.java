@@ -110,6 +110,11 @@ record InputAdvice(String summaryFormat, String subjectFormat, String remedy) {
               "%,d switches report interfaces that contradict links.csv or the routes, so faults on their paths raise advisories instead of alarms",
               "%s in %3$.0f%% of records",
               "Compare a_ifindex and b_ifindex of their links and their neighbors' with the switches' ifIndex and LLDP tables. If those agree, check ecmp_seed and the order of next_hops on the switches before them.");
+      case STALE_IFINDEXES ->
+          new InputAdvice(
+              "%,d interfaces have another ifindex in their switch's export than in links.csv, so faults there raise advisories instead of alarms",
+              "%s has ifindex %.0f",
+              "Correct a_ifindex and b_ifindex in links.csv, or run 'waveline connect inventory' again. Many switches renumber their interfaces at a restart unless ifindex persistence is on.");
       case CONTRADICTED_HOSTS ->
           new InputAdvice(
               "%,d hosts have flows on a port or a switch to which links.csv does not attach them, so a fault of their links raises an advisory, or an alarm with a caveat",

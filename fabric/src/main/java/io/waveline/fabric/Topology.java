@@ -452,7 +452,7 @@ public final class Topology {
     return sourceInterfaces == null ? "" : sourceInterfaces.get(directedLink);
   }
 
-  boolean hasInterfaceNames() {
+  public boolean hasInterfaceNames() {
     return sourceInterfaces != null;
   }
 

@@ -16,6 +16,8 @@ record CounterSection<T>(
       new CounterSection<>(57, InterfaceCounters::decode, InterfaceCounters::encode);
   static final CounterSection<DropNotification> DROPS =
       new CounterSection<>(12, DropNotification::decode, DropNotification::encode);
+  static final CounterSection<InterfaceName> NAMES =
+      new CounterSection<>(Integer.BYTES + InterfaceName.MAX_LENGTH, InterfaceName::decode, InterfaceName::encode);
 
   int getLength(int entryCount) {
     return COUNT_LENGTH + entryCount * entryLength;

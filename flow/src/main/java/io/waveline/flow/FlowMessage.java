@@ -113,6 +113,9 @@ public final class FlowMessage {
     if (hasDropSection() && getCountersEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
       throw createError(index, "length %d leaves no room for the drop section", getLength());
     }
+    if (hasDropSection() && getDropsEnd() + CounterSection.COUNT_LENGTH > offset + getLength()) {
+      throw createError(index, "length %d leaves no room for the name section", getLength());
+    }
     int widthsOffset = getRecordSectionOffset();
     if (getRecordCount() == 0
         ? widthsOffset != offset + getLength()
@@ -426,6 +429,11 @@ public final class FlowMessage {
     return hasDropSection() ? CounterSection.DROPS.readEntries(data, getCountersEnd()) : List.of();
   }
 
+  /** Returns the names in options records and in sFlow counter samples. */
+  public List<InterfaceName> getInterfaceNames() {
+    return hasDropSection() ? CounterSection.NAMES.readEntries(data, getDropsEnd()) : List.of();
+  }
+
   /** Appends this message to a batch. */
   public void writeTo(BinaryWriter batch) {
     batch.writeRaw(data, offset, getLength());
@@ -494,6 +502,11 @@ public final class FlowMessage {
   }
 
   private int getRecordSectionOffset() {
+    int end = getDropsEnd();
+    return hasDropSection() ? end + CounterSection.NAMES.readLength(data, end) : end;
+  }
+
+  private int getDropsEnd() {
     int end = getCountersEnd();
     return hasDropSection() ? end + CounterSection.DROPS.readLength(data, end) : end;
   }

@@ -18,6 +18,7 @@ public final class FlowMessageWriter {
   private final RowWriter rows = new RowWriter();
   private final List<InterfaceCounters> counters = new ArrayList<>();
   private final List<DropNotification> drops = new ArrayList<>();
+  private final List<InterfaceName> names = new ArrayList<>();
   private byte[] buffer = new byte[2048];
 
   private ExportProtocol protocol = ExportProtocol.IPFIX;
@@ -56,6 +57,7 @@ public final class FlowMessageWriter {
     rows.start(this.exportTimeMs);
     counters.clear();
     drops.clear();
+    names.clear();
     version4Flags = 0;
     leaseToken = LeaseToken.NONE;
     return this;
@@ -79,6 +81,12 @@ public final class FlowMessageWriter {
   /** Adds a drop notification. A message holds at most 65535. */
   public FlowMessageWriter addDropNotification(DropNotification notification) {
     drops.add(notification);
+    return this;
+  }
+
+  /** Adds an interface name. A message holds at most 65535. */
+  public FlowMessageWriter addInterfaceName(InterfaceName name) {
+    names.add(name);
     return this;
   }
 
@@ -152,7 +160,7 @@ public final class FlowMessageWriter {
     int capacity =
         MAX_HEADER_LENGTH
             + CounterSection.COUNTERS.getLength(counters.size())
-            + CounterSection.DROPS.getLength(drops.size())
+            + CounterSection.DROPS.getLength(drops.size()) + CounterSection.NAMES.getLength(names.size())
             + rows.getMaxLength();
     if (capacity > buffer.length) {
       buffer = new byte[2 * capacity];
@@ -174,11 +182,12 @@ public final class FlowMessageWriter {
       LittleEndian.putShort(buffer, length, rows.getReverseRowCount());
       length += Short.BYTES;
     }
-    if (!counters.isEmpty() || !drops.isEmpty()) {
+    if (!counters.isEmpty() || !drops.isEmpty() || !names.isEmpty()) {
       flags |= MessageLayout.HAS_COUNTERS;
       length = CounterSection.COUNTERS.writeEntries(counters, buffer, length);
       if (selectVersion() > MessageLayout.EXTENDED_VERSION) {
         length = CounterSection.DROPS.writeEntries(drops, buffer, length);
+        length = CounterSection.NAMES.writeEntries(names, buffer, length);
       }
     }
     if (recordCount > 0) {
@@ -198,7 +207,7 @@ public final class FlowMessageWriter {
   }
 
   private int selectVersion() {
-    if (rows.hasSampleDetails() || !drops.isEmpty()) {
+    if (rows.hasSampleDetails() || !drops.isEmpty() || !names.isEmpty()) {
       return MessageLayout.VERSION;
     }
     if ((getRecordFlags() & MessageLayout.EXTENDED_FLAGS_MASK) != 0

@@ -24,6 +24,7 @@ public final class InformationElement {
   public static final int SAMPLER_MODE = 49;
   public static final int SAMPLER_RANDOM_INTERVAL = 50;
   public static final int FLOW_DIRECTION = 61;
+  public static final int INTERFACE_NAME = 82;
   public static final int OCTET_TOTAL_COUNT = 85;
   public static final int PACKET_TOTAL_COUNT = 86;
   public static final int FORWARDING_STATUS = 89;

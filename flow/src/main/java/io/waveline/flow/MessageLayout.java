@@ -17,12 +17,13 @@ import io.waveline.common.LittleEndian;
  *    if flagged: reverse row count u16
  *    if flagged: counter sample count u16 | counter samples
  *    with that flag, from version 6: drop notification count u16 | drop notifications
+ *    with that flag, from version 6: interface name count u16 | interface names
  *    if there are records: widths u8 x 13 | rows | mantissas | attribute base u64 | address base
  * </pre>
  */
 final class MessageLayout {
   /**
-   * Adds drop notifications, and {@link SampleDetails} in the high half of {@link #TCP_SEQUENCE}.
+   * Adds drop notifications, interface names, and {@link SampleDetails} in the high half of {@link #TCP_SEQUENCE}.
    */
   static final int VERSION = 6;
 

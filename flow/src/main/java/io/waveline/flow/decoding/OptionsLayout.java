@@ -1,5 +1,7 @@
 package io.waveline.flow.decoding;
 
+import io.waveline.flow.InterfaceName;
+import java.util.Optional;
 import io.waveline.flow.InformationElement;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 
@@ -10,6 +12,7 @@ record OptionsLayout(
     SamplingFields sampling,
     Field samplerId,
     Field ifindex,
+    Field egressIfindex,
     Field templateId,
     Field domainId,
     Field lineCardId,
@@ -23,6 +26,7 @@ record OptionsLayout(
         fields
             .get(InformationElement.INGRESS_INTERFACE)
             .orElse(fields.get(InformationElement.INGRESS_PHYSICAL_INTERFACE)),
+        fields.get(InformationElement.EGRESS_INTERFACE),
         fields.get(InformationElement.TEMPLATE_ID),
         fields.get(InformationElement.OBSERVATION_DOMAIN_ID),
         fields.get(InformationElement.LINE_CARD_ID),
@@ -33,6 +37,13 @@ record OptionsLayout(
     return fields
         .get(InformationElement.SAMPLER_ID)
         .orElse(fields.get(InformationElement.SELECTOR_ID));
+  }
+
+  Optional<InterfaceName> readInterfaceName(DataSet set, int recordIndex, OctetField name) {
+    int namedIfindex = (int) ifindex.orElse(egressIfindex).read(set.data, set.offset + recordIndex * set.recordLength);
+    return namedIfindex == 0
+        ? Optional.empty()
+        : InterfaceName.parse(namedIfindex, name.getData(set), name.getStart(set, recordIndex), name.getLimit(set, recordIndex));
   }
 
   /**

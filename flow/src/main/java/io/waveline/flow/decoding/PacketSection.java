@@ -8,12 +8,8 @@ import io.waveline.flow.PacketHeaders;
  * The field of a template that has the leading bytes of a sampled packet (RFC 5477, RFC 7133).
  *
  * @param isFrame whether the bytes begin with an Ethernet header, and not with an IP header
- * @param offset of a fixed-length field in its record
- * @param length of a fixed-length field
- * @param followingRun for a variable-length field, the index of the run of fixed-length fields that
- *     follows it; otherwise 0
  */
-record PacketSection(boolean isFrame, int offset, int length, int followingRun) {
+record PacketSection(boolean isFrame, OctetField field) {
   /** Adds one record for each packet report of {@code set}. The packet's own headers win. */
   void readRecords(FlowLayout layout, DataSet set, FlowMessageWriter writer) {
     PacketHeaders headers = new PacketHeaders();
@@ -22,9 +18,9 @@ record PacketSection(boolean isFrame, int offset, int length, int followingRun) 
     for (int index = 0; index < set.recordCount; index++) {
       int recordOffset = set.offset + index * set.recordLength;
       readFields(layout, set, recordOffset, record);
-      byte[] data = followingRun == 0 ? set.data : set.sectionData;
-      int start = followingRun == 0 ? recordOffset + offset : set.sectionBounds.getInt(2 * index);
-      int limit = followingRun == 0 ? start + length : set.sectionBounds.getInt(2 * index + 1);
+      byte[] data = field.getData(set);
+      int start = field.getStart(set, index);
+      int limit = field.getLimit(set, index);
       long exportedLength = layout.sectionLength().read(set.data, recordOffset);
       if (exportedLength > 0 && exportedLength < limit - start) {
         limit = start + (int) exportedLength;

@@ -139,7 +139,10 @@ final class Sflow5Decoder {
       sample.addStructure(type, position, limit - position);
       leaveStructure(outerLimit);
     }
-    sample.toCounters().ifPresent(writer::addCounters);
+    sample.toCounters().ifPresent(counters -> {
+      writer.addCounters(counters);
+      sample.findName(counters.ifindex()).ifPresent(writer::addInterfaceName);
+    });
   }
 
   private void readFlowSample(boolean isExpanded) throws MalformedDatagramException {

@@ -1,12 +1,13 @@
 package io.waveline.flow.decoding;
 
+import io.waveline.flow.InterfaceName;
 import static io.waveline.flow.InterfaceCounters.UNAVAILABLE;
 
 import io.waveline.flow.BigEndian;
 import io.waveline.flow.InterfaceCounters;
 import java.util.Optional;
 
-/** Combines the generic, Ethernet, LAG and optics structures of one counter sample. */
+/** Combines the generic, Ethernet, LAG, optics and name structures of one counter sample. */
 final class SflowCounterSample {
   private static final int GENERIC_COUNTERS = 1;
   private static final int GENERIC_LENGTH = 88;
@@ -40,11 +41,15 @@ final class SflowCounterSample {
   private static final int RECEIVE_POWER_OFFSET = 24;
   private static final int MIN_RECEIVE_POWER_OFFSET = 28;
 
+  private static final int PORT_NAME = 1005;
+
   private final byte[] data;
   private final int sequence;
   private int genericOffset = -1;
   private int ethernetOffset = -1;
   private int extendedStatus;
+  private int nameOffset;
+  private int nameLimit;
 
   SflowCounterSample(byte[] data, int sequence) {
     this.data = data;
@@ -65,6 +70,10 @@ final class SflowCounterSample {
           && (state & LACP_DISTRIBUTING) == 0) {
         extendedStatus |= InterfaceCounters.INACTIVE_MEMBER;
       }
+    } else if (type == PORT_NAME && length >= Integer.BYTES) {
+      nameOffset = offset + Integer.BYTES;
+      long nameLength = BigEndian.getUnsignedInt(data, offset);
+      nameLimit = nameOffset + (nameLength <= length - Integer.BYTES ? (int) nameLength : 0);
     } else if (type == OPTICAL_MODULE) {
       for (int lane = offset + FIRST_LANE_OFFSET;
           lane + LANE_LENGTH <= offset + length;
@@ -76,6 +85,10 @@ final class SflowCounterSample {
         }
       }
     }
+  }
+
+  Optional<InterfaceName> findName(int ifindex) {
+    return InterfaceName.parse(ifindex, data, nameOffset, nameLimit);
   }
 
   /** Returns nothing for a sample without generic counters, such as one of a VLAN or a CPU. */

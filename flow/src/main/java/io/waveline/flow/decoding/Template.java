@@ -47,6 +47,9 @@ final class Template {
   /** The lengths of the runs of fixed-length fields; a variable-length field lies between two. */
   private final int[] runLengths;
 
+  /** The interface name of an options record, or the packet section of a flow record. */
+  final @Nullable OctetField octetField;
+
   private final @Nullable PacketSection packetSection;
 
   private @Nullable BiConsumer<DataSet, FlowMessageWriter> specializedReader;
@@ -72,6 +75,7 @@ final class Template {
     IntArrayList runs = new IntArrayList();
     int fixedLength = 0;
     int runStart = 0;
+    OctetField octets = null;
     PacketSection section = null;
     for (int index = 0; index < fieldCount; index++) {
       requireLength("a template field", 4, limit - position);
@@ -96,12 +100,12 @@ final class Template {
             };
       }
       boolean isFrame = element == InformationElement.DATA_LINK_FRAME_SECTION;
-      if (section == null
+      boolean isPacket = isFrame || element == InformationElement.IP_HEADER_PACKET_SECTION;
+      if (octets == null
           && enterprise == 0
-          && (isFrame || element == InformationElement.IP_HEADER_PACKET_SECTION)) {
-        section =
-            new PacketSection(
-                isFrame, fixedLength, length, length == VARIABLE_LENGTH ? runs.size() + 1 : 0);
+          && (isOptions ? element == InformationElement.INTERFACE_NAME : isPacket)) {
+        octets = new OctetField(fixedLength, length, length == VARIABLE_LENGTH ? runs.size() + 1 : 0);
+        section = isOptions ? null : new PacketSection(isFrame, octets);
       }
       if (length == VARIABLE_LENGTH) {
         runs.add(fixedLength - runStart);
@@ -119,6 +123,7 @@ final class Template {
     runLengths = runs.toIntArray();
     definition = Arrays.copyOfRange(data, offset, position);
     hash = 31 * Arrays.hashCode(definition) + setId;
+    octetField = octets;
     packetSection = section;
     layout =
         isOptions ? OptionsLayout.compile(fields) : FlowLayout.compile(fields, section != null);
@@ -191,7 +196,7 @@ final class Template {
           position += 2;
         }
         requireLength("a variable-length field", length, limit - position);
-        if (packetSection != null && run == packetSection.followingRun()) {
+        if (octetField != null && run == octetField.followingRun()) {
           sectionBounds.add(position);
           sectionBounds.add(position + length);
         }

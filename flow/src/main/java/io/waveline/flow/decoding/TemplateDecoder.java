@@ -1,5 +1,6 @@
 package io.waveline.flow.decoding;
 
+import org.jspecify.annotations.Nullable;
 import static io.waveline.flow.BigEndian.getInt;
 import static io.waveline.flow.BigEndian.getUnsignedInt;
 import static io.waveline.flow.BigEndian.getUnsignedShort;
@@ -286,7 +287,7 @@ final class TemplateDecoder {
       }
       template.readFlowRecords(layout, dataSet, writer);
     } else if (template.layout instanceof OptionsLayout layout) {
-      readOptionsRecords(layout);
+      readOptionsRecords(layout, template.octetField);
     }
   }
 
@@ -320,7 +321,7 @@ final class TemplateDecoder {
     }
   }
 
-  private void readOptionsRecords(OptionsLayout layout) {
+  private void readOptionsRecords(OptionsLayout layout, @Nullable OctetField interfaceName) {
     optionUpdates.clear();
     for (int index = 0; index < dataSet.recordCount; index++) {
       layout.readRecord(
@@ -329,6 +330,9 @@ final class TemplateDecoder {
           domain,
           optionUpdates,
           sharedOptionUpdates);
+      if (interfaceName != null) {
+        layout.readInterfaceName(dataSet, index, interfaceName).ifPresent(writer::addInterfaceName);
+      }
     }
     transaction.stageOptions(optionUpdates);
     optionsRecordCount += dataSet.recordCount;

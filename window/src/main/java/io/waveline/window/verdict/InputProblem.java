@@ -44,6 +44,8 @@ public record InputProblem(Kind kind, int count, List<Subject> subjects) {
     IDLE_FABRIC,
     /** The value is the recent share of records. */
     CONTRADICTED_PORTS,
+    /** The subject is a switch and an interface, and the value the ifindex that it reports. */
+    STALE_IFINDEXES,
     CONTRADICTED_HOSTS,
     UNCONFIRMED_ECMP_ORDER,
     IRREGULAR_UPLINKS,
