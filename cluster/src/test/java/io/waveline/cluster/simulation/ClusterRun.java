@@ -46,13 +46,14 @@ final class ClusterRun {
    *     onset of the link fault
    * @param connectionDelayMs if not 0, the longest delay of a connection's first packet; handshakes
    *     then take time too
+   * @param hasNamedFeed whether a third route feed has half of the switches of both regions
    */
   record Options(
       int analyzerCount,
       List<FaultKind> faultKinds,
       boolean cutOffAtOnset,
       long connectionDelayMs,
-      LoadProfile load) {
+      LoadProfile load, boolean hasNamedFeed) {
     static final Options DEFAULT = new Options(0, List.of(), false, 0);
 
     Options(
@@ -61,6 +62,10 @@ final class ClusterRun {
         boolean cutOffAtOnset,
         long connectionDelayMs) {
       this(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, LoadProfile.LIGHT);
+    }
+
+    Options(int analyzerCount, List<FaultKind> faultKinds, boolean cutOffAtOnset, long connectionDelayMs, LoadProfile load) {
+      this(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load, false);
     }
   }
 
@@ -120,7 +125,7 @@ final class ClusterRun {
             gapMs,
             startMs + offsetMs + random.nextLong(35_000, 65_000),
             startMs + offsetMs + TRAFFIC_END_MS);
-    cluster = new SimulatedCluster(simulation, workload, analyzerCount, traceSink);
+    cluster = new SimulatedCluster(simulation, workload, analyzerCount, options.hasNamedFeed(), traceSink);
     injector = new FaultInjector(cluster, random.nextInt(5) < 3);
     simulation.getNetwork().setLatencyMs(0.1, random.nextInt(4) == 0 && !longBacklog ? 40 : 2);
     if (options.connectionDelayMs() > 0) {

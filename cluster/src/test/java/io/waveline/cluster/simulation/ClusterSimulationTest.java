@@ -26,6 +26,13 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void keepsPromisesWithARouteFeedAcrossRegions() {
+    List<FaultKind> kinds = List.of(FaultKind.REGION_OUTAGE, FaultKind.STALE_ROUTE_WRITER);
+    Result result = ClusterRun.runSeed(1, new Options(3, kinds, false, 0, LoadProfile.LIGHT, true), _ -> {});
+    assertThat(result.comparedWindowCount()).isPositive();
+  }
+
+  @Test
   void countsWhatARelayPairIsAcknowledgedThroughAGapAndARestore() throws IOException {
     assertThat(List.of(RelayPairRun.runSeed(1), RelayPairRun.runSeed(2), RelayPairRun.runSeed(3)))
         .anyMatch(result -> result.gapWindowCount() > 0)

@@ -47,6 +47,11 @@ final class LeafSpineFabric {
 
   /** Hosts without traffic change the indexes of most links, and nothing else. */
   Topology createTopology(int idleHostsPerRack) {
+    return createTopology(idleHostsPerRack, "");
+  }
+
+  /** Unless {@code oddFeed} is empty, it is the route feed of every other switch of both regions. */
+  Topology createTopology(int idleHostsPerRack, String oddFeed) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int spine = 0; spine < SPINE_COUNT; spine++) {
       builder.addDevice(
@@ -59,14 +64,14 @@ final class LeafSpineFabric {
                   0,
                   SamplingMode.NONE,
                   0)
-              .withRouteFeed(selectRouteFeed(spine)));
+              .withRouteFeed(spine % 2 == 1 ? oddFeed : ""));
     }
     for (int rack = 0; rack < rackCount; rack++) {
       String name = "rack" + rack;
       IpAddress address = getExporterAddress(rack);
       builder.addDevice(
           new Device(name, "tor", "", address, EcmpHash.MURMUR3, rack, SamplingMode.FLOW, 1)
-              .withRouteFeed(selectRouteFeed(rack)));
+              .withRouteFeed(rack % 2 == 1 ? oddFeed : ""));
       for (int host = 0; host < HOSTS_PER_RACK + idleHostsPerRack; host++) {
         String hostName = name + "-host" + host;
         builder.addDevice(Device.ofHost(hostName, "", getHostAddress(rack, host)));
@@ -79,11 +84,6 @@ final class LeafSpineFabric {
       }
     }
     return builder.build();
-  }
-
-  /** With an odd number of racks, a third route feed has every other switch of both regions. */
-  private String selectRouteFeed(int switchIndex) {
-    return rackCount % 2 == 1 && switchIndex % 2 == 1 ? "odd" : "";
   }
 
   List<RouteUpdate> createInitialRoutes(long timeMs) {

@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
  * routes send}. A new process repeats all of them.
  */
 final class RouteFeedHost extends SenderHost {
+  static final String NAMED_FEED = "odd";
   private static final long FINAL_MARGIN_MS = 2_000;
 
   /** Further than the clock jumps of one run can add up to. */
@@ -41,7 +42,7 @@ final class RouteFeedHost extends SenderHost {
   static List<RouteFeedHost> createFeeds(SimulatedCluster cluster) {
     RandomGenerator random = cluster.simulation.getRandom();
     List<RouteFeedHost> feeds = new ArrayList<>();
-    if (random.nextBoolean()) {
+    if (random.nextBoolean() && !listRegions(cluster).contains(NAMED_FEED)) {
       feeds.add(new RouteFeedHost(cluster, 0, List.of()));
     } else {
       listRegions(cluster)
@@ -122,7 +123,7 @@ final class RouteFeedHost extends SenderHost {
           .forEach(lines::add);
     }
     lines.addAll(updates);
-    if (regions.equals(List.of("odd"))) {
+    if (regions.equals(List.of(NAMED_FEED))) {
       // This switch belongs to another feed, so the empty table must have no effect.
       lines.add(RouteUpdate.createMark(RouteUpdate.Kind.SNAPSHOT, timeMs, "spine0"));
     }

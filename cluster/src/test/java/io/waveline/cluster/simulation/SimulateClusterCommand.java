@@ -41,6 +41,9 @@ public final class SimulateClusterCommand implements Callable<Integer> {
       description = "Only cut off the leader and the largest minority, when the link fails.")
   private boolean cutOffAtOnset;
 
+  @Option(names = "--named-feed", description = "Give half of the switches of both regions to a third route feed.")
+  private boolean hasNamedFeed;
+
   @Option(
       names = "--connection-delay-ms",
       description = "Delay each connection by up to this much, and let its handshake take 5 ms.")
@@ -80,7 +83,7 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterRun.Options options =
-        new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load);
+        new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load, hasNamedFeed);
     if (lastSeed == null) {
       System.out.println(
           isRelayPair

@@ -1,5 +1,7 @@
 package io.waveline.detector.topology;
 
+import io.waveline.flow.InterfaceName;
+import java.util.Optional;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
@@ -104,5 +106,18 @@ public final class StaleIfindexes {
           new Report(reader.readString(), reader.readList(BinaryReader::readString), reader.readLong()));
     }
     return stale;
+  }
+
+  /** Returns the mismatch of a report if it concerns the same links in {@code topology}. */
+  private static Optional<NameMismatch> findAgain(Port port, Report report, Topology topology) {
+    int device = topology.findDevice(port.switchName());
+    return device == Topology.NONE
+        ? Optional.empty()
+        : NameMismatch.find(topology, device, new InterfaceName(port.ifindex(), report.interfaceName()))
+            .filter(mismatch -> listIds(mismatch, topology).equals(report.linkIds()));
+  }
+
+  private static List<String> listIds(NameMismatch mismatch, Topology topology) {
+    return mismatch.links().stream().map(topology::getLinkId).toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.waveline.connectors.routes.feed;
 
+import java.util.HashMap;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Metrics;
@@ -26,10 +27,12 @@ public final class FabricFeed {
    */
   private static final long UNKNOWN_FABRIC_DELAY_MS = 8_000;
 
+  private static final int MAX_LISTED_SWITCH_COUNT = 100;
   private static final long MAX_CLOCK_STEP_MS = 10_000;
 
   private final FeedSettings settings;
   private final RouteSource source;
+  private final long unknownFabricDelayMs;
   private final Map<String, SwitchFeed> switches = new LinkedHashMap<>();
   private final List<SwitchFeed> removedSwitches = new ArrayList<>();
   private final RateLimitedLog losses = new RateLimitedLog(FabricFeed.class);
@@ -37,6 +40,11 @@ public final class FabricFeed {
   private long updateCount;
 
   public FabricFeed(FeedSettings settings, RouteSource source) {
+    this(settings, source, UNKNOWN_FABRIC_DELAY_MS);
+  }
+
+  FabricFeed(FeedSettings settings, RouteSource source, long unknownFabricDelayMs) {
+    this.unknownFabricDelayMs = unknownFabricDelayMs;
     this.settings = settings;
     this.source = source;
   }
@@ -83,7 +91,7 @@ public final class FabricFeed {
     }
     long unknownCount = switches.size() - countSwitches(SwitchState.KNOWN);
     long nextMs =
-        confirmedMs - UNKNOWN_FABRIC_DELAY_MS * unknownCount / Math.max(1, switches.size());
+        confirmedMs - unknownFabricDelayMs * unknownCount / Math.max(1, switches.size());
     source.checkSwitches(Math.max(watermarkMs, confirmedMs));
     if (nextMs <= watermarkMs) {
       return Optional.empty();
@@ -102,7 +110,24 @@ public final class FabricFeed {
     return switches.values().stream().filter(feed -> feed.getState() == state).count();
   }
 
+  /** Returns the reason of each switch's present loss. */
+  Map<String, String> listLosses() {
+    Map<String, String> reasons = new HashMap<>();
+    switches.forEach((name, feed) -> feed.findLossReason().ifPresent(reason -> reasons.put(name, reason)));
+    return reasons;
+  }
+
   public void collectMetrics(Metrics metrics) {
+    Map<String, String> reasons = listLosses();
+    switches.values().stream()
+        .filter(feed -> feed.getState() != SwitchState.KNOWN)
+        .limit(MAX_LISTED_SWITCH_COUNT)
+        .forEach(
+            feed ->
+                metrics.addGauge(
+                    "waveline_route_connector_unknown_switch",
+                    "1 for each of the first 100 switches with unknown routes.",
+                    1, "switch", feed.getName(), "reason", reasons.getOrDefault(feed.getName(), "it has not delivered its table")));
     for (SwitchState state : SwitchState.values()) {
       metrics.addGauge(
           "waveline_route_connector_switches",

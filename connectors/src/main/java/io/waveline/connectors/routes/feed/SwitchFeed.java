@@ -1,5 +1,6 @@
 package io.waveline.connectors.routes.feed;
 
+import java.util.Optional;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
@@ -31,6 +32,7 @@ public final class SwitchFeed {
   private boolean isPublishedAsKnown;
   private long latestTimeMs = Long.MIN_VALUE;
   private int maxRouteCount;
+  private @Nullable String lossReason;
 
   SwitchFeed(
       String name,
@@ -69,6 +71,7 @@ public final class SwitchFeed {
   public void markKnown(long timeMs) {
     if (state != SwitchState.KNOWN) {
       state = SwitchState.KNOWN;
+      lossReason = null;
       latestTimeMs = Math.max(latestTimeMs, timeMs);
       pendingUpdates.add(RouteUpdate.createMark(Kind.SNAPSHOT, latestTimeMs, name));
       table.drainRoutes(ports, this::addRoute);
@@ -79,6 +82,7 @@ public final class SwitchFeed {
   /** Makes the routes unknown until {@link #markKnown}, and reports {@code reason}. */
   public void reportLoss(SwitchState newState, String reason) {
     markUnknown(newState);
+    lossReason = reason;
     onLoss.accept(name + ": " + reason);
   }
 
@@ -103,6 +107,11 @@ public final class SwitchFeed {
       markUnknown(SwitchState.SYNCHRONIZING);
       markKnown(timeMs);
     }
+  }
+
+  /** Returns the reason of the latest loss, unless the routes have been known since. */
+  public Optional<String> findLossReason() {
+    return Optional.ofNullable(lossReason);
   }
 
   ForwardingTable getTable() {

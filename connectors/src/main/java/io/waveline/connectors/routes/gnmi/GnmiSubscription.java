@@ -173,7 +173,7 @@ final class GnmiSubscription {
     }
 
     private void reportLossOnce(SwitchState state, String reason) {
-      if (feed.getState() != state) {
+      if (feed.getState() != state || !feed.findLossReason().equals(Optional.of(reason))) {
         feed.reportLoss(state, reason);
       }
     }

@@ -1,0 +1,216 @@
+package io.waveline.connectors.routes.gnmi;
+
+import io.grpc.InsecureServerCredentials;
+import io.grpc.ServerCredentials;
+import io.grpc.TlsServerCredentials;
+import io.waveline.common.Yaml;
+import io.waveline.connectors.routes.feed.RunningFeed;
+import io.waveline.connectors.routes.feed.SourceLoop;
+import io.waveline.connectors.routes.feed.SwitchState;
+import io.waveline.runtime.security.Authority;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.AFT_PATH;
+import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.createLeaves;
+import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.parsePath;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.waveline.connectors.routes.gnmi.FakeGnmiServer.Subscriber;
+
+final class GnmiSourceTest {
+  private static final String GROUP = "next-hop-groups/next-hop-group[id=7]";
+  private static final String ROUTE = "ipv4-unicast/ipv4-entry[prefix=10.1.0.0/16]";
+  private static final Map<String, String> INITIAL_ROUTES = Map.of("10.1.0.0/16", "[1, 2, 2]", "2001:db8::/32", "[1, 2, 2]");
+  private static final String CLIENT_TLS = "ca_file: keys/write/ca.pem\ncertificate_file: keys/write/certificate.pem\nkey_file: keys/write/key.pem";
+
+  @TempDir Path directory;
+  private final SourceLoop loop = new SourceLoop(3);
+  private FakeGnmiServer server;
+  private RunningFeed feed;
+
+  @AfterEach
+  void stopSource() throws InterruptedException {
+    feed.close();
+    server.close();
+  }
+
+  @Test
+  void routesAreUnknownBeforeTheSyncResponseAndWhileTheAftIsNotSynchronized() throws Exception {
+    Subscriber subscriber = startPlaintext();
+    subscriber.sendNotification(createInitialLeaves());
+    feed.waitForUnknown(SwitchState.SYNCHRONIZING);
+
+    subscriber.sendNotification(createLeaves(AFT_PATH, "state-synced/state/ipv4-unicast false"));
+    subscriber.sendSyncResponse();
+    feed.waitForLoss("state-synced");
+
+    subscriber.sendNotification(createLeaves(AFT_PATH, "state-synced/state/ipv4-unicast true"));
+    feed.waitForRoutes(INITIAL_ROUTES);
+    assertThat(subscriber.request.getSubscription(0).getPath()).isEqualTo(parsePath(AFT_PATH));
+    assertThat(subscriber.request.getSubscription(0).getMode()).isEqualTo(Gnmi.SubscriptionMode.ON_CHANGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsASubtreeInJson(boolean isIetf) throws Exception {
+    Subscriber subscriber = startPlaintext();
+    ByteString json =
+        ByteString.copyFromUtf8(
+            """
+            {"MODULE:ipv6-unicast": {"ipv6-entry": [{"prefix": "::/0", "state": {"next-hop-group": "7"}}]},
+             "MODULE:next-hop-groups": {"next-hop-group": [
+               {"id": "7", "next-hops": {"next-hop": [{"index": "18446744073709551615"}, {"state": {"index": 1}}]}}]},
+             "MODULE:next-hops": {"next-hop": [
+               {"index": 1, "interface-ref": {"state": {"interface": "Ethernet4", "subinterface": 0}}},
+               {"index": "18446744073709551615", "interface-ref": {"state": {"interface": "Et3"}}}]}}
+            """
+                .replace("MODULE:", isIetf ? "openconfig-network-instance:" : ""));
+    Gnmi.Notification.Builder notification = createLeaves("", "interfaces/interface[name=Et3]/state/ifindex 3");
+    Gnmi.TypedValue.Builder value = Gnmi.TypedValue.newBuilder();
+    notification.addUpdateBuilder().setPath(parsePath(AFT_PATH)).setVal(isIetf ? value.setJsonIetfVal(json) : value.setJsonVal(json));
+
+    subscriber.sendNotification(notification);
+    subscriber.sendSyncResponse();
+
+    feed.waitForRoutes(Map.of("::/0", "[4, 3]"));
+  }
+
+  @Test
+  void appliesDeletionsAndAtomicReplacementsOfItsOwnNetworkInstance() throws Exception {
+    Subscriber subscriber = synchronizeRoutes(startPlaintext());
+
+    subscriber.sendNotification(createLeaves("").addDelete(parsePath(AFT_PATH.replace("default", "tenant"))));
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH).addDelete(parsePath(GROUP + "/next-hops/next-hop[index=1]")).addDelete(parsePath("ipv6-unicast")));
+    feed.waitForRoutes(Map.of("10.1.0.0/16", "[2]"));
+
+    subscriber.sendNotification(createLeaves(AFT_PATH + "/" + GROUP, "next-hops/next-hop[index=1]/state/weight 0").setAtomic(true));
+    feed.waitForRoutes(Map.of("10.1.0.0/16", "[1]"));
+
+    subscriber.sendNotification(createLeaves(AFT_PATH).addDelete(parsePath(ROUTE + "/state/next-hop-group")));
+    feed.waitForRoutes(Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        GROUP + "/state/backup-active true",
+        ROUTE + "/state/next-hop-group 8",
+        ROUTE + "/state/next-hop-group-network-instance tenant",
+        "next-hops/next-hop[index=1]/state/encapsulate-header GRE",
+        "next-hops/next-hop[index=1]/interface-ref/state/interface Ethernet9"
+      })
+  void routeThatDoesNotResolveToLinksIsUnknown(String leaf) throws Exception {
+    Subscriber subscriber = synchronizeRoutes(startPlaintext());
+
+    subscriber.sendNotification(createLeaves(AFT_PATH, leaf).addDelete(parsePath("ipv6-unicast")));
+
+    feed.waitForRoutes(Map.of("10.1.0.0/16", "unknown"));
+  }
+
+  @Test
+  void switchIsUnknownFromItsLastHeartbeatAndWhileItsNotificationsAreLate() throws Exception {
+    Subscriber subscriber = synchronizeRoutes(startPlaintext());
+
+    subscriber.sendsHeartbeats = false;
+    long silenceMs = System.currentTimeMillis();
+    feed.waitForUnknown(SwitchState.SILENT);
+    // One heartbeat may have been under way.
+    assertThat(feed.published.getUnknownSinceMs()).isLessThanOrEqualTo(silenceMs + 100);
+
+    subscriber.sendsHeartbeats = true;
+    feed.waitForRoutes(INITIAL_ROUTES);
+    subscriber.clockOffsetMs = -10_000;
+    feed.waitForUnknown(SwitchState.SILENT);
+  }
+
+  @Test
+  void subscribesAgainAfterErrorsAndARestart() throws Exception {
+    synchronizeRoutes(startPlaintext()).closeCall(Status.RESOURCE_EXHAUSTED.withDescription("too slow"));
+    feed.waitForLoss("RESOURCE_EXHAUSTED.*too slow");
+
+    synchronizeRoutes(server.awaitSubscriber()).sendNotification(createLeaves(AFT_PATH, ROUTE + "/state/next-hop-group seven"));
+    feed.waitForLoss("invalid notification.*seven");
+
+    synchronizeRoutes(server.awaitSubscriber());
+    int port = server.getPort();
+    server.close();
+    feed.waitForUnknown(SwitchState.DISCONNECTED);
+    server = new FakeGnmiServer(port, InsecureServerCredentials.create());
+    server.awaitSubscriber().sendSyncResponse();
+    feed.waitForRoutes(Map.of());
+  }
+
+  @Test
+  void usesMutualTlsAndAReplacedPassword() throws Exception {
+    startSource(issueServerCredentials(), CLIENT_TLS + "\nserver_name: '{switch}.fabric.test'", "outdated");
+    feed.waitForLoss("UNAUTHENTICATED");
+
+    Files.writeString(directory.resolve("password"), "secret\r\n");
+
+    synchronizeRoutes(server.awaitSubscriber());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", CLIENT_TLS + "\nserver_name: spine.fabric.test"})
+  void refusesACertificateOfAnotherAuthorityOrName(String settings) throws Exception {
+    startSource(issueServerCredentials(), settings, "secret");
+
+    feed.waitForLoss("certification path|alternative DNS name");
+  }
+
+  private static Gnmi.Notification.Builder createInitialLeaves() {
+    return createLeaves(
+        AFT_PATH,
+        ROUTE + "/state/next-hop-group 7",
+        "ipv6-unicast/ipv6-entry[prefix=2001:db8::/32]/state/next-hop-group 7",
+        "ipv6-unicast/ipv6-entry[prefix=::ffff:0.0.0.0/96]/state/next-hop-group 7",
+        GROUP + "/next-hops/next-hop[index=2]/state/weight 20",
+        GROUP + "/next-hops/next-hop[index=1]/state/weight 10",
+        "next-hops/next-hop[index=1]/interface-ref/state/interface Ethernet1",
+        "next-hops/next-hop[index=2]/interface-ref/state/interface Ethernet2");
+  }
+
+  private Subscriber synchronizeRoutes(Subscriber subscriber) throws InterruptedException {
+    feed.waitForUnknown(SwitchState.SYNCHRONIZING);
+    subscriber.sendNotification(createInitialLeaves());
+    subscriber.sendSyncResponse();
+    feed.waitForRoutes(INITIAL_ROUTES);
+    return subscriber;
+  }
+
+  private Subscriber startPlaintext() throws Exception {
+    startSource(InsecureServerCredentials.create(), "plaintext: true", "secret");
+    return server.awaitSubscriber();
+  }
+
+  private ServerCredentials issueServerCredentials() throws IOException {
+    Authority.issueCredentials(directory.resolve("keys"), List.of("leaf.fabric.test"));
+    Path keys = directory.resolve("keys/node");
+    return TlsServerCredentials.newBuilder()
+        .keyManager(keys.resolve("certificate.pem").toFile(), keys.resolve("key.pem").toFile())
+        .trustManager(keys.resolve("ca.pem").toFile())
+        .clientAuth(TlsServerCredentials.ClientAuth.REQUIRE)
+        .build();
+  }
+
+  private void startSource(ServerCredentials credentials, String settings, String password) throws IOException {
+    server = new FakeGnmiServer(0, credentials);
+    Files.writeString(directory.resolve("password"), password);
+    Path file =
+        Files.writeString(
+            directory.resolve("routes.yaml"),
+            "endpoint: '{address}:%d'\nusername: monitor\npassword_file: password\n%s".formatted(server.getPort(), settings));
+    feed = new RunningFeed(loop, new GnmiSource(Yaml.readFile(file, GnmiConfig.class), file, loop));
+  }
+}
