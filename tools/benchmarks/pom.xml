@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.waveline</groupId>
+      <artifactId>waveline-connectors</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.waveline</groupId>
       <artifactId>waveline-simulator</artifactId>
       <version>${project.version}</version>
     </dependency>

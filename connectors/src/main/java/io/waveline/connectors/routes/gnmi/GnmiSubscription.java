@@ -1,5 +1,6 @@
 package io.waveline.connectors.routes.gnmi;
 
+import java.util.Optional;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;

@@ -1,0 +1,2 @@
+/** Measures a route connector with simulated switches. */
+package io.waveline.benchmarks.routes;
