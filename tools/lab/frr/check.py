@@ -68,7 +68,7 @@ class Check:
         cables.inject_loss(link, LOSS_PERCENT)
         disturbance_ms = get_time_ms()
         disturb_routes()
-        event = wait_until(
+        event: dict[str, Any] = wait_until(
             f"the fault on {link_id} to be named {condition}",
             NAMING_TIMEOUT_S - (get_time_ms() - start_ms) / 1000,
             lambda: next((event for name, event in list_namings() if name == link_id), None),

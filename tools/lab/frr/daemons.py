@@ -1,5 +1,6 @@
 """Configures and runs FRR, lldpd and pmacct, as an operator would on each device."""
 
+import functools
 import json
 import shutil
 import subprocess
@@ -39,7 +40,7 @@ class Daemon:
     """A process that can be killed and started again."""
 
     def __init__(self, arguments: list[str], device: Device | None, log_path: Path) -> None:
-        self._spawn_process = lambda: start_process(arguments, device, log_path)
+        self._spawn_process = functools.partial(start_process, arguments, device, log_path)
         self.process = self._spawn_process()
 
     def kill_process(self) -> None:
@@ -139,7 +140,9 @@ def read_kernel_routes(switch: Device) -> dict[str, list[int]]:
     """Returns the ifindexes of each BGP route's next hops, in the kernel's order."""
     ifindex_by_name = {port.name: port.ifindex for port in switch.ports}
     return {
-        f"{route['dst']}/32": [ifindex_by_name[hop["dev"]] for hop in route.get("nexthops", [route])]
+        f"{route['dst']}/32": [
+            ifindex_by_name[hop["dev"]] for hop in route.get("nexthops", [route])
+        ]
         for route in _read_json(f"ip -json -netns {switch.name} route show protocol bgp")
     }
 

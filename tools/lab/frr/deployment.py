@@ -85,7 +85,8 @@ class Deployment:
         for device in self.fabric.switches + self.fabric.hosts:
             daemons.start_lldpd(device, self.log_directory)
         self.frr_daemons = {
-            switch.name: daemons.start_frr(switch, self.log_directory) for switch in self.fabric.switches
+            switch.name: daemons.start_frr(switch, self.log_directory)
+            for switch in self.fabric.switches
         }
 
     def _import_inventory(self) -> None:
@@ -163,6 +164,6 @@ switches:
             command = f"-m lab.frr.traffic {host.address} {RUNTIME_DIRECTORY}"
             Daemon([sys.executable, *command.split()], host, self.log_directory / "traffic.log")
         wait_until(
-            "the baselines", 120, lambda: fetch_json_lines("monitoring")[0]["status"] == "ok"
+            "the baselines", 120, lambda: str(fetch_json_lines("monitoring")[0]["status"]) == "ok"
         )
         report_progress("The cluster has learned the traffic, and monitors the links.")

@@ -16,7 +16,9 @@ async def _forward_connection(reader: asyncio.StreamReader, writer: asyncio.Stre
     with contextlib.closing(writer), contextlib.suppress(OSError):
         node_reader, node_writer = await asyncio.open_connection("127.0.0.1", HTTP_PORT)
         with contextlib.closing(node_writer):
-            await asyncio.gather(_copy_stream(reader, node_writer), _copy_stream(node_reader, writer))
+            await asyncio.gather(
+                _copy_stream(reader, node_writer), _copy_stream(node_reader, writer)
+            )
 
 
 async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -17,7 +17,8 @@ record CounterSection<T>(
   static final CounterSection<DropNotification> DROPS =
       new CounterSection<>(12, DropNotification::decode, DropNotification::encode);
   static final CounterSection<InterfaceName> NAMES =
-      new CounterSection<>(Integer.BYTES + InterfaceName.MAX_LENGTH, InterfaceName::decode, InterfaceName::encode);
+      new CounterSection<>(
+          Integer.BYTES + InterfaceName.MAX_LENGTH, InterfaceName::decode, InterfaceName::encode);
 
   int getLength(int entryCount) {
     return COUNT_LENGTH + entryCount * entryLength;

@@ -160,7 +160,8 @@ public final class FlowMessageWriter {
     int capacity =
         MAX_HEADER_LENGTH
             + CounterSection.COUNTERS.getLength(counters.size())
-            + CounterSection.DROPS.getLength(drops.size()) + CounterSection.NAMES.getLength(names.size())
+            + CounterSection.DROPS.getLength(drops.size())
+            + CounterSection.NAMES.getLength(names.size())
             + rows.getMaxLength();
     if (capacity > buffer.length) {
       buffer = new byte[2 * capacity];

@@ -5,6 +5,7 @@ import io.waveline.common.BinaryWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
+
 /**
  * The name that a switch reports for one of its interfaces.
  *

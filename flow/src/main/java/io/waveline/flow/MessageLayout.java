@@ -23,7 +23,8 @@ import io.waveline.common.LittleEndian;
  */
 final class MessageLayout {
   /**
-   * Adds drop notifications, interface names, and {@link SampleDetails} in the high half of {@link #TCP_SEQUENCE}.
+   * Adds drop notifications, interface names, and {@link SampleDetails} in the high half of {@link
+   * #TCP_SEQUENCE}.
    */
   static final int VERSION = 6;
 

@@ -53,7 +53,8 @@ final class ClusterRun {
       List<FaultKind> faultKinds,
       boolean cutOffAtOnset,
       long connectionDelayMs,
-      LoadProfile load, boolean hasNamedFeed) {
+      LoadProfile load,
+      boolean hasNamedFeed) {
     static final Options DEFAULT = new Options(0, List.of(), false, 0);
 
     Options(
@@ -64,7 +65,12 @@ final class ClusterRun {
       this(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, LoadProfile.LIGHT);
     }
 
-    Options(int analyzerCount, List<FaultKind> faultKinds, boolean cutOffAtOnset, long connectionDelayMs, LoadProfile load) {
+    Options(
+        int analyzerCount,
+        List<FaultKind> faultKinds,
+        boolean cutOffAtOnset,
+        long connectionDelayMs,
+        LoadProfile load) {
       this(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load, false);
     }
   }
@@ -125,7 +131,9 @@ final class ClusterRun {
             gapMs,
             startMs + offsetMs + random.nextLong(35_000, 65_000),
             startMs + offsetMs + TRAFFIC_END_MS);
-    cluster = new SimulatedCluster(simulation, workload, analyzerCount, options.hasNamedFeed(), traceSink);
+    cluster =
+        new SimulatedCluster(
+            simulation, workload, analyzerCount, options.hasNamedFeed(), traceSink);
     injector = new FaultInjector(cluster, random.nextInt(5) < 3);
     simulation.getNetwork().setLatencyMs(0.1, random.nextInt(4) == 0 && !longBacklog ? 40 : 2);
     if (options.connectionDelayMs() > 0) {

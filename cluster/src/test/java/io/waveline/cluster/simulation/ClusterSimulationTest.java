@@ -28,7 +28,8 @@ class ClusterSimulationTest {
   @Test
   void keepsPromisesWithARouteFeedAcrossRegions() {
     List<FaultKind> kinds = List.of(FaultKind.REGION_OUTAGE, FaultKind.STALE_ROUTE_WRITER);
-    Result result = ClusterRun.runSeed(1, new Options(3, kinds, false, 0, LoadProfile.LIGHT, true), _ -> {});
+    Result result =
+        ClusterRun.runSeed(1, new Options(3, kinds, false, 0, LoadProfile.LIGHT, true), _ -> {});
     assertThat(result.comparedWindowCount()).isPositive();
   }
 

@@ -50,7 +50,9 @@ final class LeafSpineFabric {
     return createTopology(idleHostsPerRack, "");
   }
 
-  /** Unless {@code oddFeed} is empty, it is the route feed of every other switch of both regions. */
+  /**
+   * Unless {@code oddFeed} is empty, it is the route feed of every other switch of both regions.
+   */
   Topology createTopology(int idleHostsPerRack, String oddFeed) {
     TopologyBuilder builder = new TopologyBuilder();
     for (int spine = 0; spine < SPINE_COUNT; spine++) {

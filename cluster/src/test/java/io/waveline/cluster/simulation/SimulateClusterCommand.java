@@ -41,7 +41,9 @@ public final class SimulateClusterCommand implements Callable<Integer> {
       description = "Only cut off the leader and the largest minority, when the link fails.")
   private boolean cutOffAtOnset;
 
-  @Option(names = "--named-feed", description = "Give half of the switches of both regions to a third route feed.")
+  @Option(
+      names = "--named-feed",
+      description = "Give half of the switches of both regions to a third route feed.")
   private boolean hasNamedFeed;
 
   @Option(
@@ -83,7 +85,8 @@ public final class SimulateClusterCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterRun.Options options =
-        new ClusterRun.Options(analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load, hasNamedFeed);
+        new ClusterRun.Options(
+            analyzerCount, faultKinds, cutOffAtOnset, connectionDelayMs, load, hasNamedFeed);
     if (lastSeed == null) {
       System.out.println(
           isRelayPair

@@ -64,12 +64,22 @@ final class SimulatedCluster {
   private int createdAnalyzerCount;
 
   SimulatedCluster(
-      Simulation simulation, Workload workload, int analyzerCount, boolean hasNamedFeed, Consumer<String> traceSink) {
+      Simulation simulation,
+      Workload workload,
+      int analyzerCount,
+      boolean hasNamedFeed,
+      Consumer<String> traceSink) {
     this.simulation = simulation;
     this.workload = workload;
     this.traceSink = traceSink;
     topologies =
-        Stream.of(0, 1).map(idleCount -> workload.fabric.createTopology(idleCount, hasNamedFeed ? RouteFeedHost.NAMED_FEED : "")).map(EncodedTopology::of).toList();
+        Stream.of(0, 1)
+            .map(
+                idleCount ->
+                    workload.fabric.createTopology(
+                        idleCount, hasNamedFeed ? RouteFeedHost.NAMED_FEED : ""))
+            .map(EncodedTopology::of)
+            .toList();
     maxBufferedBytes =
         simulation.getRandom().nextInt(6) == 0 && analyzerCount <= 25
             ? SMALL_BUFFER_BYTES

@@ -1,11 +1,13 @@
 package io.waveline.connectors.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.Yaml;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 final class RoutesConfigTest {
   @ParameterizedTest
   @CsvSource(

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+
 /**
  * An interface name that a switch reports for another ifindex than links.csv gives it.
  *
@@ -31,19 +32,25 @@ public record NameMismatch(int device, InterfaceName reported, List<Integer> lin
       int link = topology.getEgressLink(device, port);
       String name = topology.getSourceInterface(link);
       // An interface outside the inventory may have a name that only looks like an abbreviation.
-      if (listedLink == Topology.NONE ? name.equalsIgnoreCase(reported.name()) : isSameName(name, reported.name())) {
+      if (listedLink == Topology.NONE
+          ? name.equalsIgnoreCase(reported.name())
+          : isSameName(name, reported.name())) {
         links.add(link >> 1);
       }
     }
     if (listedLink != Topology.NONE
-        && (!links.isEmpty() || isSameName(maskNumbers(listedName), maskNumbers(reported.name())))) {
+        && (!links.isEmpty()
+            || isSameName(maskNumbers(listedName), maskNumbers(reported.name())))) {
       links.addFirst(listedLink >> 1);
     }
-    return links.isEmpty() ? Optional.empty() : Optional.of(new NameMismatch(device, reported, links));
+    return links.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new NameMismatch(device, reported, links));
   }
 
   /** Returns the mismatches in the sFlow {@code messages}, or else in all others. */
-  public static List<NameMismatch> listInMessages(Topology topology, MessageList messages, boolean isSflow) {
+  public static List<NameMismatch> listInMessages(
+      Topology topology, MessageList messages, boolean isSflow) {
     List<NameMismatch> mismatches = new ArrayList<>();
     FlowMessage message = new FlowMessage();
     for (int index = 0; topology.hasInterfaceNames() && index < messages.size(); index++) {
@@ -51,7 +58,9 @@ public record NameMismatch(int device, InterfaceName reported, List<Integer> lin
       if (device != Topology.NONE
           && messages.getMessage(index, message).hasCounters()
           && (message.getProtocol() == ExportProtocol.SFLOW5) == isSflow) {
-        message.getInterfaceNames().forEach(name -> find(topology, device, name).ifPresent(mismatches::add));
+        message
+            .getInterfaceNames()
+            .forEach(name -> find(topology, device, name).ifPresent(mismatches::add));
       }
     }
     return mismatches;

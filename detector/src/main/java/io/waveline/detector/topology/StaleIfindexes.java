@@ -1,20 +1,21 @@
 package io.waveline.detector.topology;
 
-import io.waveline.flow.InterfaceName;
-import java.util.Optional;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.fabric.Topology;
+import io.waveline.flow.InterfaceName;
 import io.waveline.window.verdict.InputProblem;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+
 /**
  * Remembers each {@link NameMismatch} between a switch's reports, which can be half an hour apart.
  * One ends when links.csv changes its ports, or when it has not been reported for an hour.
@@ -39,7 +40,8 @@ public final class StaleIfindexes {
         .forEach(
             mismatch ->
                 reports.put(
-                    new Port(topology.getDeviceName(mismatch.device()), mismatch.reported().ifindex()),
+                    new Port(
+                        topology.getDeviceName(mismatch.device()), mismatch.reported().ifindex()),
                     new Report(mismatch.reported().name(), listIds(mismatch, topology), timeMs)));
     linksBySwitch.clear();
     for (var entries = reports.entrySet().iterator(); entries.hasNext(); ) {
@@ -47,7 +49,10 @@ public final class StaleIfindexes {
       findAgain(entry.getKey(), entry.getValue(), topology)
           .filter(_ -> timeMs - entry.getValue().timeMs() <= RETENTION_MS)
           .ifPresentOrElse(
-              mismatch -> linksBySwitch.computeIfAbsent(mismatch.device(), _ -> new TreeSet<>()).addAll(mismatch.links()),
+              mismatch ->
+                  linksBySwitch
+                      .computeIfAbsent(mismatch.device(), _ -> new TreeSet<>())
+                      .addAll(mismatch.links()),
               entries::remove);
     }
   }
@@ -68,7 +73,9 @@ public final class StaleIfindexes {
               if (links == null || !links.contains(link)) {
                 return IntStream.empty();
               }
-              return links.size() == 1 ? topology.listLinks(device) : links.stream().mapToInt(Integer::intValue);
+              return links.size() == 1
+                  ? topology.listLinks(device)
+                  : links.stream().mapToInt(Integer::intValue);
             });
   }
 
@@ -103,7 +110,8 @@ public final class StaleIfindexes {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       stale.reports.put(
           new Port(reader.readString(), reader.readInt()),
-          new Report(reader.readString(), reader.readList(BinaryReader::readString), reader.readLong()));
+          new Report(
+              reader.readString(), reader.readList(BinaryReader::readString), reader.readLong()));
     }
     return stale;
   }
@@ -113,7 +121,8 @@ public final class StaleIfindexes {
     int device = topology.findDevice(port.switchName());
     return device == Topology.NONE
         ? Optional.empty()
-        : NameMismatch.find(topology, device, new InterfaceName(port.ifindex(), report.interfaceName()))
+        : NameMismatch.find(
+                topology, device, new InterfaceName(port.ifindex(), report.interfaceName()))
             .filter(mismatch -> listIds(mismatch, topology).equals(report.linkIds()));
   }
 

@@ -1,9 +1,9 @@
 package io.waveline.flow.decoding;
 
-import io.waveline.flow.InterfaceName;
-import java.util.Optional;
 import io.waveline.flow.InformationElement;
+import io.waveline.flow.InterfaceName;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Optional;
 
 /**
  * Reads options records. A sampler, interface, template or domain narrows the scope of an interval.
@@ -40,10 +40,18 @@ record OptionsLayout(
   }
 
   Optional<InterfaceName> readInterfaceName(DataSet set, int recordIndex, OctetField name) {
-    int namedIfindex = (int) ifindex.orElse(egressIfindex).read(set.data, set.offset + recordIndex * set.recordLength);
+    int namedIfindex =
+        (int)
+            ifindex
+                .orElse(egressIfindex)
+                .read(set.data, set.offset + recordIndex * set.recordLength);
     return namedIfindex == 0
         ? Optional.empty()
-        : InterfaceName.parse(namedIfindex, name.getData(set), name.getStart(set, recordIndex), name.getLimit(set, recordIndex));
+        : InterfaceName.parse(
+            namedIfindex,
+            name.getData(set),
+            name.getStart(set, recordIndex),
+            name.getLimit(set, recordIndex));
   }
 
   /**

@@ -139,10 +139,13 @@ final class Sflow5Decoder {
       sample.addStructure(type, position, limit - position);
       leaveStructure(outerLimit);
     }
-    sample.toCounters().ifPresent(counters -> {
-      writer.addCounters(counters);
-      sample.findName(counters.ifindex()).ifPresent(writer::addInterfaceName);
-    });
+    sample
+        .toCounters()
+        .ifPresent(
+            counters -> {
+              writer.addCounters(counters);
+              sample.findName(counters.ifindex()).ifPresent(writer::addInterfaceName);
+            });
   }
 
   private void readFlowSample(boolean isExpanded) throws MalformedDatagramException {

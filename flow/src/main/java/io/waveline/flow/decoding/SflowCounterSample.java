@@ -1,10 +1,10 @@
 package io.waveline.flow.decoding;
 
-import io.waveline.flow.InterfaceName;
 import static io.waveline.flow.InterfaceCounters.UNAVAILABLE;
 
 import io.waveline.flow.BigEndian;
 import io.waveline.flow.InterfaceCounters;
+import io.waveline.flow.InterfaceName;
 import java.util.Optional;
 
 /** Combines the generic, Ethernet, LAG, optics and name structures of one counter sample. */

@@ -104,7 +104,8 @@ final class Template {
       if (octets == null
           && enterprise == 0
           && (isOptions ? element == InformationElement.INTERFACE_NAME : isPacket)) {
-        octets = new OctetField(fixedLength, length, length == VARIABLE_LENGTH ? runs.size() + 1 : 0);
+        octets =
+            new OctetField(fixedLength, length, length == VARIABLE_LENGTH ? runs.size() + 1 : 0);
         section = isOptions ? null : new PacketSection(isFrame, octets);
       }
       if (length == VARIABLE_LENGTH) {

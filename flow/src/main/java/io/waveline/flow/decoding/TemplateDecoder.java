@@ -1,6 +1,5 @@
 package io.waveline.flow.decoding;
 
-import org.jspecify.annotations.Nullable;
 import static io.waveline.flow.BigEndian.getInt;
 import static io.waveline.flow.BigEndian.getUnsignedInt;
 import static io.waveline.flow.BigEndian.getUnsignedShort;
@@ -15,6 +14,7 @@ import io.waveline.flow.FlowRecord;
 import io.waveline.flow.decoding.TemplateValidity.State;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes IPFIX (RFC 7011) and NetFlow v9 (RFC 3954), which differ in header and set ids.

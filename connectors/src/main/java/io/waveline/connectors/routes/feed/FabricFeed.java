@@ -1,6 +1,5 @@
 package io.waveline.connectors.routes.feed;
 
-import java.util.HashMap;
 import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Metrics;
@@ -11,6 +10,7 @@ import io.waveline.fabric.routes.RouteColumns;
 import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -90,8 +90,7 @@ public final class FabricFeed {
           "the clock has stepped back by at least %d ms".formatted(watermarkMs - confirmedMs));
     }
     long unknownCount = switches.size() - countSwitches(SwitchState.KNOWN);
-    long nextMs =
-        confirmedMs - unknownFabricDelayMs * unknownCount / Math.max(1, switches.size());
+    long nextMs = confirmedMs - unknownFabricDelayMs * unknownCount / Math.max(1, switches.size());
     source.checkSwitches(Math.max(watermarkMs, confirmedMs));
     if (nextMs <= watermarkMs) {
       return Optional.empty();
@@ -113,7 +112,8 @@ public final class FabricFeed {
   /** Returns the reason of each switch's present loss. */
   Map<String, String> listLosses() {
     Map<String, String> reasons = new HashMap<>();
-    switches.forEach((name, feed) -> feed.findLossReason().ifPresent(reason -> reasons.put(name, reason)));
+    switches.forEach(
+        (name, feed) -> feed.findLossReason().ifPresent(reason -> reasons.put(name, reason)));
     return reasons;
   }
 
@@ -127,7 +127,11 @@ public final class FabricFeed {
                 metrics.addGauge(
                     "waveline_route_connector_unknown_switch",
                     "1 for each of the first 100 switches with unknown routes.",
-                    1, "switch", feed.getName(), "reason", reasons.getOrDefault(feed.getName(), "it has not delivered its table")));
+                    1,
+                    "switch",
+                    feed.getName(),
+                    "reason",
+                    reasons.getOrDefault(feed.getName(), "it has not delivered its table")));
     for (SwitchState state : SwitchState.values()) {
       metrics.addGauge(
           "waveline_route_connector_switches",

@@ -1,6 +1,5 @@
 package io.waveline.connectors.routes.feed;
 
-import java.util.Optional;
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.NextHops;
@@ -8,6 +7,7 @@ import io.waveline.fabric.routes.RouteUpdate;
 import io.waveline.fabric.routes.RouteUpdate.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

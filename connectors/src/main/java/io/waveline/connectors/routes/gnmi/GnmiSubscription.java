@@ -1,6 +1,5 @@
 package io.waveline.connectors.routes.gnmi;
 
-import java.util.Optional;
 import com.google.common.base.Throwables;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -13,6 +12,7 @@ import io.waveline.connectors.routes.feed.SwitchState;
 import io.waveline.runtime.Endpoint;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;

@@ -1,5 +1,8 @@
 package io.waveline.connectors.routes.feed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.connectors.routes.feed.ForwardingTable.Member;
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.routes.RouteBatch;
 import java.util.Arrays;
@@ -15,8 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.waveline.connectors.routes.feed.ForwardingTable.Member;
 
 final class FabricFeedTest implements RouteSource {
   private static final long TIMEOUT_MS = 3_000;
@@ -72,7 +73,8 @@ final class FabricFeedTest implements RouteSource {
       feed.takeBatch(nowMs - TIMEOUT_MS).ifPresent(published::applyBatch);
       if (published.findRoutes().isPresent()) {
         knownCount++;
-        assertThat(published.findRoutes()).contains(expectedRoutes.floorEntry(published.getWatermarkMs()).getValue());
+        assertThat(published.findRoutes())
+            .contains(expectedRoutes.floorEntry(published.getWatermarkMs()).getValue());
       }
     }
     assertThat(knownCount).as("batches with known routes, of 2,000").isGreaterThan(1_000);
@@ -182,7 +184,8 @@ final class FabricFeedTest implements RouteSource {
       long id = random.nextInt(4);
       int ifindex = 1 + random.nextInt(PublishedRoutes.PORT_COUNT);
       Prefix prefix = Prefix.parse("10.0." + random.nextInt(5) + ".0/24");
-      List<Member> members = random.longs(random.nextInt(3), 0, 4).mapToObj(member -> new Member(member, 7)).toList();
+      List<Member> members =
+          random.longs(random.nextInt(3), 0, 4).mapToObj(member -> new Member(member, 7)).toList();
       return switch (random.nextInt(8)) {
         case 0 -> {
           nextHops.remove(id);
@@ -220,8 +223,12 @@ final class FabricFeedTest implements RouteSource {
       routes.forEach(
           (prefix, id) -> {
             List<Integer> ifindexes =
-                groups.getOrDefault(id, List.of()).stream().map(member -> nextHops.getOrDefault(member.nextHopId(), 0)).toList();
-            resolved.put(prefix.toString(), ifindexes.isEmpty() || ifindexes.contains(0) ? "unknown" : ifindexes.toString());
+                groups.getOrDefault(id, List.of()).stream()
+                    .map(member -> nextHops.getOrDefault(member.nextHopId(), 0))
+                    .toList();
+            resolved.put(
+                prefix.toString(),
+                ifindexes.isEmpty() || ifindexes.contains(0) ? "unknown" : ifindexes.toString());
           });
       return resolved;
     }

@@ -1,5 +1,7 @@
 package io.waveline.connectors.routes.feed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.Device;
 import io.waveline.fabric.EcmpHash;
@@ -15,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A fabric of two switches, and what the batches so far state about its switch {@code leaf}. */
 public final class PublishedRoutes {
   public static final int PORT_COUNT = 4;
@@ -29,10 +31,22 @@ public final class PublishedRoutes {
   public static Topology createTopology(int ifindexOffset, String leafFeed) {
     TopologyBuilder builder = new TopologyBuilder();
     IpAddress address = IpAddress.parse("127.0.0.1");
-    builder.addDevice(new Device("leaf", "tor", leafFeed, address, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
-    builder.addDevice(new Device("spine", "spine", "other", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+    builder.addDevice(
+        new Device("leaf", "tor", leafFeed, address, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+    builder.addDevice(
+        new Device("spine", "spine", "other", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
     for (int port = 1; port <= PORT_COUNT; port++) {
-      builder.addLink(new Link("L" + port, "leaf", port + ifindexOffset, "spine", port, 100, "Ethernet" + port, "", false));
+      builder.addLink(
+          new Link(
+              "L" + port,
+              "leaf",
+              port + ifindexOffset,
+              "spine",
+              port,
+              100,
+              "Ethernet" + port,
+              "",
+              false));
     }
     return builder.build();
   }

@@ -1,11 +1,13 @@
 package io.waveline.connectors.routes.feed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Takes batches from a source on real sockets, with a shorter delay than the connector's. */
 public final class RunningFeed implements AutoCloseable {
   private static final long WATERMARK_DELAY_MS = 200;
@@ -26,7 +28,9 @@ public final class RunningFeed implements AutoCloseable {
   public void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
     do {
-      assertThat(deadlineNs - System.nanoTime()).as("timeout with %s and %s", published.findRoutes(), loop.computeValue(feed::listLosses)).isPositive();
+      assertThat(deadlineNs - System.nanoTime())
+          .as("timeout with %s and %s", published.findRoutes(), loop.computeValue(feed::listLosses))
+          .isPositive();
       Thread.sleep(10);
       loop.computeValue(() -> feed.takeBatch(loop.getPolledMs() - WATERMARK_DELAY_MS))
           .ifPresent(published::applyBatch);
@@ -39,12 +43,19 @@ public final class RunningFeed implements AutoCloseable {
 
   /** Waits until the switch is in {@code state}, and has been published as unknown. */
   public void waitForUnknown(SwitchState state) throws InterruptedException {
-    waitUntil(() -> published.findRoutes().isEmpty() && loop.computeValue(() -> feed.countSwitches(state)) == 1);
+    waitUntil(
+        () ->
+            published.findRoutes().isEmpty()
+                && loop.computeValue(() -> feed.countSwitches(state)) == 1);
   }
 
   /** Waits for a loss whose reason contains the regular expression {@code expectedReason}. */
   public void waitForLoss(String expectedReason) throws InterruptedException {
-    waitUntil(() -> Pattern.compile(expectedReason).matcher(loop.computeValue(feed::listLosses).toString()).find());
+    waitUntil(
+        () ->
+            Pattern.compile(expectedReason)
+                .matcher(loop.computeValue(feed::listLosses).toString())
+                .find());
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.waveline.connectors.routes.fpm;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
 import io.waveline.connectors.routes.feed.RunningFeed;
 import io.waveline.connectors.routes.feed.SourceLoop;
 import io.waveline.connectors.routes.feed.SwitchState;
@@ -18,8 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.google.common.primitives.Bytes;
 
 /** The messages have the layout of those of FRR 8.4, which bin/frr-fabric runs. */
 final class FpmSourceTest {
@@ -50,24 +51,42 @@ final class FpmSourceTest {
           encodeNextHop(12, encodeAttribute(5, encodeInts(2))),
           encodeRoute("0.0.0.0/0", MAIN_TABLE, encodeAttribute(30, encodeInts(10))),
           encodeRoute("2001:db8::/32", MAIN_TABLE, encodeAttribute(30, encodeInts(11))),
-          encodeRoute("10.1.0.0/16", MAIN_TABLE, encodeAttribute(0x8009, encodeInts(8, 4, 8 | 1 << 24, 3))),
+          encodeRoute(
+              "10.1.0.0/16", MAIN_TABLE, encodeAttribute(0x8009, encodeInts(8, 4, 8 | 1 << 24, 3))),
           encodeRoute("10.2.0.0/16", MAIN_TABLE, encodeAttribute(4, encodeInts(99))),
           encodeRoute("fe80::/64", MAIN_TABLE, encodeAttribute(4, encodeInts(1))),
-          encodeRoute("0.0.0.0/0", 0, encodeAttribute(15, encodeInts(1001)), encodeAttribute(4, encodeInts(4))));
-      feed.waitForRoutes(Map.of("0.0.0.0/0", "[2, 2, 1]", "2001:db8::/32", "[1]", "10.1.0.0/16", "[4, 3, 3]", "10.2.0.0/16", "unknown"));
+          encodeRoute(
+              "0.0.0.0/0",
+              0,
+              encodeAttribute(15, encodeInts(1001)),
+              encodeAttribute(4, encodeInts(4))));
+      feed.waitForRoutes(
+          Map.of(
+              "0.0.0.0/0",
+              "[2, 2, 1]",
+              "2001:db8::/32",
+              "[1]",
+              "10.1.0.0/16",
+              "[4, 3, 3]",
+              "10.2.0.0/16",
+              "unknown"));
 
       sendFrames(
           first,
           encodeNextHop(11, encodeAttribute(5, encodeInts(4))),
           encodeDeletion("10.2.0.0/16"),
-          Bytes.concat(encodeDeletion("10.1.0.0/16"), encodeRoute("10.1.0.0/16", MAIN_TABLE, encodeAttribute(4, encodeInts(3)))),
+          Bytes.concat(
+              encodeDeletion("10.1.0.0/16"),
+              encodeRoute("10.1.0.0/16", MAIN_TABLE, encodeAttribute(4, encodeInts(3)))),
           encodeMessage(105, new byte[8], encodeAttribute(1, encodeInts(12))));
-      feed.waitForRoutes(Map.of("0.0.0.0/0", "unknown", "2001:db8::/32", "[4]", "10.1.0.0/16", "[3]"));
+      feed.waitForRoutes(
+          Map.of("0.0.0.0/0", "unknown", "2001:db8::/32", "[4]", "10.1.0.0/16", "[3]"));
 
       // A switch that has lost power connects again while its former connection seems open.
       try (Socket second = openConnection()) {
         feed.waitForUnknown(SwitchState.SYNCHRONIZING);
-        sendFrames(second, encodeRoute("10.3.0.0/16", MAIN_TABLE, encodeAttribute(4, encodeInts(1))));
+        sendFrames(
+            second, encodeRoute("10.3.0.0/16", MAIN_TABLE, encodeAttribute(4, encodeInts(1))));
         feed.waitForRoutes(Map.of("10.3.0.0/16", "[1]"));
       }
       feed.waitForUnknown(SwitchState.DISCONNECTED);
@@ -118,7 +137,9 @@ final class FpmSourceTest {
 
   private static void sendFrames(Socket socket, byte[]... frames) throws IOException {
     for (byte[] frame : frames) {
-      socket.getOutputStream().write(ByteBuffer.allocate(4).putInt(0x0101_0004 + frame.length).array());
+      socket
+          .getOutputStream()
+          .write(ByteBuffer.allocate(4).putInt(0x0101_0004 + frame.length).array());
       socket.getOutputStream().write(frame);
     }
   }
@@ -137,7 +158,8 @@ final class FpmSourceTest {
     Prefix prefix = Prefix.parse(text);
     return encodeMessage(
         24,
-        encodeInts((prefix.address().isIpv4() ? 2 : 10) | prefix.length() << 8, tableId | 1 << 24, 0),
+        encodeInts(
+            (prefix.address().isIpv4() ? 2 : 10) | prefix.length() << 8, tableId | 1 << 24, 0),
         encodeAttribute(1, prefix.address().toInetAddress().getAddress()),
         Bytes.concat(attributes));
   }

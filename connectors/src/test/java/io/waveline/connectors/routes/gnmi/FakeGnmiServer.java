@@ -1,9 +1,14 @@
 package io.waveline.connectors.routes.gnmi;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.Metadata;
+import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,10 +19,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import static java.util.Objects.requireNonNull;
-import io.grpc.Server;
-import io.grpc.Status;
-import io.grpc.netty.NettyServerBuilder;
 
 /** A gNMI target on loopback, whose test scripts the responses. Its user is {@code monitor}. */
 final class FakeGnmiServer implements AutoCloseable {
@@ -45,7 +46,8 @@ final class FakeGnmiServer implements AutoCloseable {
     }
 
     void sendNotification(Gnmi.Notification.Builder notification) {
-      notification.setTimestamp(TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() + clockOffsetMs));
+      notification.setTimestamp(
+          TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() + clockOffsetMs));
       sendResponse(Gnmi.SubscribeResponse.newBuilder().setUpdate(notification));
     }
 
@@ -77,18 +79,24 @@ final class FakeGnmiServer implements AutoCloseable {
 
   FakeGnmiServer(int port, ServerCredentials credentials) throws IOException {
     server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), credentials)
-            .addService(ServerServiceDefinition.builder("gnmi.gNMI").addMethod(GnmiMethods.SUBSCRIBE, this::startCall).build())
+        NettyServerBuilder.forAddress(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port), credentials)
+            .addService(
+                ServerServiceDefinition.builder("gnmi.gNMI")
+                    .addMethod(GnmiMethods.SUBSCRIBE, this::startCall)
+                    .build())
             .build()
             .start();
   }
 
   /** Each of {@code leaves} is a path below {@code prefix}, a space and a scalar value. */
   static Gnmi.Notification.Builder createLeaves(String prefix, String... leaves) {
-    Gnmi.Notification.Builder notification = Gnmi.Notification.newBuilder().setPrefix(parsePath(prefix));
+    Gnmi.Notification.Builder notification =
+        Gnmi.Notification.newBuilder().setPrefix(parsePath(prefix));
     for (String leaf : leaves) {
       String[] parts = leaf.split(" ", 2);
-      Gnmi.TypedValue.Builder value = notification.addUpdateBuilder().setPath(parsePath(parts[0])).getValBuilder();
+      Gnmi.TypedValue.Builder value =
+          notification.addUpdateBuilder().setPath(parsePath(parts[0])).getValBuilder();
       if (parts[1].matches("\\d+")) {
         value.setUintVal(Long.parseUnsignedLong(parts[1]));
       } else if (parts[1].matches("true|false")) {
@@ -128,7 +136,8 @@ final class FakeGnmiServer implements AutoCloseable {
   private ServerCall.Listener<Gnmi.SubscribeRequest> startCall(
       ServerCall<Gnmi.SubscribeRequest, Gnmi.SubscribeResponse> call, Metadata headers) {
     if ("monitor".equals(headers.get(Metadata.Key.of("username", Metadata.ASCII_STRING_MARSHALLER)))
-        && "secret".equals(headers.get(Metadata.Key.of("password", Metadata.ASCII_STRING_MARSHALLER)))) {
+        && "secret"
+            .equals(headers.get(Metadata.Key.of("password", Metadata.ASCII_STRING_MARSHALLER)))) {
       return new Subscriber(call);
     }
     call.close(Status.UNAUTHENTICATED, new Metadata());

@@ -1,12 +1,20 @@
 package io.waveline.connectors.routes.gnmi;
 
+import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.AFT_PATH;
+import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.createLeaves;
+import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.parsePath;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.ServerCredentials;
+import io.grpc.Status;
 import io.grpc.TlsServerCredentials;
 import io.waveline.common.Yaml;
 import io.waveline.connectors.routes.feed.RunningFeed;
 import io.waveline.connectors.routes.feed.SourceLoop;
 import io.waveline.connectors.routes.feed.SwitchState;
+import io.waveline.connectors.routes.gnmi.FakeGnmiServer.Subscriber;
 import io.waveline.runtime.security.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,20 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.AFT_PATH;
-import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.createLeaves;
-import static io.waveline.connectors.routes.gnmi.FakeGnmiServer.parsePath;
-
-import com.google.protobuf.ByteString;
-import io.grpc.Status;
-import io.waveline.connectors.routes.gnmi.FakeGnmiServer.Subscriber;
 
 final class GnmiSourceTest {
   private static final String GROUP = "next-hop-groups/next-hop-group[id=7]";
   private static final String ROUTE = "ipv4-unicast/ipv4-entry[prefix=10.1.0.0/16]";
-  private static final Map<String, String> INITIAL_ROUTES = Map.of("10.1.0.0/16", "[1, 2, 2]", "2001:db8::/32", "[1, 2, 2]");
-  private static final String CLIENT_TLS = "ca_file: keys/write/ca.pem\ncertificate_file: keys/write/certificate.pem\nkey_file: keys/write/key.pem";
+  private static final Map<String, String> INITIAL_ROUTES =
+      Map.of("10.1.0.0/16", "[1, 2, 2]", "2001:db8::/32", "[1, 2, 2]");
+  private static final String CLIENT_TLS =
+      "ca_file: keys/write/ca.pem\ncertificate_file: keys/write/certificate.pem\nkey_file: keys/write/key.pem";
 
   @TempDir Path directory;
   private final SourceLoop loop = new SourceLoop(3);
@@ -57,7 +59,8 @@ final class GnmiSourceTest {
     subscriber.sendNotification(createLeaves(AFT_PATH, "state-synced/state/ipv4-unicast true"));
     feed.waitForRoutes(INITIAL_ROUTES);
     assertThat(subscriber.request.getSubscription(0).getPath()).isEqualTo(parsePath(AFT_PATH));
-    assertThat(subscriber.request.getSubscription(0).getMode()).isEqualTo(Gnmi.SubscriptionMode.ON_CHANGE);
+    assertThat(subscriber.request.getSubscription(0).getMode())
+        .isEqualTo(Gnmi.SubscriptionMode.ON_CHANGE);
   }
 
   @ParameterizedTest
@@ -75,9 +78,13 @@ final class GnmiSourceTest {
                {"index": "18446744073709551615", "interface-ref": {"state": {"interface": "Et3"}}}]}}
             """
                 .replace("MODULE:", isIetf ? "openconfig-network-instance:" : ""));
-    Gnmi.Notification.Builder notification = createLeaves("", "interfaces/interface[name=Et3]/state/ifindex 3");
+    Gnmi.Notification.Builder notification =
+        createLeaves("", "interfaces/interface[name=Et3]/state/ifindex 3");
     Gnmi.TypedValue.Builder value = Gnmi.TypedValue.newBuilder();
-    notification.addUpdateBuilder().setPath(parsePath(AFT_PATH)).setVal(isIetf ? value.setJsonIetfVal(json) : value.setJsonVal(json));
+    notification
+        .addUpdateBuilder()
+        .setPath(parsePath(AFT_PATH))
+        .setVal(isIetf ? value.setJsonIetfVal(json) : value.setJsonVal(json));
 
     subscriber.sendNotification(notification);
     subscriber.sendSyncResponse();
@@ -89,15 +96,21 @@ final class GnmiSourceTest {
   void appliesDeletionsAndAtomicReplacementsOfItsOwnNetworkInstance() throws Exception {
     Subscriber subscriber = synchronizeRoutes(startPlaintext());
 
-    subscriber.sendNotification(createLeaves("").addDelete(parsePath(AFT_PATH.replace("default", "tenant"))));
     subscriber.sendNotification(
-        createLeaves(AFT_PATH).addDelete(parsePath(GROUP + "/next-hops/next-hop[index=1]")).addDelete(parsePath("ipv6-unicast")));
+        createLeaves("").addDelete(parsePath(AFT_PATH.replace("default", "tenant"))));
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH)
+            .addDelete(parsePath(GROUP + "/next-hops/next-hop[index=1]"))
+            .addDelete(parsePath("ipv6-unicast")));
     feed.waitForRoutes(Map.of("10.1.0.0/16", "[2]"));
 
-    subscriber.sendNotification(createLeaves(AFT_PATH + "/" + GROUP, "next-hops/next-hop[index=1]/state/weight 0").setAtomic(true));
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH + "/" + GROUP, "next-hops/next-hop[index=1]/state/weight 0")
+            .setAtomic(true));
     feed.waitForRoutes(Map.of("10.1.0.0/16", "[1]"));
 
-    subscriber.sendNotification(createLeaves(AFT_PATH).addDelete(parsePath(ROUTE + "/state/next-hop-group")));
+    subscriber.sendNotification(
+        createLeaves(AFT_PATH).addDelete(parsePath(ROUTE + "/state/next-hop-group")));
     feed.waitForRoutes(Map.of());
   }
 
@@ -136,10 +149,12 @@ final class GnmiSourceTest {
 
   @Test
   void subscribesAgainAfterErrorsAndARestart() throws Exception {
-    synchronizeRoutes(startPlaintext()).closeCall(Status.RESOURCE_EXHAUSTED.withDescription("too slow"));
+    synchronizeRoutes(startPlaintext())
+        .closeCall(Status.RESOURCE_EXHAUSTED.withDescription("too slow"));
     feed.waitForLoss("RESOURCE_EXHAUSTED.*too slow");
 
-    synchronizeRoutes(server.awaitSubscriber()).sendNotification(createLeaves(AFT_PATH, ROUTE + "/state/next-hop-group seven"));
+    synchronizeRoutes(server.awaitSubscriber())
+        .sendNotification(createLeaves(AFT_PATH, ROUTE + "/state/next-hop-group seven"));
     feed.waitForLoss("invalid notification.*seven");
 
     synchronizeRoutes(server.awaitSubscriber());
@@ -153,7 +168,8 @@ final class GnmiSourceTest {
 
   @Test
   void usesMutualTlsAndAReplacedPassword() throws Exception {
-    startSource(issueServerCredentials(), CLIENT_TLS + "\nserver_name: '{switch}.fabric.test'", "outdated");
+    startSource(
+        issueServerCredentials(), CLIENT_TLS + "\nserver_name: '{switch}.fabric.test'", "outdated");
     feed.waitForLoss("UNAUTHENTICATED");
 
     Files.writeString(directory.resolve("password"), "secret\r\n");
@@ -204,13 +220,15 @@ final class GnmiSourceTest {
         .build();
   }
 
-  private void startSource(ServerCredentials credentials, String settings, String password) throws IOException {
+  private void startSource(ServerCredentials credentials, String settings, String password)
+      throws IOException {
     server = new FakeGnmiServer(0, credentials);
     Files.writeString(directory.resolve("password"), password);
     Path file =
         Files.writeString(
             directory.resolve("routes.yaml"),
-            "endpoint: '{address}:%d'\nusername: monitor\npassword_file: password\n%s".formatted(server.getPort(), settings));
+            "endpoint: '{address}:%d'\nusername: monitor\npassword_file: password\n%s"
+                .formatted(server.getPort(), settings));
     feed = new RunningFeed(loop, new GnmiSource(Yaml.readFile(file, GnmiConfig.class), file, loop));
   }
 }

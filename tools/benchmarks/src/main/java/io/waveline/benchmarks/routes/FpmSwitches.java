@@ -1,5 +1,7 @@
 package io.waveline.benchmarks.routes;
 
+import static java.util.Objects.requireNonNull;
+
 import io.waveline.common.IpAddress;
 import io.waveline.fabric.routes.RouteUpdate;
 import java.io.ByteArrayOutputStream;
@@ -12,7 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import static java.util.Objects.requireNonNull;
+
 /** One FPM connection for each switch, from its own loopback address, with inline next hops. */
 final class FpmSwitches implements SimulatedSwitches {
   private static final int PORT = 2620;
@@ -25,12 +27,15 @@ final class FpmSwitches implements SimulatedSwitches {
 
   FpmSwitches(Map<String, List<RouteUpdate>> tables) {
     this.tables = tables;
-    tables.keySet().forEach(name -> addresses.put(name, IpAddress.ofIpv4(FIRST_ADDRESS + addresses.size())));
+    tables
+        .keySet()
+        .forEach(name -> addresses.put(name, IpAddress.ofIpv4(FIRST_ADDRESS + addresses.size())));
   }
 
   @Override
   public String formatConfig() {
-    StringBuilder config = new StringBuilder("fpm:\n  listen: 127.0.0.1:" + PORT + "\naddresses:\n");
+    StringBuilder config =
+        new StringBuilder("fpm:\n  listen: 127.0.0.1:" + PORT + "\naddresses:\n");
     addresses.forEach((name, address) -> config.append("  %s: %s\n".formatted(name, address)));
     return config.toString();
   }
@@ -38,7 +43,8 @@ final class FpmSwitches implements SimulatedSwitches {
   @Override
   public void openConnections() throws IOException {
     for (Map.Entry<String, IpAddress> entry : addresses.entrySet()) {
-      Socket socket = new Socket(InetAddress.getLoopbackAddress(), PORT, entry.getValue().toInetAddress(), 0);
+      Socket socket =
+          new Socket(InetAddress.getLoopbackAddress(), PORT, entry.getValue().toInetAddress(), 0);
       sockets.put(entry.getKey(), socket);
       sendRoutes(socket, requireNonNull(tables.get(entry.getKey())));
     }

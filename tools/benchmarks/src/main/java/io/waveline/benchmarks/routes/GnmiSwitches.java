@@ -1,9 +1,14 @@
 package io.waveline.benchmarks.routes;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.Metadata;
+import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.TlsServerCredentials;
+import io.grpc.netty.NettyServerBuilder;
+import io.waveline.connectors.routes.gnmi.Gnmi;
 import io.waveline.connectors.routes.gnmi.GnmiMethods;
 import io.waveline.fabric.routes.NextHops;
 import io.waveline.fabric.routes.RouteUpdate;
@@ -21,11 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import static java.util.Objects.requireNonNull;
-import io.grpc.Server;
-import io.grpc.Status;
-import io.grpc.netty.NettyServerBuilder;
-import io.waveline.connectors.routes.gnmi.Gnmi;
 
 /** A gNMI server with TLS that answers for every switch, leaf by leaf and with heartbeats. */
 final class GnmiSwitches implements SimulatedSwitches {
@@ -36,7 +36,8 @@ final class GnmiSwitches implements SimulatedSwitches {
   private final Server server;
 
   /** Without {@code isGateway}, the connector opens one connection for each switch. */
-  GnmiSwitches(Map<String, List<RouteUpdate>> tables, boolean isGateway, Path directory) throws IOException {
+  GnmiSwitches(Map<String, List<RouteUpdate>> tables, boolean isGateway, Path directory)
+      throws IOException {
     this.tables = tables;
     this.isGateway = isGateway;
     Authority.issueCredentials(directory.resolve("keys"), List.of("*.fabric.test"));
@@ -44,9 +45,13 @@ final class GnmiSwitches implements SimulatedSwitches {
     server =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                TlsServerCredentials.create(keys.resolve("certificate.pem").toFile(), keys.resolve("key.pem").toFile()))
+                TlsServerCredentials.create(
+                    keys.resolve("certificate.pem").toFile(), keys.resolve("key.pem").toFile()))
             .directExecutor()
-            .addService(ServerServiceDefinition.builder("gnmi.gNMI").addMethod(GnmiMethods.SUBSCRIBE, (call, _) -> new Target(call)).build())
+            .addService(
+                ServerServiceDefinition.builder("gnmi.gNMI")
+                    .addMethod(GnmiMethods.SUBSCRIBE, (call, _) -> new Target(call))
+                    .build())
             .build()
             .start();
   }
@@ -82,12 +87,15 @@ final class GnmiSwitches implements SimulatedSwitches {
     Gnmi.Path.Builder path = Gnmi.Path.newBuilder();
     for (String element : elements) {
       String[] parts = element.split(" ", 3);
-      path.addElemBuilder().setName(parts[0]).putAllKey(parts.length == 1 ? Map.of() : Map.of(parts[1], parts[2]));
+      path.addElemBuilder()
+          .setName(parts[0])
+          .putAllKey(parts.length == 1 ? Map.of() : Map.of(parts[1], parts[2]));
     }
     return path.build();
   }
 
-  private static Gnmi.TypedValue.Builder addLeaf(Gnmi.Notification.Builder notification, String... path) {
+  private static Gnmi.TypedValue.Builder addLeaf(
+      Gnmi.Notification.Builder notification, String... path) {
     return notification.addUpdateBuilder().setPath(createPath(path)).getValBuilder();
   }
 
@@ -111,15 +119,29 @@ final class GnmiSwitches implements SimulatedSwitches {
       Gnmi.Subscription sample = request.getSubscribe().getSubscriptionList().getLast();
       Gnmi.Notification.Builder heartbeat = Gnmi.Notification.newBuilder();
       heartbeat.addUpdateBuilder().setPath(sample.getPath()).getValBuilder().setStringVal(name);
-      var _ = timer.scheduleAtFixedRate(() -> sendNotification(heartbeat), 0, sample.getSampleInterval(), TimeUnit.NANOSECONDS);
+      var _ =
+          timer.scheduleAtFixedRate(
+              () -> sendNotification(heartbeat),
+              0,
+              sample.getSampleInterval(),
+              TimeUnit.NANOSECONDS);
     }
 
     synchronized void sendRoute(RouteUpdate route) {
       Gnmi.Notification.Builder aft =
-          Gnmi.Notification.newBuilder().setPrefix(createPath("network-instances", "network-instance name default", "afts"));
-      int groupId = groupIds.computeIfAbsent(new NextHops(route.nextHops()), members -> addGroup(members, aft));
+          Gnmi.Notification.newBuilder()
+              .setPrefix(createPath("network-instances", "network-instance name default", "afts"));
+      int groupId =
+          groupIds.computeIfAbsent(
+              new NextHops(route.nextHops()), members -> addGroup(members, aft));
       String family = route.prefix().address().isIpv4() ? "ipv4" : "ipv6";
-      addLeaf(aft, family + "-unicast", family + "-entry prefix " + route.prefix(), "state", "next-hop-group").setUintVal(groupId);
+      addLeaf(
+              aft,
+              family + "-unicast",
+              family + "-entry prefix " + route.prefix(),
+              "state",
+              "next-hop-group")
+          .setUintVal(groupId);
       sendNotification(aft);
     }
 
@@ -129,11 +151,21 @@ final class GnmiSwitches implements SimulatedSwitches {
         String nextHop = "next-hop index " + ifindex;
         if (sentIfindexes.add(ifindex)) {
           Gnmi.Notification.Builder port = Gnmi.Notification.newBuilder();
-          addLeaf(port, "interfaces", "interface name port" + ifindex, "state", "ifindex").setUintVal(ifindex);
+          addLeaf(port, "interfaces", "interface name port" + ifindex, "state", "ifindex")
+              .setUintVal(ifindex);
           sendNotification(port);
-          addLeaf(aft, "next-hops", nextHop, "interface-ref", "state", "interface").setStringVal("port" + ifindex);
+          addLeaf(aft, "next-hops", nextHop, "interface-ref", "state", "interface")
+              .setStringVal("port" + ifindex);
         }
-        addLeaf(aft, "next-hop-groups", "next-hop-group id " + groupId, "next-hops", nextHop, "state", "weight").setUintVal(1);
+        addLeaf(
+                aft,
+                "next-hop-groups",
+                "next-hop-group id " + groupId,
+                "next-hops",
+                nextHop,
+                "state",
+                "weight")
+            .setUintVal(1);
       }
       return groupId;
     }

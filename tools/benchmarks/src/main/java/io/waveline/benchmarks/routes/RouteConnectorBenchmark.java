@@ -1,5 +1,8 @@
 package io.waveline.benchmarks.routes;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.waveline.fabric.Prefix;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.TopologyBuilder;
@@ -26,8 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Runs three analyzers and a route connector as processes, feeds the connector from simulated
  * switches, and compares the cluster's routing history with what was sent. Arguments: a directory
@@ -73,12 +75,13 @@ public final class RouteConnectorBenchmark {
         "cluster: cluster\nhttp_listen: " + METRICS_ADDRESS + "\n" + switches.formatConfig());
     benchmark.startCommand("cluster start --dataset . --directory cluster").waitFor();
     Process connector = benchmark.startCommand("connect routes --config routes.yaml");
-    try (switches) {
+    try {
       benchmark.measureStartup(switches);
       benchmark.measureChanges(switches);
       benchmark.checkHistory();
     } finally {
-      connector.destroyForcibly();
+      connector.destroyForcibly().waitFor();
+      switches.close();
       benchmark.startCommand("cluster stop --directory cluster").waitFor();
     }
   }
@@ -86,10 +89,17 @@ public final class RouteConnectorBenchmark {
   /** Keeps the first {@code switchCount} switches, and the routes over the links between them. */
   private void createInventory(Topology full, int switchCount) throws IOException {
     TopologyBuilder builder = new TopologyBuilder();
-    IntPredicate isKept = device -> (full.isHost(device) ? full.getAttachedSwitch(device) : device) < switchCount;
-    IntStream.range(0, full.getDeviceCount()).filter(isKept).mapToObj(full::getDevice).forEach(builder::addDevice);
+    IntPredicate isKept =
+        device -> (full.isHost(device) ? full.getAttachedSwitch(device) : device) < switchCount;
+    IntStream.range(0, full.getDeviceCount())
+        .filter(isKept)
+        .mapToObj(full::getDevice)
+        .forEach(builder::addDevice);
     IntStream.range(0, full.getLinkCount())
-        .filter(link -> isKept.test(full.getSourceDevice(2 * link)) && isKept.test(full.getTargetDevice(2 * link)))
+        .filter(
+            link ->
+                isKept.test(full.getSourceDevice(2 * link))
+                    && isKept.test(full.getTargetDevice(2 * link)))
         .mapToObj(full::getLink)
         .forEach(builder::addLink);
     Topology topology = builder.build();
@@ -106,39 +116,59 @@ public final class RouteConnectorBenchmark {
     waitForKnownSwitches(tables.size());
     System.out.printf(
         "%,d switches and %,.0f routes known after %.1f s%n",
-        tables.size(), fetchMetric("waveline_route_connector_routes"), (System.currentTimeMillis() - startMs) / 1e3);
+        tables.size(),
+        fetchMetric("waveline_route_connector_routes"),
+        (System.currentTimeMillis() - startMs) / 1e3);
     waitForCommit();
-    System.out.printf("All tables committed after %.1f s%n", (System.currentTimeMillis() - startMs) / 1e3);
+    System.out.printf(
+        "All tables committed after %.1f s%n", (System.currentTimeMillis() - startMs) / 1e3);
   }
 
   /** Each change removes a member of a group or restores it. A few switches have most changes. */
   private void measureChanges(SimulatedSwitches switches) throws IOException, InterruptedException {
-    List<RouteUpdate> routes = tables.values().stream().flatMap(List::stream).filter(route -> route.nextHops().length > 1).toList();
+    List<RouteUpdate> routes =
+        tables.values().stream()
+            .flatMap(List::stream)
+            .filter(route -> route.nextHops().length > 1)
+            .toList();
     BitSet reducedRoutes = new BitSet();
     Random random = new Random(1);
     double startCpuS = fetchMetric(CPU_TIME);
     long startMs = System.currentTimeMillis();
     while (changes.size() < CHANGES_PER_S * DURATION_S) {
-      Thread.sleep(Math.max(1, startMs + 1_000L * changes.size() / CHANGES_PER_S - System.currentTimeMillis()));
+      Thread.sleep(
+          Math.max(
+              1, startMs + 1_000L * changes.size() / CHANGES_PER_S - System.currentTimeMillis()));
       int index = (int) (routes.size() * Math.pow(random.nextDouble(), 2));
       RouteUpdate route = routes.get(index);
       reducedRoutes.flip(index);
-      int[] nextHops = Arrays.copyOf(route.nextHops(), route.nextHops().length - (reducedRoutes.get(index) ? 1 : 0));
-      changes.add(new RouteUpdate(System.currentTimeMillis(), route.deviceName(), route.prefix(), nextHops));
+      int[] nextHops =
+          Arrays.copyOf(
+              route.nextHops(), route.nextHops().length - (reducedRoutes.get(index) ? 1 : 0));
+      changes.add(
+          new RouteUpdate(
+              System.currentTimeMillis(), route.deviceName(), route.prefix(), nextHops));
       switches.sendChange(changes.getLast());
     }
     double durationS = (System.currentTimeMillis() - startMs) / 1e3;
     System.out.printf(
         "%,d changes in %.1f s: %.2f cores, %,.0f MiB resident, watermark %.1f s old%n",
-        changes.size(), durationS, (fetchMetric(CPU_TIME) - startCpuS) / durationS,
-        fetchMetric("process_resident_memory_bytes") / (1 << 20), fetchMetric(LAG));
+        changes.size(),
+        durationS,
+        (fetchMetric(CPU_TIME) - startCpuS) / durationS,
+        fetchMetric("process_resident_memory_bytes") / (1 << 20),
+        fetchMetric(LAG));
     waitForCommit();
   }
 
   private void checkHistory() throws IOException {
     Map<RouteKey, Deque<RouteUpdate>> expected = new HashMap<>();
     Stream.concat(tables.values().stream().flatMap(List::stream), changes.stream())
-        .forEach(update -> expected.computeIfAbsent(new RouteKey(update), _ -> new ArrayDeque<>(1)).add(update));
+        .forEach(
+            update ->
+                expected
+                    .computeIfAbsent(new RouteKey(update), _ -> new ArrayDeque<>(1))
+                    .add(update));
     long maxErrorMs = 0;
     long lossCount = 0;
     Process export = startCommand("routes export --cluster cluster");
@@ -146,15 +176,25 @@ public final class RouteConnectorBenchmark {
       for (RouteBatch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
         for (RouteUpdate actual : batch.getUpdates()) {
           if (actual.kind() == RouteUpdate.Kind.ROUTE) {
-            maxErrorMs = Math.max(maxErrorMs, matchRoute(actual, requireNonNull(expected.get(new RouteKey(actual)))));
-          } else if (actual.kind() == RouteUpdate.Kind.UNKNOWN && actual.timeMs() >= changes.getFirst().timeMs()) {
+            maxErrorMs =
+                Math.max(
+                    maxErrorMs,
+                    matchRoute(actual, requireNonNull(expected.get(new RouteKey(actual)))));
+          } else if (actual.kind() == RouteUpdate.Kind.UNKNOWN
+              && actual.timeMs() >= changes.getFirst().timeMs()) {
             lossCount++;
           }
         }
       }
     }
-    long missingCount = expected.values().stream().flatMap(Deque::stream).filter(update -> update.timeMs() >= 0).count();
-    System.out.printf("Missing routes and changes: %d. Lost switches: %d. Largest error of a time: %d ms%n", missingCount, lossCount, maxErrorMs);
+    long missingCount =
+        expected.values().stream()
+            .flatMap(Deque::stream)
+            .filter(update -> update.timeMs() >= 0)
+            .count();
+    System.out.printf(
+        "Missing routes and changes: %d. Lost switches: %d. Largest error of a time: %d ms%n",
+        missingCount, lossCount, maxErrorMs);
     if (missingCount > 0 || lossCount > 0 || maxErrorMs > MAX_TIME_ERROR_MS) {
       throw new IllegalStateException("the cluster's routing history differs from the switches'");
     }
@@ -165,7 +205,8 @@ public final class RouteConnectorBenchmark {
    * {@code versions}, with the time -1, because a snapshot repeats it.
    */
   private static long matchRoute(RouteUpdate actual, Deque<RouteUpdate> versions) {
-    if (versions.getFirst().timeMs() < 0 && !Arrays.equals(actual.nextHops(), versions.getFirst().nextHops())) {
+    if (versions.getFirst().timeMs() < 0
+        && !Arrays.equals(actual.nextHops(), versions.getFirst().nextHops())) {
       versions.removeFirst();
     }
     RouteUpdate sent = versions.pollFirst();
@@ -182,10 +223,13 @@ public final class RouteConnectorBenchmark {
 
   private void waitForCommit() throws InterruptedException {
     long timeMs = System.currentTimeMillis();
-    waitUntil("the watermark", () -> System.currentTimeMillis() - 1_000 * fetchMetric(LAG) > timeMs + MAX_TIME_ERROR_MS);
+    waitUntil(
+        "the watermark",
+        () -> System.currentTimeMillis() - 1_000 * fetchMetric(LAG) > timeMs + MAX_TIME_ERROR_MS);
   }
 
-  private static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
+  private static void waitUntil(String description, BooleanSupplier condition)
+      throws InterruptedException {
     long deadlineMs = System.currentTimeMillis() + STARTUP_TIMEOUT_MS;
     while (!condition.getAsBoolean()) {
       if (System.currentTimeMillis() > deadlineMs) {
@@ -197,7 +241,8 @@ public final class RouteConnectorBenchmark {
 
   /** Returns NaN if the connector does not answer with that series. */
   private static double fetchMetric(String series) {
-    try (InputStream input = URI.create("http://" + METRICS_ADDRESS + "/metrics").toURL().openStream()) {
+    try (InputStream input =
+        URI.create("http://" + METRICS_ADDRESS + "/metrics").toURL().openStream()) {
       return new String(input.readAllBytes(), UTF_8)
           .lines()
           .filter(line -> line.startsWith(series + " "))
@@ -212,6 +257,9 @@ public final class RouteConnectorBenchmark {
   private Process startCommand(String arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of(arguments.split(" ", -1)));
     command.addFirst(Path.of("bin/waveline").toAbsolutePath().toString());
-    return new ProcessBuilder(command).directory(directory.toFile()).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    return new ProcessBuilder(command)
+        .directory(directory.toFile())
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 }
