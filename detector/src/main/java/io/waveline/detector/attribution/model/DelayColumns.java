@@ -22,44 +22,104 @@ final class DelayColumns {
       Spread delaySpread,
       float handshakeRounds,
       float rackFactor,
-      float remoteFactor) {
-    float getMsPerOctet(LinkFlow flow) {
-      return msPerOctet
-          * switch (GroupKey.getDistanceClass(flow.groupKey())) {
-            case 0 -> rackFactor;
-            case 1 -> (1 + rackFactor) / 2;
-            case 2 -> 1;
-            default -> remoteFactor;
-          };
-    }
-  }
+      float remoteFactor) {}
 
-  private final Map<Ceiling, float[]> transferColumns = new HashMap<>();
-
+  private final Map<Ceiling, float[][]> transferColumns = new HashMap<>();
+  private final Map<Double, float[]> dataRoundsByFirstPackets = new HashMap<>();
   private final DurationColumns columns;
+  private final float[] octets;
+  private final float[] packets;
+  private final float[] newMask;
+  private final byte[] distanceClasses;
+
+  /** By flow: the bit 0 is set for a new connection, and the bit 1 for a reused one. */
+  private final byte[] connectionClasses;
+
+  private final float[] transfersMs;
+  private final float[] rampsMs;
 
   DelayColumns(DurationColumns columns) {
     this.columns = columns;
-  }
-
-  void clearCache() {
-    transferColumns.clear();
+    octets = columns.allocateVector();
+    packets = columns.allocateVector();
+    newMask = columns.allocateVector();
+    transfersMs = columns.allocateVector();
+    rampsMs = columns.allocateVector();
+    distanceClasses = new byte[columns.flows.length];
+    connectionClasses = new byte[columns.flows.length];
+    for (int index = 0; index < columns.flows.length; index++) {
+      LinkFlow flow = columns.flows[index];
+      int newBit = flow.hasTrait(LinkFlow.NEW_CONNECTION) ? 1 : 0;
+      octets[index] = flow.dataOctets();
+      packets[index] = flow.dataPackets();
+      newMask[index] = newBit;
+      distanceClasses[index] = (byte) Math.min(3, GroupKey.getDistanceClass(flow.groupKey()));
+      connectionClasses[index] =
+          (byte) (newBit | (flow.hasTrait(LinkFlow.REUSED_CONNECTION) ? 2 : 0));
+    }
   }
 
   /**
-   * Returns the durations under the delay of {@code harm}. Its factor applies only to the part of a
-   * healthy duration beyond one timestamp tick, since the delay stands for the rest.
+   * Returns the durations under the delay of {@code harm}. A record spans the rounds of slow start,
+   * and those of the handshake, the request and the close. Without TCP flags it may have the few
+   * rounds of a reused connection or the many of a new one.
    */
-  float[] createDelayed(Impairment harm) {
-    float factor = (float) harm.getValue(Parameter.FACTOR);
-    return columns.createColumn(
-        (flow, durationMs) -> {
-          float share = getDelayedShare(flow, durationMs, harm);
-          float healthyMs = durationMs / factor + columns.flows[flow].resolutionMs();
-          return factor == 1
-              ? share
-              : Math.min(share, columns.durations[flow].getShareWithin(healthyMs));
-        });
+  float[][] createDelayed(Impairment harm) {
+    float delayMs = (float) harm.getValue(DELAY_MS);
+    float newRounds = (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS);
+    float reusedRounds = (float) harm.getValue(Parameter.REQUEST_ROUNDS);
+    float fewNewRounds = newRounds == 0 ? 1.5f : newRounds;
+    float manyNewRounds = newRounds == 0 ? 2.5f : newRounds;
+    float manyReusedRounds = newRounds == 0 ? Math.max(1, reusedRounds) : reusedRounds;
+    float[] fewRoundsByClass = {reusedRounds, fewNewRounds, reusedRounds, fewNewRounds};
+    float[] manyRoundsByClass = {manyNewRounds, manyNewRounds, manyReusedRounds, manyReusedRounds};
+    float reusedShare = (float) harm.getValue(Parameter.REUSED_SHARE);
+    float[] slowStartRounds = getDataRounds(0);
+    float[] dataRounds = getDataRounds(harm.getValue(Parameter.FIRST_ROUND_PACKETS));
+    float[] fewMs = columns.allocateVector();
+    float[] manyMs = columns.allocateVector();
+    float[] fewWeights = columns.allocateVector();
+    float[] manyWeights = columns.allocateVector();
+    for (int flow = 0; flow < fewMs.length; flow++) {
+      float fewRounds = fewRoundsByClass[connectionClasses[flow]];
+      float manyRounds = manyRoundsByClass[connectionClasses[flow]];
+      fewMs[flow] = (dataRounds[flow] + fewRounds) * delayMs;
+      manyMs[flow] = (dataRounds[flow] + manyRounds) * delayMs;
+      fewWeights[flow] =
+          manyRounds == fewRounds ? 1 : slowStartRounds[flow] == 0 ? reusedShare : 0.5f;
+      manyWeights[flow] = 1 - fewWeights[flow];
+    }
+    float[][] column = columns.allocateColumn();
+    columns.addSumShares(fewMs, getDelaySpread(harm), fewWeights, column);
+    columns.addSumShares(manyMs, getDelaySpread(harm), manyWeights, column);
+    applyFactor((float) harm.getValue(Parameter.FACTOR), column);
+    return column;
+  }
+
+  /**
+   * Beside a delay, {@code factor} applies only to the part of a healthy duration beyond one
+   * timestamp tick, since the delay stands for the rest.
+   */
+  private void applyFactor(float factor, float[][] column) {
+    for (int point = 0; factor != 1 && point < column.length; point++) {
+      for (int flow = 0; flow < columns.flows.length; flow++) {
+        float healthyMs =
+            columns.pointsMs[point][flow] / factor + columns.flows[flow].resolutionMs();
+        column[point][flow] =
+            Math.min(column[point][flow], columns.durations[flow].getShareWithin(healthyMs));
+      }
+    }
+  }
+
+  private float[] getDataRounds(double firstPackets) {
+    return dataRoundsByFirstPackets.computeIfAbsent(
+        firstPackets,
+        _ ->
+            columns.createVector(
+                flow ->
+                    firstPackets == 0
+                        ? countSlowStartRounds(packets[flow])
+                        : FastLog.log(1 + (packets[flow] - 1) / firstPackets) / LOG_2));
   }
 
   /**
@@ -67,7 +127,7 @@ final class DelayColumns {
    * trips in which the delay of {@code harm} lets them reach it. A flow that fits one window never
    * does.
    */
-  float[] getTransfers(Impairment harm, double msPerMegabyte) {
+  float[][] getTransfers(Impairment harm, double msPerMegabyte) {
     return transferColumns.computeIfAbsent(
         new Ceiling(
             (float) (1e-6 * msPerMegabyte),
@@ -80,64 +140,70 @@ final class DelayColumns {
         this::createTransfers);
   }
 
-  private float[] createTransfers(Ceiling ceiling) {
-    return columns.createColumn(
-        (index, durationMs) -> {
-          LinkFlow flow = columns.flows[index];
-          float transferMs = ceiling.getMsPerOctet(flow) * flow.dataOctets();
-          SampledSpan span = columns.durations[index].span;
-          if (span != null) {
-            return span.getTransferShare(durationMs, transferMs, ceiling.spread.getLogVariance());
-          }
-          if (transferMs <= ceiling.delayMs) {
-            return 1;
-          }
-          float windowPackets = flow.dataPackets() * ceiling.delayMs / transferMs;
-          float rounds =
-              countSlowStartRounds(windowPackets)
-                  + (flow.hasTrait(LinkFlow.NEW_CONNECTION) ? ceiling.handshakeRounds : 0);
-          return ceiling.spread.getShareWithin(
-              columns.subtractHealthyTime(
-                  index, durationMs - rounds * ceiling.delayMs * ceiling.delaySpread.getLowShare()),
-              transferMs - ceiling.delayMs);
-        });
+  private float[][] createTransfers(Ceiling ceiling) {
+    computeTransferTimes(ceiling);
+    if (ceiling.delayMs > 0) {
+      computeRampTimes(ceiling);
+    }
+    float[][] column = columns.allocateColumn();
+    float[] mediansMs = column[column.length - 1];
+    for (int flow = 0; flow < mediansMs.length; flow++) {
+      mediansMs[flow] = Math.max(0, transfersMs[flow] - ceiling.delayMs);
+    }
+    for (int point = 0; point < column.length; point++) {
+      ceiling.spread.computeShares(
+          ceiling.delayMs > 0
+              ? columns.computeExcessTimes(point, rampsMs)
+              : columns.excessMs[point],
+          mediansMs,
+          column[point]);
+      for (int flow : columns.packetSampledFlows) {
+        column[point][flow] =
+            columns
+                .getSpan(flow)
+                .getTransferShare(
+                    columns.pointsMs[point][flow],
+                    transfersMs[flow],
+                    ceiling.spread.getLogVariance());
+      }
+    }
+    return column;
   }
 
-  /**
-   * A record spans the rounds of slow start, and those of the handshake, the request and the close.
-   */
-  private float getDelayedShare(int flow, float durationMs, Impairment harm) {
-    float delayMs = (float) harm.getValue(DELAY_MS);
-    boolean isNew = columns.flows[flow].hasTrait(LinkFlow.NEW_CONNECTION);
-    boolean isReused = columns.flows[flow].hasTrait(LinkFlow.REUSED_CONNECTION);
-    float newRounds = (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS);
-    float reusedRounds = (float) harm.getValue(Parameter.REQUEST_ROUNDS);
-    float fewRounds = isNew ? newRounds : reusedRounds;
-    float manyRounds = isReused ? reusedRounds : newRounds;
-    if (newRounds == 0) {
-      fewRounds = isNew ? 1.5f : reusedRounds;
-      manyRounds = isReused ? Math.max(1, reusedRounds) : 2.5f;
+  private void computeTransferTimes(Ceiling ceiling) {
+    float[] msPerOctetByDistance = {
+      ceiling.msPerOctet * ceiling.rackFactor,
+      ceiling.msPerOctet * ((1 + ceiling.rackFactor) / 2),
+      ceiling.msPerOctet,
+      ceiling.msPerOctet * ceiling.remoteFactor
+    };
+    for (int flow = 0; flow < transfersMs.length; flow++) {
+      transfersMs[flow] = msPerOctetByDistance[distanceClasses[flow] & 3] * octets[flow];
     }
-    Spread spread = getDelaySpread(harm);
-    int slowStartRounds = countSlowStartRounds(columns.flows[flow].dataPackets());
-    double firstPackets = harm.getValue(Parameter.FIRST_ROUND_PACKETS);
-    float dataRounds =
-        firstPackets == 0
-            ? slowStartRounds
-            : (float)
-                (FastLog.log(1 + (columns.flows[flow].dataPackets() - 1) / firstPackets) / LOG_2);
-    float share = columns.getSumShare(flow, durationMs, (dataRounds + fewRounds) * delayMs, spread);
-    if (manyRounds == fewRounds) {
-      return share;
+  }
+
+  /** Computes the time of the handshake, and of slow start up to the window of the ceiling. */
+  private void computeRampTimes(Ceiling ceiling) {
+    float delayMs = ceiling.delayMs;
+    float handshakeRounds = ceiling.handshakeRounds;
+    float lowShare = ceiling.delaySpread.getLowShare();
+    for (int flow = 0; flow < rampsMs.length; flow++) {
+      rampsMs[flow] = computeWindowGrowth(packets[flow] * delayMs / transfersMs[flow]);
     }
-    float reusedShare = slowStartRounds == 0 ? (float) harm.getValue(Parameter.REUSED_SHARE) : 0.5f;
-    return reusedShare * share
-        + (1 - reusedShare)
-            * columns.getSumShare(flow, durationMs, (dataRounds + manyRounds) * delayMs, spread);
+    for (int flow = 0; flow < rampsMs.length; flow++) {
+      rampsMs[flow] = Math.getExponent(rampsMs[flow]);
+    }
+    for (int flow = 0; flow < rampsMs.length; flow++) {
+      rampsMs[flow] = (rampsMs[flow] + newMask[flow] * handshakeRounds) * delayMs * lowShare;
+    }
   }
 
   static int countSlowStartRounds(float packetCount) {
-    return Math.getExponent(1 + Math.max(0, packetCount - 1) / INITIAL_WINDOW_PACKETS);
+    return Math.getExponent(computeWindowGrowth(packetCount));
+  }
+
+  private static float computeWindowGrowth(float packetCount) {
+    return 1 + Math.max(0, packetCount - 1) / INITIAL_WINDOW_PACKETS;
   }
 
   private static Spread getCeilingSpread(Impairment harm) {

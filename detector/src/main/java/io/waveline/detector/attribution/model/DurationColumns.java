@@ -6,18 +6,22 @@ import static io.waveline.detector.attribution.model.Parameter.SPARES_PACED;
 
 import io.waveline.detector.attribution.sample.LinkFlow;
 import io.waveline.detector.scoring.FastLog;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The distribution function of each flow's duration under each elementary effect. A likelihood
  * needs it at three points only: the bounds of the observed duration, and the start of the slow
- * tail. A column has these three values for each flow, and is computed on first use.
+ * tail. A column is indexed by point and then by flow. It lacks the last point if all flows were
+ * sampled uniformly.
  */
 final class DurationColumns {
   static final int LOW = 0;
   static final int HIGH = 1;
   static final int TAIL = 2;
-  static final int POINT_COUNT = 3;
 
   /** Durations that differ by less than this factor, about one histogram bin, count as equal. */
   private static final float TOLERANCE = 1.15f;
@@ -35,35 +39,62 @@ final class DurationColumns {
     float getShareWithin(int flow, float durationMs);
   }
 
-  /** The durations on a healthy link. */
-  final float[] healthy;
-
-  /** The durations under a slowdown of unknown size. */
-  final float[] arbitrary;
-
   final LinkFlow[] flows;
   final HealthyDuration[] durations;
-  final float[] pointsMs;
+  final int pointCount;
+  final float[][] pointsMs;
+
+  /** The points less the time that a fast healthy flow takes. */
+  final float[][] excessMs;
+
+  /** The durations on a healthy link. */
+  final float[][] healthy;
+
+  /** The durations under a slowdown of unknown size. */
+  final float[][] arbitrary;
+
+  /** The flows that have a {@link SampledSpan}. */
+  final int[] packetSampledFlows;
+
+  private final int[] allFlows;
+  private final int[] streamFlows;
+  private final HealthyDuration.Batch batch;
+  private final float[] sliceMask;
   private final float[] fastMs;
+  private final float[] sumShares;
+  private final float[] addedShares;
+  private final float[] excessBuffer;
 
-  DurationColumns(List<LinkFlow> flowList, List<HealthyDuration> durationList) {
-    flows = flowList.toArray(LinkFlow[]::new);
-    durations = durationList.toArray(HealthyDuration[]::new);
-    pointsMs = new float[POINT_COUNT * flows.length];
-    fastMs = new float[flows.length];
-
+  DurationColumns(LinkFlow[] flows, HealthyDuration[] durations) {
+    this.flows = flows;
+    this.durations = durations;
+    pointCount = Arrays.stream(flows).allMatch(flow -> flow.normalShare() == 1) ? TAIL : TAIL + 1;
+    packetSampledFlows =
+        IntStream.range(0, flows.length).filter(flow -> durations[flow].span != null).toArray();
+    allFlows = IntStream.range(0, flows.length).toArray();
+    streamFlows = IntStream.of(allFlows).filter(flow -> durations[flow].isStream()).toArray();
+    batch = new HealthyDuration.Batch(durations);
+    sliceMask = createMask(flow -> flow.hasTrait(LinkFlow.SLICE));
+    sumShares = allocateVector();
+    pointsMs = allocateColumn();
+    fastMs = allocateVector();
+    addedShares = allocateVector();
+    excessBuffer = allocateVector();
     for (int index = 0; index < flows.length; index++) {
       LinkFlow flow = flows[index];
       float errorMs = flow.resolutionMs() / 2;
-      pointsMs[POINT_COUNT * index + LOW] = (flow.durationMs() - errorMs) / TOLERANCE;
-      pointsMs[POINT_COUNT * index + HIGH] =
+      pointsMs[LOW][index] = (flow.durationMs() - errorMs) / TOLERANCE;
+      pointsMs[HIGH][index] =
           flow.hasTrait(LinkFlow.CENSORED)
               ? UNBOUNDED_MS
               : (flow.durationMs() + errorMs) * TOLERANCE;
-      pointsMs[POINT_COUNT * index + TAIL] = durations[index].findTailMs();
+      if (pointCount > TAIL) {
+        pointsMs[TAIL][index] = durations[index].findTailMs();
+      }
       fastMs[index] = durations[index].findDurationMs(0.75f);
     }
-    healthy = createColumn((flow, durationMs) -> durations[flow].getShareWithin(durationMs));
+    excessMs = createColumn(this::subtractHealthyTime);
+    healthy = createShifted(0);
     arbitrary =
         createColumn(
             (flow, durationMs) ->
@@ -71,27 +102,73 @@ final class DurationColumns {
   }
 
   /** Returns the durations under the factor and the wait of {@code harm}. */
-  float[] createSlowed(Impairment harm) {
+  float[][] createSlowed(Impairment harm) {
     float waitMs = (float) harm.getWaitMs();
     float factor = (float) harm.getValue(FACTOR);
-    if (waitMs > 0) {
-      Spread spread = harm.getValue(CONSTANT_WAIT) > 0 ? Spread.NARROW : Spread.WIDE;
-      return createColumn(
-          (flow, durationMs) -> getSumShare(flow, durationMs / factor, waitMs / factor, spread));
+    float[][] column = allocateColumn();
+    float[] scaledMs = allocateVector();
+    for (int point = 0; point < pointCount; point++) {
+      float[] durationsMs = pointsMs[point];
+      for (int flow = 0; flow < scaledMs.length; flow++) {
+        scaledMs[flow] = durationsMs[flow] / factor;
+        excessBuffer[flow] = subtractHealthyTime(flow, scaledMs[flow]);
+      }
+      if (waitMs > 0) {
+        Spread spread = harm.getValue(CONSTANT_WAIT) > 0 ? Spread.NARROW : Spread.WIDE;
+        addSumShares(
+            scaledMs,
+            excessBuffer,
+            fillVector(waitMs / factor),
+            spread,
+            fillVector(1),
+            allFlows,
+            column[point]);
+      } else {
+        computeScaledShares(harm, scaledMs, healthy[point], column[point]);
+      }
     }
-    boolean isNarrow = harm.getValue(Parameter.NARROW_FACTOR) > 0;
-    float pacedShare = (float) harm.getValue(SPARES_PACED) * PACED_SHARE;
-    return createColumn(
-        (flow, durationMs) -> {
-          float slowedShare =
-              pacedShare > 0 && flows[flow].hasTrait(LinkFlow.SLICE) ? 0 : 1 - pacedShare;
-          float share = durations[flow].getShareWithin(durationMs / factor);
-          if (isNarrow) {
-            share = HealthyDuration.narrowShare(share);
-          }
-          return Math.min(share, slowedShare)
-              + Math.max(0, durations[flow].getShareWithin(durationMs) - slowedShare);
-        });
+    return column;
+  }
+
+  private void computeScaledShares(
+      Impairment harm, float[] scaledMs, float[] healthyShares, float[] shares) {
+    System.arraycopy(scaledMs, 0, shares, 0, shares.length);
+    batch.convertToShares(shares, allFlows);
+    if (harm.getValue(Parameter.NARROW_FACTOR) > 0) {
+      for (int flow = 0; flow < shares.length; flow++) {
+        shares[flow] = HealthyDuration.narrowShare(shares[flow]);
+      }
+    }
+    float sparesPaced = (float) harm.getValue(SPARES_PACED);
+    float unpacedShare = 1 - sparesPaced * PACED_SHARE;
+    for (int flow = 0; flow < shares.length; flow++) {
+      float slowedShare = (1 - sparesPaced * sliceMask[flow]) * unpacedShare;
+      shares[flow] =
+          Math.min(shares[flow], slowedShare) + Math.max(0, healthyShares[flow] - slowedShare);
+    }
+  }
+
+  /** Returns the healthy durations plus exactly {@code addedMs}. */
+  float[][] createShifted(float addedMs) {
+    float[][] column = allocateColumn();
+    for (int point = 0; point < pointCount; point++) {
+      float[] durationsMs = pointsMs[point];
+      float[] values = column[point];
+      for (int flow = 0; flow < values.length; flow++) {
+        values[flow] = durationsMs[flow] - addedMs;
+      }
+      batch.convertToShares(values, allFlows);
+    }
+    return column;
+  }
+
+  /** Adds the durations after {@code addedMs}, times {@code weights}, to {@code column}. */
+  void addSumShares(float[] addedMs, Spread spread, float[] weights, float[][] column) {
+    int[] weightedFlows = Vectors.findPositiveIndexes(weights);
+    for (int point = 0; point < pointCount && weightedFlows.length > 0; point++) {
+      addSumShares(
+          pointsMs[point], excessMs[point], addedMs, spread, weights, weightedFlows, column[point]);
+    }
   }
 
   /**
@@ -99,24 +176,49 @@ final class DurationColumns {
    * of two terms, each moved by a low value of the other. It is exact where one term dominates. The
    * exporter fixes the duration of a stream's slice, so an added time only lowers its throughput.
    */
-  float getSumShare(int flow, float durationMs, float addedMs, Spread spread) {
-    if (durations[flow].isStream()) {
-      return durations[flow].getShareWithin(durationMs / (1 + addedMs / flows[flow].durationMs()));
+  private void addSumShares(
+      float[] durationsMs,
+      float[] excessTimesMs,
+      float[] addedMs,
+      Spread spread,
+      float[] weights,
+      int[] weightedFlows,
+      float[] shares) {
+    float lowShare = spread.getLowShare();
+    for (int flow = 0; flow < sumShares.length; flow++) {
+      sumShares[flow] = durationsMs[flow] - addedMs[flow] * lowShare;
     }
-    SampledSpan span = durations[flow].span;
-    if (span != null) {
+    batch.convertToShares(sumShares, weightedFlows);
+    spread.computeShares(excessTimesMs, addedMs, addedShares);
+    Vectors.multiplyElements(sumShares, addedShares, sumShares);
+    for (int flow : packetSampledFlows) {
       // The active timeout cuts off long spans, whose narrow spread is therefore not that of a
       // wait.
-      return span.getWaitedShare(
-          durationMs,
-          addedMs,
-          (addedMs > MAX_UNCUT_WAIT_MS ? Spread.WIDE : spread).getLogVariance());
+      sumShares[flow] =
+          getSpan(flow)
+              .getWaitedShare(
+                  durationsMs[flow],
+                  addedMs[flow],
+                  (addedMs[flow] > MAX_UNCUT_WAIT_MS ? Spread.WIDE : spread).getLogVariance());
     }
-    return durations[flow].getShareWithin(durationMs - addedMs * spread.getLowShare())
-        * spread.getShareWithin(subtractHealthyTime(flow, durationMs), addedMs);
+    for (int flow : streamFlows) {
+      sumShares[flow] =
+          durations[flow].getShareWithin(
+              durationsMs[flow] / (1 + addedMs[flow] / flows[flow].durationMs()));
+    }
+    Vectors.addProducts(weights, sumShares, shares);
   }
 
-  float subtractHealthyTime(int flow, float durationMs) {
+  /** Returns {@link #excessMs} at a point that is {@code offsetsMs} earlier, in a shared buffer. */
+  float[] computeExcessTimes(int point, float[] offsetsMs) {
+    float[] durationsMs = pointsMs[point];
+    for (int flow = 0; flow < excessBuffer.length; flow++) {
+      excessBuffer[flow] = subtractHealthyTime(flow, durationsMs[flow] - offsetsMs[flow]);
+    }
+    return excessBuffer;
+  }
+
+  private float subtractHealthyTime(int flow, float durationMs) {
     return durationMs - Math.min(fastMs[flow], durationMs / 2);
   }
 
@@ -126,12 +228,47 @@ final class DurationColumns {
         : (float) Math.min(1, FastLog.log(value / minimum) / FastLog.log(maximum / minimum));
   }
 
-  float[] createColumn(Distribution distribution) {
-    float[] column = new float[pointsMs.length];
-    for (int flow = 0; flow < flows.length; flow++) {
-      int pointCount = flows[flow].normalShare() == 1 ? TAIL : POINT_COUNT;
-      for (int index = POINT_COUNT * flow; index < POINT_COUNT * flow + pointCount; index++) {
-        column[index] = distribution.getShareWithin(flow, pointsMs[index]);
+  SampledSpan getSpan(int packetSampledFlow) {
+    return Objects.requireNonNull(durations[packetSampledFlow].span);
+  }
+
+  float[] allocateVector() {
+    return new float[flows.length];
+  }
+
+  float[] fillVector(float value) {
+    float[] vector = allocateVector();
+    Arrays.fill(vector, value);
+    return vector;
+  }
+
+  float[] createVector(IntToDoubleFunction valueOfFlow) {
+    float[] vector = allocateVector();
+    for (int flow = 0; flow < vector.length; flow++) {
+      vector[flow] = (float) valueOfFlow.applyAsDouble(flow);
+    }
+    return vector;
+  }
+
+  /** Returns 1 for each flow that satisfies {@code condition}, and 0 for the others. */
+  float[] createMask(Predicate<LinkFlow> condition) {
+    return createVector(flow -> condition.test(flows[flow]) ? 1 : 0);
+  }
+
+  float[][] allocateColumn() {
+    // A multidimensional array creation would call into the runtime.
+    float[][] column = new float[pointCount][];
+    for (int point = 0; point < pointCount; point++) {
+      column[point] = allocateVector();
+    }
+    return column;
+  }
+
+  float[][] createColumn(Distribution distribution) {
+    float[][] column = allocateColumn();
+    for (int point = 0; point < pointCount; point++) {
+      for (int flow = 0; flow < flows.length; flow++) {
+        column[point][flow] = distribution.getShareWithin(flow, pointsMs[point][flow]);
       }
     }
     return column;

@@ -48,7 +48,15 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
   }
 
   public List<LinkFlow> listFlows() {
-    return Arrays.stream(indexes).mapToObj(model.getFlows()::get).toList();
+    List<LinkFlow> flows = model.getFlows();
+    if (indexes.length == flows.size()) {
+      return flows;
+    }
+    LinkFlow[] selected = new LinkFlow[indexes.length];
+    for (int position = 0; position < indexes.length; position++) {
+      selected[position] = flows.get(indexes[position]);
+    }
+    return Arrays.asList(selected);
   }
 
   public boolean isPacketSampled() {
@@ -104,7 +112,7 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
 
   /** Returns the evidence for {@code harm} without an onset or an end, which fast flows oppose. */
   public double computeSteadyEvidence(Impairment harm) {
-    return model.computeSteadyLogRatio(harm, this);
+    return model.getLikelihood(this).computeSteadyLogRatio(harm);
   }
 
   /** Returns whether the flows have far more outliers than healthy flows have. */
@@ -130,7 +138,7 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
 
   private Fit createFit(Impairment harm, double logPrior) {
     double[] logRatios = new double[exposures.length];
-    model.computeLogRatio(harm, this, logRatios);
+    model.getLikelihood(this).computeLogRatio(harm, logRatios);
     return new Fit(harm, logRatios, logPrior);
   }
 

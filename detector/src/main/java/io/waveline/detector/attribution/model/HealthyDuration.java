@@ -117,8 +117,13 @@ public final class HealthyDuration {
     }
     float peerMs = durationMs / factor;
     float resolvedMs = Math.max(peerMs, resolutionMs / 2);
-    int value = LogThroughput.encode(octetsPerSecondMs / (resolvedMs + resolutionMs)) + correction;
-    float share = (1 - distribution.getShareBelow(value)) * (peerMs / resolvedMs);
+    return getShareAbove(octetsPerSecondMs / (resolvedMs + resolutionMs), peerMs / resolvedMs);
+  }
+
+  /** {@code resolvedShare} is below 1 for a duration of less than half a tick. */
+  private float getShareAbove(float octetsPerSecond, float resolvedShare) {
+    int value = LogThroughput.encode(octetsPerSecond) + correction;
+    float share = (1 - distribution.getShareBelow(value)) * resolvedShare;
     // Rounded times make some peers seem to take no time, whose absence would pass for a delay.
     return (factor > 1 && share < 0.5f)
         ? share / factor + (1 - 1 / factor) * narrowShare(share)
@@ -134,5 +139,43 @@ public final class HealthyDuration {
   float findDurationMs(float slowerShare) {
     float throughput = LogThroughput.decode(distribution.findQuantile(slowerShare) - correction);
     return factor * Math.max(octetsPerSecondMs / throughput - resolutionMs, resolutionMs / 4);
+  }
+
+  /** Evaluates {@link #getShareWithin} for many flows, with its divisions in vectorized loops. */
+  static final class Batch {
+    private final HealthyDuration[] durations;
+    private final float[] factors;
+    private final float[] resolutionsMs;
+    private final float[] octetsPerSecondMs;
+    private final float[] resolvedShares;
+
+    Batch(HealthyDuration[] durations) {
+      this.durations = durations;
+      factors = new float[durations.length];
+      resolutionsMs = new float[durations.length];
+      octetsPerSecondMs = new float[durations.length];
+      resolvedShares = new float[durations.length];
+      for (int flow = 0; flow < durations.length; flow++) {
+        factors[flow] = durations[flow].factor;
+        resolutionsMs[flow] = durations[flow].resolutionMs;
+        octetsPerSecondMs[flow] = durations[flow].octetsPerSecondMs;
+      }
+    }
+
+    /** Replaces durations with their shares. Only the elements of {@code flows} are valid then. */
+    void convertToShares(float[] values, int[] flows) {
+      for (int flow = 0; flow < values.length; flow++) {
+        resolvedShares[flow] = Math.max(0, values[flow]) / factors[flow];
+      }
+      for (int flow = 0; flow < values.length; flow++) {
+        float peerMs = resolvedShares[flow];
+        float resolvedMs = Math.max(peerMs, resolutionsMs[flow] / 2);
+        values[flow] = octetsPerSecondMs[flow] / (resolvedMs + resolutionsMs[flow]);
+        resolvedShares[flow] = peerMs / resolvedMs;
+      }
+      for (int flow : flows) {
+        values[flow] = durations[flow].getShareAbove(values[flow], resolvedShares[flow]);
+      }
+    }
   }
 }

@@ -2,19 +2,57 @@ package io.waveline.detector.attribution.model;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
  * What a cause does to flows: one value of each {@link Parameter}, in a scope.
  *
- * @param indexes the index of each parameter's value
+ * @param lowBits with {@code highBits}, the packed indexes of the parameters' values
  */
 @SuppressWarnings("EnumOrdinal") // Ordinals are never stored.
-public record Impairment(Scope scope, IntList indexes) {
-  public static final Impairment NONE =
-      new Impairment(Scope.BOTH_DIRECTIONS, IntList.of(new int[Parameter.values().length]));
+public record Impairment(Scope scope, long lowBits, long highBits) {
+  public static final Impairment NONE = new Impairment(Scope.BOTH_DIRECTIONS, 0, 0);
+
+  /** By parameter: the position of its index in the 128 bits. No index spans both words. */
+  private static final int[] BIT_OFFSETS = computeBitOffsets();
+
+  private static final UnaryOperator<Impairment> DELAY_DETAILS =
+      createProjection(
+          Parameter.ROUNDS_PER_MEGABYTE,
+          Parameter.HANDSHAKE_ROUNDS,
+          Parameter.REQUEST_ROUNDS,
+          Parameter.FIRST_ROUND_PACKETS,
+          Parameter.REUSED_SHARE,
+          Parameter.VARYING_DELAY,
+          Parameter.EXACT_DELAY);
+  private static final UnaryOperator<Impairment> CEILING_DETAILS =
+      createProjection(
+          Parameter.VARYING_CEILING,
+          Parameter.EXACT_CEILING,
+          Parameter.RACK_ROUND_TRIP,
+          Parameter.REMOTE_ROUND_TRIP);
+  private static final UnaryOperator<Impairment> TIMEOUT_DETAILS =
+      createProjection(Parameter.TIMEOUT_GROWTH, Parameter.TIMEOUT_MS, Parameter.SINGLE_TIMEOUT);
+
+  private static int[] computeBitOffsets() {
+    int[] offsets = new int[Parameter.values().length];
+    int offset = 0;
+    for (Parameter parameter : Parameter.values()) {
+      int bitCount = Long.bitCount(parameter.getIndexMask());
+      if (offset < Long.SIZE && offset + bitCount > Long.SIZE) {
+        offset = Long.SIZE;
+      }
+      offsets[parameter.ordinal()] = offset;
+      offset += bitCount;
+    }
+    if (offset > 2 * Long.SIZE) {
+      throw new IllegalStateException("the parameters need " + offset + " bits; the limit is 128");
+    }
+    return offsets;
+  }
 
   public double getValue(Parameter parameter) {
     return parameter.getValue(getIndex(parameter));
@@ -48,13 +86,17 @@ public record Impairment(Scope scope, IntList indexes) {
   }
 
   int getIndex(Parameter parameter) {
-    return indexes.getInt(parameter.ordinal());
+    int offset = BIT_OFFSETS[parameter.ordinal()];
+    return (int)
+        (((offset < Long.SIZE ? lowBits : highBits) >>> offset) & parameter.getIndexMask());
   }
 
   Impairment withIndex(Parameter parameter, int index) {
-    int[] changed = indexes.toIntArray();
-    changed[parameter.ordinal()] = index;
-    return new Impairment(scope, IntList.of(changed));
+    int offset = BIT_OFFSETS[parameter.ordinal()];
+    long changedBits = (long) (index ^ getIndex(parameter)) << offset;
+    return offset < Long.SIZE
+        ? new Impairment(scope, lowBits ^ changedBits, highBits)
+        : new Impairment(scope, lowBits, highBits ^ changedBits);
   }
 
   /** Returns this harm with the value of {@code parameter} that is nearest to {@code value}. */
@@ -64,16 +106,51 @@ public record Impairment(Scope scope, IntList indexes) {
   }
 
   Impairment withScope(Scope newScope) {
-    return new Impairment(newScope, indexes);
+    return new Impairment(newScope, lowBits, highBits);
   }
 
-  /** Returns the harm that has only this one's values of {@code parameters}, in every scope. */
-  Impairment selectParameters(Parameter... parameters) {
-    int[] selected = new int[indexes.size()];
-    for (Parameter parameter : parameters) {
-      selected[parameter.ordinal()] = indexes.getInt(parameter.ordinal());
+  /** Returns an equivalent harm without the values that qualify an effect which it lacks. */
+  Impairment clearUnusedParameters() {
+    Impairment harm = this;
+    if (getIndex(Parameter.DELAY_MS) == 0) {
+      harm = harm.clearValues(DELAY_DETAILS);
     }
-    return new Impairment(NONE.scope, IntList.of(selected));
+    if (getCeilingMsPerMegabyte() == 0) {
+      harm = harm.clearValues(CEILING_DETAILS);
+    }
+    if (getIndex(Parameter.TIMEOUT_RATE) == 0 && !hasTimeoutCeiling()) {
+      harm = harm.clearValues(TIMEOUT_DETAILS);
+    }
+    return harm;
+  }
+
+  private Impairment clearValues(UnaryOperator<Impairment> projection) {
+    Impairment cleared = projection.apply(this);
+    return new Impairment(scope, lowBits ^ cleared.lowBits, highBits ^ cleared.highBits);
+  }
+
+  /** Returns a function that keeps only a harm's values of {@code parameters}, in every scope. */
+  static UnaryOperator<Impairment> createProjection(Parameter... parameters) {
+    Impairment mask = NONE;
+    for (Parameter parameter : parameters) {
+      mask = mask.withIndex(parameter, parameter.getIndexMask());
+    }
+    long lowMask = mask.lowBits;
+    long highMask = mask.highBits;
+    return harm -> new Impairment(NONE.scope, harm.lowBits & lowMask, harm.highBits & highMask);
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) HashCommon.mix(HashCommon.mix(lowBits) + 8 * highBits + scope.ordinal());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Impairment harm
+        && lowBits == harm.lowBits
+        && highBits == harm.highBits
+        && scope == harm.scope;
   }
 
   /** Writes names and values, so that parameters and their grids can change. */

@@ -3,9 +3,7 @@ package io.waveline.detector.attribution.model;
 import io.waveline.detector.attribution.model.Mechanism.Range;
 import io.waveline.detector.attribution.sample.LinkFlow;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -26,13 +24,14 @@ final class ImpairmentSearch {
 
   private final Mechanism mechanism;
   private final FlowSelection selection;
-  private final Set<Impairment> visited = new HashSet<>();
+  private final ImpairmentLikelihood likelihood;
   private Impairment best = Impairment.NONE;
   private double bestLogPosterior = Double.NEGATIVE_INFINITY;
 
   ImpairmentSearch(Mechanism mechanism, FlowSelection selection) {
     this.mechanism = mechanism;
     this.selection = selection;
+    likelihood = selection.model().getLikelihood(selection);
   }
 
   Impairment findHarm() {
@@ -93,10 +92,7 @@ final class ImpairmentSearch {
   /** Returns {@code harm} unchanged if the mechanism lacks the value {@code step} indexes away. */
   private Impairment moveParameter(Impairment harm, Parameter parameter, int step) {
     int index = harm.getIndex(parameter) + step;
-    return mechanism.ranges.stream()
-            .anyMatch(range -> range.parameter() == parameter && range.containsIndex(index))
-        ? harm.withIndex(parameter, index)
-        : harm;
+    return mechanism.containsIndex(parameter, index) ? harm.withIndex(parameter, index) : harm;
   }
 
   /**
@@ -147,18 +143,22 @@ final class ImpairmentSearch {
     }
   }
 
-  /** Returns whether {@code harm} is the most probable so far. */
+  /** Returns whether {@code harm} is the most probable so far. Near a tie, exact values decide. */
   private boolean tryHarm(Impairment harm) {
-    if (!visited.add(harm)) {
+    double logPrior = mechanism.computeLogPrior(harm);
+    if (logPrior == Double.NEGATIVE_INFINITY) {
       return false;
     }
-    double logPosterior =
-        mechanism.computeLogPrior(harm) + selection.model().computeLogRatio(harm, selection, null);
-    if (logPosterior <= bestLogPosterior) {
-      return false;
+    double logPosterior = logPrior + likelihood.estimateLogRatio(harm);
+    boolean isBetter =
+        Math.abs(logPosterior - bestLogPosterior) > 2 * likelihood.getEstimateError()
+            ? logPosterior > bestLogPosterior
+            : logPrior + likelihood.getLogRatio(harm)
+                > mechanism.computeLogPrior(best) + likelihood.getLogRatio(best);
+    if (isBetter) {
+      best = harm;
+      bestLogPosterior = logPosterior;
     }
-    best = harm;
-    bestLogPosterior = logPosterior;
-    return true;
+    return isBetter;
   }
 }

@@ -68,6 +68,15 @@ public final class Mechanism {
         scopes, ranges, harm -> logWeight.applyAsDouble(harm) + extraLogWeight.applyAsDouble(harm));
   }
 
+  boolean containsIndex(Parameter parameter, int index) {
+    for (Range range : ranges) {
+      if (range.parameter == parameter) {
+        return range.containsIndex(index);
+      }
+    }
+    return false;
+  }
+
   /** Returns whether each of the mechanism's parameters has a permitted value in {@code harm}. */
   public boolean containsHarm(Impairment harm) {
     return ranges.stream().allMatch(range -> range.containsIndex(harm.getIndex(range.parameter)));

@@ -115,9 +115,16 @@ public enum Parameter {
   SWITCHES_PER_SECOND(0.01, 0.25, 1.5);
 
   private final double[] grid;
+  private final int indexMask;
 
   Parameter(double... grid) {
     this.grid = grid;
+    indexMask = 2 * Integer.highestOneBit(grid.length - 1) - 1;
+  }
+
+  /** Returns the bits that an index of the grid can have. */
+  int getIndexMask() {
+    return indexMask;
   }
 
   double getValue(int index) {

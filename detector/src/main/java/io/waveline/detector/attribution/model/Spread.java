@@ -34,6 +34,46 @@ enum Spread {
     for (int step = 0; step < squaringCount; step++) {
       odds *= odds;
     }
+    return toShare(odds);
+  }
+
+  /**
+   * Computes {@link #getShareWithin} for each element, except that a median of 0 gives 1 at any
+   * time. {@code shares} may be one of the other arrays.
+   */
+  void computeShares(float[] timesMs, float[] mediansMs, float[] shares) {
+    for (int index = 0; index < shares.length; index++) {
+      shares[index] = mediansMs[index] / Math.max(timesMs[index], Float.MIN_NORMAL);
+    }
+    switch (this) {
+      case EXACT -> {
+        for (int index = 0; index < shares.length; index++) {
+          shares[index] = toShare(square(square(square(square(square(shares[index]))))));
+        }
+      }
+      case NARROW -> {
+        for (int index = 0; index < shares.length; index++) {
+          shares[index] = toShare(square(square(square(shares[index]))));
+        }
+      }
+      case MEDIUM -> {
+        for (int index = 0; index < shares.length; index++) {
+          shares[index] = toShare(square(square(shares[index])));
+        }
+      }
+      case WIDE -> {
+        for (int index = 0; index < shares.length; index++) {
+          shares[index] = toShare(square(shares[index]));
+        }
+      }
+    }
+  }
+
+  private static double square(double value) {
+    return value * value;
+  }
+
+  private static float toShare(double odds) {
     return (float) (1 / (1 + odds));
   }
 }

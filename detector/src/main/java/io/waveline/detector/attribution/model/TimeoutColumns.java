@@ -4,8 +4,10 @@ import static io.waveline.detector.attribution.model.Parameter.TIMEOUT_MS;
 import static io.waveline.detector.attribution.model.Parameter.WAIT_MS;
 
 import io.waveline.detector.attribution.sample.LinkFlow;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** The {@link DurationColumns} of retransmission timeouts, after a loss or an outage. */
 final class TimeoutColumns {
@@ -17,69 +19,89 @@ final class TimeoutColumns {
   /** From this mean on, a Poisson count varies no more than {@link Spread#NARROW}. */
   private static final int MIN_NARROW_COUNT = 25;
 
+  /** More than the relative difference between {@link Math#exp} and {@link StrictMath#exp}. */
+  private static final double MAX_EXP_ERROR = 1e-15;
+
+  private static final UnaryOperator<Impairment> SERIES_PROJECTION =
+      Impairment.createProjection(TIMEOUT_MS, Parameter.TIMEOUT_RATE, Parameter.MS_PER_MEGABYTE);
+
   private final DurationColumns columns;
-  private final Map<Impairment, float[]> columnsByHarm = new HashMap<>();
+  private final Map<Float, float[][]> timedOutColumns = new HashMap<>();
+  private final Map<Float, float[][]> retriedColumns = new HashMap<>();
+  private final Map<Float, float[][]> waitColumns = new HashMap<>();
+  private final Map<Impairment, float[][]> seriesColumns = new HashMap<>();
 
   TimeoutColumns(DurationColumns columns) {
     this.columns = columns;
   }
 
-  void clearCache() {
-    columnsByHarm.clear();
-  }
-
-  /** Returns the durations of flows that the outage of {@code harm} blocks. */
-  float[] createBlocked(Impairment harm) {
-    float outageMs = (float) harm.getValue(WAIT_MS);
-    return columns.createColumn((flow, durationMs) -> getBlockedShare(flow, durationMs, outageMs));
-  }
-
-  /** Returns the durations of flows that wait for the retransmission timeout of {@code harm}. */
-  float[] getTimedOut(Impairment harm) {
-    float timeoutMs = (float) harm.getValue(TIMEOUT_MS);
-    return columnsByHarm.computeIfAbsent(
-        harm.selectParameters(TIMEOUT_MS),
-        _ ->
-            columns.createColumn(
-                (flow, durationMs) -> getTimedOutShare(flow, durationMs, timeoutMs)));
-  }
-
   /**
-   * Returns the times that the flows' timeouts take, if the ceiling of {@code harm} consists of
-   * them.
+   * Returns the durations of flows that the outage of {@code harm} blocks. A handshake resumes
+   * after 1, 3 or 7 timeouts; other flows at any time after the outage.
    */
-  float[] getTimeoutSeries(Impairment harm) {
-    float timeoutMs = (float) harm.getValue(TIMEOUT_MS);
-    float countPerFlow = (float) harm.getValue(Parameter.TIMEOUT_RATE);
-    float countPerOctet = (float) (1e-6 * harm.getValue(Parameter.MS_PER_MEGABYTE) / timeoutMs);
-    return columnsByHarm.computeIfAbsent(
-        harm.selectParameters(
-            Parameter.TIMEOUT_CEILING,
-            TIMEOUT_MS,
-            Parameter.TIMEOUT_RATE,
-            Parameter.MS_PER_MEGABYTE),
-        _ ->
-            columns.createColumn(
-                (flow, durationMs) ->
-                    getTimeoutSeriesShare(
-                        flow,
-                        durationMs,
-                        timeoutMs,
-                        countPerFlow + countPerOctet * columns.flows[flow].dataOctets())));
+  float[][] createBlocked(Impairment harm) {
+    float outageMs = (float) harm.getValue(WAIT_MS);
+    float[] handshakeShares = columns.createVector(this::getHandshakeShare);
+    float[][] column = columns.allocateColumn();
+    float resumedShare = 0;
+    for (int timeoutCount = 1; timeoutCount <= 7; timeoutCount = 2 * timeoutCount + 1) {
+      float retryMs = timeoutCount * HANDSHAKE_TIMEOUT_MS;
+      float weight = Spread.WIDE.getShareWithin(retryMs, outageMs) - resumedShare;
+      float[][] retried = retriedColumns.computeIfAbsent(retryMs, columns::createShifted);
+      float[] weights = columns.fillVector(weight);
+      for (int point = 0; point < column.length; point++) {
+        Vectors.addProducts(weights, retried[point], column[point]);
+      }
+      resumedShare += weight;
+    }
+    float[] otherShares = columns.allocateVector();
+    for (int flow = 0; flow < otherShares.length; flow++) {
+      otherShares[flow] = 1 - handshakeShares[flow] * resumedShare;
+    }
+    for (float[] shares : column) {
+      Vectors.multiplyElements(shares, handshakeShares, shares);
+    }
+    columns.addSumShares(columns.fillVector(outageMs), Spread.WIDE, otherShares, column);
+    return column;
+  }
+
+  private float getHandshakeShare(int flow) {
+    if (!columns.flows[flow].mayContainHandshake()) {
+      return 0;
+    }
+    return columns.flows[flow].hasTrait(LinkFlow.NEW_CONNECTION) ? 0.9f : 0.5f;
   }
 
   /** Returns the durations of flows that lose a packet of their handshake. */
-  float[] createHandshakeTimedOut() {
-    return columns.createColumn(
-        (flow, durationMs) -> getTimedOutShare(flow, durationMs, HANDSHAKE_TIMEOUT_MS));
+  float[][] getHandshakeTimedOut() {
+    return getTimedOut(HANDSHAKE_TIMEOUT_MS);
   }
 
-  /** Returns the probability that a wait of about {@code waitMs} has ended at a column's point. */
-  float getShareAfterWait(int point, float waitMs) {
-    SampledSpan span = columns.durations[point / DurationColumns.POINT_COUNT].span;
-    return span != null
-        ? span.getTimedOutShare(columns.pointsMs[point], waitMs, Spread.MEDIUM.getLogVariance())
-        : Spread.MEDIUM.getShareWithin(columns.pointsMs[point], waitMs);
+  /** Returns the durations of flows that wait for a retransmission timeout. */
+  float[][] getTimedOut(float timeoutMs) {
+    return timedOutColumns.computeIfAbsent(timeoutMs, this::createTimedOut);
+  }
+
+  /** A second timeout in a row is twice as long. */
+  private float[][] createTimedOut(float timeoutMs) {
+    float[][] column = columns.allocateColumn();
+    columns.addSumShares(
+        columns.fillVector(timeoutMs), Spread.NARROW, columns.fillVector(0.85f), column);
+    columns.addSumShares(
+        columns.fillVector(3 * timeoutMs), Spread.WIDE, columns.fillVector(0.15f), column);
+    return column;
+  }
+
+  /** Computes the probabilities that waits of about {@code waitsMs} have ended at {@code point}. */
+  void computeSharesAfterWait(int point, float[] waitsMs, float[] shares) {
+    Spread.MEDIUM.computeShares(columns.pointsMs[point], waitsMs, shares);
+    for (int flow : columns.packetSampledFlows) {
+      shares[flow] =
+          columns
+              .getSpan(flow)
+              .getTimedOutShare(
+                  columns.pointsMs[point][flow], waitsMs[flow], Spread.MEDIUM.getLogVariance());
+    }
   }
 
   /** Returns the size with which a flow's timeouts grow. */
@@ -90,51 +112,98 @@ final class TimeoutColumns {
         : columns.flows[flow].dataPackets();
   }
 
+  /**
+   * Returns the times that the flows' timeouts take, if the ceiling of {@code harm} consists of
+   * them.
+   */
+  float[][] getTimeoutSeries(Impairment harm) {
+    return seriesColumns.computeIfAbsent(SERIES_PROJECTION.apply(harm), this::createTimeoutSeries);
+  }
+
   /** Up to two timeouts are resolved, and more are spread around their mean. */
-  private float getTimeoutSeriesShare(
-      int flow, float durationMs, float timeoutMs, float meanCount) {
-    SampledSpan span = columns.durations[flow].span;
-    if (span != null) {
-      return span.getTransferShare(
-          durationMs, meanCount * timeoutMs, Spread.MEDIUM.getLogVariance());
+  private float[][] createTimeoutSeries(Impairment harm) {
+    float timeoutMs = (float) harm.getValue(TIMEOUT_MS);
+    float countPerFlow = (float) harm.getValue(Parameter.TIMEOUT_RATE);
+    float countPerOctet = (float) (1e-6 * harm.getValue(Parameter.MS_PER_MEGABYTE) / timeoutMs);
+    float[] meanCounts = columns.allocateVector();
+    float[] probabilities = columns.allocateVector();
+    float[] remainders = columns.allocateVector();
+    for (int flow = 0; flow < meanCounts.length; flow++) {
+      meanCounts[flow] = countPerFlow + countPerOctet * columns.flows[flow].dataOctets();
+      probabilities[flow] = computeExp(-meanCounts[flow]);
+      remainders[flow] = 1 - probabilities[flow];
     }
-    float waitedMs = columns.subtractHealthyTime(flow, durationMs);
-    float probability = (float) StrictMath.exp(-meanCount);
-    float share = probability;
-    float remaining = 1 - probability;
+    float[][] column = new float[columns.pointCount][];
+    Arrays.setAll(column, _ -> probabilities.clone());
     for (int count = 1; count <= MAX_RESOLVED_COUNT; count++) {
-      probability *= meanCount / count;
-      share += probability * Spread.NARROW.getShareWithin(waitedMs, count * timeoutMs);
-      remaining -= probability;
+      for (int flow = 0; flow < meanCounts.length; flow++) {
+        probabilities[flow] *= meanCounts[flow] / count;
+        remainders[flow] -= probabilities[flow];
+      }
+      float[][] waits = waitColumns.computeIfAbsent(count * timeoutMs, this::createWait);
+      for (int point = 0; point < column.length; point++) {
+        Vectors.addProducts(probabilities, waits[point], column[point]);
+      }
     }
-    float manyCount =
-        (float)
-            Math.sqrt(meanCount * meanCount + (MAX_RESOLVED_COUNT + 1) * (MAX_RESOLVED_COUNT + 1));
-    Spread spread = meanCount > MIN_NARROW_COUNT ? Spread.NARROW : Spread.MEDIUM;
-    return share + Math.max(0, remaining) * spread.getShareWithin(waitedMs, manyCount * timeoutMs);
+    addManyTimeouts(meanCounts, remainders, timeoutMs, column);
+    for (int flow : columns.packetSampledFlows) {
+      for (int point = 0; point < column.length; point++) {
+        column[point][flow] =
+            columns
+                .getSpan(flow)
+                .getTransferShare(
+                    columns.pointsMs[point][flow],
+                    meanCounts[flow] * timeoutMs,
+                    Spread.MEDIUM.getLogVariance());
+      }
+    }
+    return column;
   }
 
-  /** A second timeout in a row is twice as long. */
-  private float getTimedOutShare(int flow, float durationMs, float timeoutMs) {
-    return 0.85f * columns.getSumShare(flow, durationMs, timeoutMs, Spread.NARROW)
-        + 0.15f * columns.getSumShare(flow, durationMs, 3 * timeoutMs, Spread.WIDE);
+  private float[][] createWait(float waitMs) {
+    float[][] column = columns.allocateColumn();
+    for (int point = 0; point < column.length; point++) {
+      Spread.NARROW.computeShares(
+          columns.excessMs[point], columns.fillVector(waitMs), column[point]);
+    }
+    return column;
   }
 
-  /** A handshake resumes after 1, 3 or 7 timeouts; other flows at any time after the outage. */
-  private float getBlockedShare(int flow, float durationMs, float outageMs) {
-    float share = columns.getSumShare(flow, durationMs, outageMs, Spread.WIDE);
-    if (!columns.flows[flow].mayContainHandshake()) {
-      return share;
+  private void addManyTimeouts(
+      float[] meanCounts, float[] probabilities, float timeoutMs, float[][] column) {
+    float[] waitsMs = columns.allocateVector();
+    for (int flow = 0; flow < waitsMs.length; flow++) {
+      float meanCount = meanCounts[flow];
+      waitsMs[flow] =
+          (float)
+                  Math.sqrt(
+                      meanCount * meanCount + (MAX_RESOLVED_COUNT + 1) * (MAX_RESOLVED_COUNT + 1))
+              * timeoutMs;
     }
-    float retriedShare = 0;
-    float resumedShare = 0;
-    for (int timeoutCount = 1; timeoutCount <= 7; timeoutCount = 2 * timeoutCount + 1) {
-      float retryMs = timeoutCount * HANDSHAKE_TIMEOUT_MS;
-      float weight = Spread.WIDE.getShareWithin(retryMs, outageMs) - resumedShare;
-      retriedShare += weight * columns.durations[flow].getShareWithin(durationMs - retryMs);
-      resumedShare += weight;
+    float[] narrowWeights = columns.allocateVector();
+    Vectors.markAbove(meanCounts, MIN_NARROW_COUNT, narrowWeights);
+    float[] mediumWeights = columns.allocateVector();
+    for (int flow = 0; flow < waitsMs.length; flow++) {
+      float probability = Math.max(0, probabilities[flow]);
+      float narrowWeight = narrowWeights[flow] * probability;
+      narrowWeights[flow] = narrowWeight;
+      mediumWeights[flow] = probability - narrowWeight;
     }
-    float handshakeShare = columns.flows[flow].hasTrait(LinkFlow.NEW_CONNECTION) ? 0.9f : 0.5f;
-    return handshakeShare * retriedShare + (1 - handshakeShare * resumedShare) * share;
+    float[] shares = columns.allocateVector();
+    for (int point = 0; point < column.length; point++) {
+      Spread.NARROW.computeShares(columns.excessMs[point], waitsMs, shares);
+      Vectors.addProducts(narrowWeights, shares, column[point]);
+      Spread.MEDIUM.computeShares(columns.excessMs[point], waitsMs, shares);
+      Vectors.addProducts(mediumWeights, shares, column[point]);
+    }
+  }
+
+  /** Returns {@code (float) StrictMath.exp(value)}, in a quarter of the time. */
+  private static float computeExp(float value) {
+    double estimate = Math.exp(value);
+    float lowerBound = (float) (estimate * (1 - MAX_EXP_ERROR));
+    return lowerBound == (float) (estimate * (1 + MAX_EXP_ERROR))
+        ? lowerBound
+        : (float) StrictMath.exp(value);
   }
 }

@@ -1,0 +1,228 @@
+package io.waveline.detector.attribution.model;
+
+import static io.waveline.detector.attribution.model.Vectors.selectValue;
+
+import io.waveline.detector.attribution.sample.LinkFlow;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Combines the columns of a harm's effects: a flow lasts as long as the slowest of them. */
+final class ImpairedDurations {
+  /**
+   * An ACK's loss causes a timeout only if it is the last, so with half of a data packet's rate.
+   */
+  private static final float ACK_TIMEOUT_WEIGHT = 0.5f;
+
+  /** The share of a small new connection's timeouts that hit its handshake. It does not grow. */
+  private static final float HANDSHAKE_SHARE = 1f / 3;
+
+  /** Up to this probability of a timeout, a second one is neglected. */
+  private static final float MAX_SINGLE_TIMEOUT_SHARE = 0.03f;
+
+  private static final UnaryOperator<Impairment> SLOWED_PROJECTION =
+      Impairment.createProjection(
+          Parameter.BLOCKING,
+          Parameter.DELAY_MS,
+          Parameter.HANDSHAKE_ROUNDS,
+          Parameter.REQUEST_ROUNDS,
+          Parameter.FIRST_ROUND_PACKETS,
+          Parameter.REUSED_SHARE,
+          Parameter.VARYING_DELAY,
+          Parameter.EXACT_DELAY,
+          Parameter.FACTOR,
+          Parameter.SPARES_PACED,
+          Parameter.NARROW_FACTOR,
+          Parameter.WAIT_MS,
+          Parameter.WAIT_CORRECTION,
+          Parameter.CONSTANT_WAIT);
+
+  private static final UnaryOperator<Impairment> TIMEOUT_PROJECTION =
+      Impairment.createProjection(
+          Parameter.TIMEOUT_RATE,
+          Parameter.TIMEOUT_GROWTH,
+          Parameter.TIMEOUT_MS,
+          Parameter.SINGLE_TIMEOUT,
+          Parameter.TIMEOUT_CEILING);
+
+  /** The masks of the flows whose data, whose ACKs, and whose data or ACKs are in a scope. */
+  record Reach(float[] data, float[] acks, float[] packets) {}
+
+  /** The flows that may contain a handshake. */
+  final float[] handshakeMask;
+
+  private final DurationColumns columns;
+  private final DelayColumns delays;
+  private final TimeoutColumns timeouts;
+  private final Map<Impairment, float[][]> slowedColumns = new HashMap<>();
+  private final Map<Scope, Reach> reachesByScope = new EnumMap<>(Scope.class);
+  private final Map<Double, float[]> timeoutWeightsByGrowth = new HashMap<>();
+  private final float[] ones;
+  private final float[][] result;
+
+  /** The timeout parameters to which the next two fields belong. Most search steps keep them. */
+  private Impairment timeoutHarm = Impairment.NONE;
+
+  private final float[] timeoutShares;
+  private final float[][] repeatedTimedOut;
+  private final float[] waitsMs;
+  private final float[] repeatedMask;
+
+  ImpairedDurations(DurationColumns columns) {
+    this.columns = columns;
+    delays = new DelayColumns(columns);
+    timeouts = new TimeoutColumns(columns);
+    slowedColumns.put(Impairment.NONE, columns.healthy);
+    handshakeMask = columns.createMask(LinkFlow::mayContainHandshake);
+    ones = columns.fillVector(1);
+    result = columns.allocateColumn();
+    timeoutShares = columns.allocateVector();
+    repeatedTimedOut = columns.allocateColumn();
+    waitsMs = columns.allocateVector();
+    repeatedMask = columns.allocateVector();
+  }
+
+  Reach getReach(Scope scope) {
+    return reachesByScope.computeIfAbsent(
+        scope,
+        _ -> {
+          float[] data = columns.createMask(scope::reachesData);
+          float[] acks = columns.createMask(scope::reachesAcks);
+          return new Reach(
+              data, acks, columns.createVector(flow -> Math.max(data[flow], acks[flow])));
+        });
+  }
+
+  /** Returns the durations of the flows that {@code harm} hits. The next call overwrites them. */
+  float[][] computeDurations(Impairment harm) {
+    float[][] column =
+        slowedColumns.computeIfAbsent(SLOWED_PROJECTION.apply(harm), this::createSlowed);
+    if (harm.getIndex(Parameter.BLOCKING) > 0) {
+      return column;
+    }
+    if (harm.hasTimeoutCeiling() || harm.getCeilingMsPerMegabyte() > 0) {
+      applyCeiling(harm, column);
+      column = result;
+    }
+    if (harm.getIndex(Parameter.TIMEOUT_RATE) > 0) {
+      applyTimeouts(harm, column);
+      column = result;
+    }
+    return column;
+  }
+
+  private float[][] createSlowed(Impairment harm) {
+    if (harm.getValue(Parameter.BLOCKING) > 0) {
+      return timeouts.createBlocked(harm);
+    }
+    return harm.getValue(Parameter.DELAY_MS) > 0
+        ? delays.createDelayed(harm)
+        : columns.createSlowed(harm);
+  }
+
+  /** A flow whose data is outside the scope has only the ceiling of its window. */
+  private void applyCeiling(Impairment harm, float[][] column) {
+    double windowMs = harm.getWindowMsPerMegabyte();
+    float[][] transfers =
+        harm.hasTimeoutCeiling()
+            ? timeouts.getTimeoutSeries(harm)
+            : delays.getTransfers(harm, harm.getCeilingMsPerMegabyte());
+    float[][] opposite = windowMs == 0 ? null : delays.getTransfers(harm, windowMs);
+    float[] dataMask = getReach(harm.scope()).data;
+    for (int point = 0; point < result.length; point++) {
+      multiplySelected(
+          column[point],
+          dataMask,
+          transfers[point],
+          opposite == null ? ones : opposite[point],
+          result[point]);
+    }
+  }
+
+  private static void multiplySelected(
+      float[] values,
+      float[] mask,
+      float[] factorsIfSet,
+      float[] factorsIfClear,
+      float[] products) {
+    for (int flow = 0; flow < products.length; flow++) {
+      products[flow] =
+          values[flow] * selectValue(mask[flow], factorsIfSet[flow], factorsIfClear[flow]);
+    }
+  }
+
+  private void applyTimeouts(Impairment harm, float[][] column) {
+    float timeoutMs = (float) harm.getValue(Parameter.TIMEOUT_MS);
+    boolean isRepeated = harm.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
+    Impairment projected = TIMEOUT_PROJECTION.apply(harm).withScope(harm.scope());
+    if (!projected.equals(timeoutHarm)) {
+      timeoutHarm = projected;
+      computeTimeoutCounts(harm, timeoutShares);
+      convertTimeoutCounts(timeoutMs);
+      if (isRepeated) {
+        computeRepeatedTimeouts(timeouts.getTimedOut(timeoutMs));
+      }
+    }
+    float[][] timedOut = isRepeated ? repeatedTimedOut : timeouts.getTimedOut(timeoutMs);
+    float[][] handshakeTimedOut = timeouts.getHandshakeTimedOut();
+    float handshakeRate = HANDSHAKE_SHARE * (float) harm.getValue(Parameter.TIMEOUT_RATE);
+    for (int point = 0; point < result.length; point++) {
+      mixSlower(column[point], timedOut[point], timeoutShares, 1, result[point]);
+      mixSlower(
+          result[point], handshakeTimedOut[point], handshakeMask, handshakeRate, result[point]);
+    }
+  }
+
+  /** Gives each flow the slower of two durations with the probability {@code scale * weights}. */
+  private static void mixSlower(
+      float[] shares, float[] otherShares, float[] weights, float scale, float[] mixed) {
+    for (int flow = 0; flow < mixed.length; flow++) {
+      float share = shares[flow];
+      mixed[flow] = share + weights[flow] * scale * (Math.min(share, otherShares[flow]) - share);
+    }
+  }
+
+  private void computeTimeoutCounts(Impairment harm, float[] counts) {
+    float rate = (float) harm.getValue(Parameter.TIMEOUT_RATE);
+    float[] dataMask = getReach(harm.scope()).data;
+    float[] ackMask = getReach(harm.scope()).acks;
+    if (harm.hasTimeoutCeiling()) {
+      for (int flow = 0; flow < counts.length; flow++) {
+        counts[flow] = (1 - dataMask[flow]) * ackMask[flow] * ACK_TIMEOUT_WEIGHT * rate;
+      }
+      return;
+    }
+    float[] weights =
+        timeoutWeightsByGrowth.computeIfAbsent(
+            harm.getValue(Parameter.TIMEOUT_GROWTH),
+            growth ->
+                columns.createVector(
+                    flow -> StrictMath.pow(timeouts.countTimeoutUnits(flow), growth)));
+    for (int flow = 0; flow < counts.length; flow++) {
+      counts[flow] = rate * (dataMask[flow] * weights[flow] + ackMask[flow] * ACK_TIMEOUT_WEIGHT);
+    }
+  }
+
+  /** Turns mean counts into probabilities and waits. The count is taken to be geometric. */
+  private void convertTimeoutCounts(float timeoutMs) {
+    for (int flow = 0; flow < timeoutShares.length; flow++) {
+      float count = (1 - HANDSHAKE_SHARE * handshakeMask[flow]) * timeoutShares[flow];
+      timeoutShares[flow] = count / (1 + count);
+      waitsMs[flow] = (2 + count) * timeoutMs;
+    }
+  }
+
+  private void computeRepeatedTimeouts(float[][] timedOut) {
+    Vectors.markAbove(timeoutShares, MAX_SINGLE_TIMEOUT_SHARE, repeatedMask);
+    for (int point = 0; point < timedOut.length; point++) {
+      float[] single = timedOut[point];
+      float[] shares = repeatedTimedOut[point];
+      timeouts.computeSharesAfterWait(point, waitsMs, shares);
+      for (int flow = 0; flow < shares.length; flow++) {
+        shares[flow] =
+            single[flow] + repeatedMask[flow] * timeoutShares[flow] * (shares[flow] - single[flow]);
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package io.waveline.detector.attribution.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.waveline.detector.attribution.sample.LinkFlow;
+import io.waveline.detector.scoring.GroupKey;
+import io.waveline.detector.scoring.HostProfile;
+import io.waveline.detector.scoring.LogThroughput;
+import io.waveline.detector.scoring.ThroughputDistribution;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares each shortcut of the likelihood with the plain computation, on random inputs. */
+class ImpairmentLikelihoodTest {
+  private static final int HARM_COUNT = 300;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final ThroughputDistribution distribution = createDistribution();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 31, 32, 33, 1000})
+  void estimateIsWithinItsStatedError(int flowCount) {
+    ImpairmentLikelihood likelihood = createLikelihood(drawFlows(flowCount));
+
+    for (int index = 0; index < HARM_COUNT; index++) {
+      Impairment harm = drawHarm();
+      assertThat(likelihood.estimateLogRatio(harm))
+          .as(harm.toString())
+          .isFinite()
+          .isCloseTo(likelihood.computeLogRatio(harm, null), within(likelihood.getEstimateError()));
+    }
+  }
+
+  @Test
+  void resultDependsNeitherOnEarlierHarmsNorOnUnusedParameters() {
+    List<LinkFlow> flows = drawFlows(100);
+    ImpairmentLikelihood reused = createLikelihood(flows);
+    Impairment harm = drawHarm();
+
+    for (int index = 0; index < 5 * HARM_COUNT; index++) {
+      Impairment other = drawHarm();
+      Parameter changed = Parameter.values()[random.nextInt(Parameter.values().length)];
+      harm =
+          index % 7 == 0
+              ? harm.withScope(other.scope())
+              : harm.withIndex(changed, other.getIndex(changed));
+      assertThat(reused.getLogRatio(harm))
+          .as(harm.toString())
+          .isEqualTo(createLikelihood(flows).computeLogRatio(harm, null));
+    }
+  }
+
+  @Test
+  void ratioOfAFlowDoesNotDependOnTheOtherFlows() {
+    List<LinkFlow> flows = drawFlows(60);
+    ImpairmentLikelihood joint = createLikelihood(flows);
+    List<ImpairmentLikelihood> singles =
+        flows.stream().map(List::of).map(this::createLikelihood).toList();
+
+    for (int index = 0; index < HARM_COUNT; index++) {
+      Impairment harm = drawHarm();
+      assertThat(joint.computeSteadyLogRatio(harm))
+          .as(harm.toString())
+          .isEqualTo(
+              singles.stream()
+                  .mapToDouble(single -> single.computeSteadyLogRatio(harm))
+                  .reduce(0, Double::sum));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Spread.class)
+  void vectorOfSharesEqualsTheScalarShares(Spread spread) {
+    float[] timesMs = drawTimesMs(1000);
+    float[] mediansMs = new float[timesMs.length];
+    float[] expected = new float[timesMs.length];
+    for (int index = 0; index < timesMs.length; index++) {
+      mediansMs[index] = drawLogUniform(1e-6, 1e7);
+      expected[index] = spread.getShareWithin(timesMs[index], mediansMs[index]);
+    }
+
+    spread.computeShares(timesMs, mediansMs, timesMs);
+
+    assertThat(timesMs).containsExactly(expected);
+  }
+
+  @Test
+  void batchOfHealthySharesEqualsTheScalarShares() {
+    float[] values = drawTimesMs(1000);
+    HealthyDuration[] durations =
+        drawFlows(values.length).stream()
+            .map(flow -> new HealthyDuration(flow, _ -> distribution, random.nextInt(1, 4)))
+            .toArray(HealthyDuration[]::new);
+    float[] expected = new float[values.length];
+    for (int index = 0; index < values.length; index++) {
+      expected[index] = durations[index].getShareWithin(values[index]);
+    }
+
+    new HealthyDuration.Batch(durations)
+        .convertToShares(values, IntStream.range(0, values.length).toArray());
+
+    assertThat(values).containsExactly(expected, within(0f));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Parameter.class)
+  void packedParameterChangesNoOther(Parameter changed) {
+    Impairment harm = drawHarm();
+
+    for (int index : changed.findIndexes(0, Double.MAX_VALUE)) {
+      for (Parameter parameter : Parameter.values()) {
+        assertThat(harm.withIndex(changed, index).getIndex(parameter))
+            .isEqualTo(parameter == changed ? index : harm.getIndex(parameter));
+      }
+    }
+  }
+
+  private ImpairmentLikelihood createLikelihood(List<LinkFlow> flows) {
+    FlowModel model = new FlowModel(flows, _ -> distribution, 1e-4);
+    return model.getLikelihood(FlowSelection.selectAll(model));
+  }
+
+  private Impairment drawHarm() {
+    Impairment harm =
+        Impairment.NONE.withScope(Scope.values()[random.nextInt(Scope.values().length)]);
+    for (Parameter parameter : Parameter.values()) {
+      int valueCount = parameter.findIndexes(0, Double.MAX_VALUE).length;
+      if (parameter == Parameter.TIMEOUT_MS || random.nextInt(5) < 2) {
+        harm = harm.withIndex(parameter, random.nextInt(1, valueCount));
+      }
+    }
+    return harm;
+  }
+
+  private List<LinkFlow> drawFlows(int flowCount) {
+    return IntStream.range(0, flowCount)
+        .mapToObj(this::drawFlow)
+        .sorted(Comparator.comparingLong(LinkFlow::getExposureMs))
+        .toList();
+  }
+
+  private LinkFlow drawFlow(int index) {
+    float octets = drawLogUniform(100, 1e8);
+    int traits =
+        random.nextInt(2 * LinkFlow.PACKET_SAMPLED) & random.nextInt(2 * LinkFlow.PACKET_SAMPLED);
+    long pathClass = HostProfile.computePathClass(random.nextInt(4), 0, 0);
+    return new LinkFlow(
+        100L * index + random.nextInt(100),
+        (traits & LinkFlow.SLICE) == 0 && random.nextInt(5) == 0 ? 0 : drawLogUniform(1, 1e4),
+        1,
+        octets,
+        1 + octets / 1500,
+        octets,
+        pathClass << GroupKey.PATH_CLASS_SHIFT | Math.getExponent(octets),
+        random.nextInt(-20, 20),
+        traits,
+        443,
+        index,
+        index,
+        (traits & LinkFlow.PACKET_SAMPLED) == 0 ? 0 : random.nextInt(2, 20),
+        random.nextBoolean() ? 1 : 0.25f,
+        random.nextBoolean() ? 0 : 0.1f,
+        random.nextBoolean() ? 1 : 0.125f);
+  }
+
+  /** A fifth of the times is 0, and a fifth is negative. */
+  private float[] drawTimesMs(int count) {
+    float[] timesMs = new float[count];
+    for (int index = 0; index < count; index++) {
+      timesMs[index] = Math.min(1, random.nextInt(-1, 4)) * drawLogUniform(1e-3, 1e5);
+    }
+    return timesMs;
+  }
+
+  private float drawLogUniform(double minimum, double maximum) {
+    return (float) Math.exp(random.nextDouble(Math.log(minimum), Math.log(maximum)));
+  }
+
+  private static ThroughputDistribution createDistribution() {
+    float[] density = new float[LogThroughput.BIN_COUNT];
+    for (int bin = 0; bin < density.length; bin++) {
+      density[bin] = 1f / (400 + (bin - 70) * (bin - 70));
+    }
+    return new ThroughputDistribution(density, 0);
+  }
+}
