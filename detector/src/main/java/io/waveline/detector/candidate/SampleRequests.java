@@ -66,7 +66,7 @@ final class SampleRequests {
     candidates.stream()
         .filter(
             candidate ->
-                candidate.hasAlarm()
+                candidate.getAlarm() != null
                     ? candidate.getAlarm().needsSample()
                     : candidate.isAudited() && !links.contains(candidate.getLink()))
         .sorted(Comparator.comparing(candidate -> !candidate.hasAlarm()))

@@ -152,7 +152,7 @@ public final class Reports {
 
   private List<String> listConfirmedAlarms() {
     return watchlist.listCandidates().stream()
-        .filter(candidate -> candidate.hasAlarm() && candidate.getAlarm().isConfirmed())
+        .filter(candidate -> candidate.getAlarm() != null && candidate.getAlarm().isConfirmed())
         .map(candidate -> topology.getLinkId(candidate.getLink()))
         .sorted()
         .toList();
