@@ -118,7 +118,7 @@ public final class Pipeline {
             membership,
             messenger,
             config.retention(),
-            config.erasureCoding(),
+            config.copyPolicy(),
             state::getNextWindowStartMs,
             new ManifestSegmentUsage(environment.loop(), state, blobs));
     Pipeline pipeline =

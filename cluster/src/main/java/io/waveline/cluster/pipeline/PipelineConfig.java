@@ -2,6 +2,7 @@ package io.waveline.cluster.pipeline;
 
 import io.waveline.cluster.pipeline.node.StepFactory;
 import io.waveline.runtime.Endpoint;
+import io.waveline.storage.segment.CopyPolicy;
 import io.waveline.storage.segment.Retention;
 
 /**
@@ -9,17 +10,13 @@ import io.waveline.storage.segment.Retention;
  *
  * @param maxBufferedBytes the memory for messages of uncommitted windows, if the heap has that much
  * @param heapBytes the size of the heap
- * @param erasureCoding stores messages as six fragments instead of three copies, which halves the
- *     bytes on disk and saves over a third of those between peers. It is off by default because
- *     records then survive the loss of at most one zone; turn it on where the network or the disks
- *     are the limit (journal/decisions/erasure-codes.md)
  */
 public record PipelineConfig(
     Endpoint ingestListenAddress,
     long maxBufferedBytes,
     long heapBytes,
     Retention retention,
-    boolean erasureCoding,
+    CopyPolicy copyPolicy,
     StepFactory stepFactory) {
   /** Libraries, and the evidence of a window with the most candidates. */
   private static final long RESERVED_BYTES = 112 << 20;

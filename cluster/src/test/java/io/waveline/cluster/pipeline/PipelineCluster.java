@@ -19,6 +19,8 @@ import io.waveline.protocol.sender.MessageBatch;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.simulation.SimulatedMachine;
 import io.waveline.runtime.simulation.Simulation;
+import io.waveline.storage.segment.CopyPolicy;
+import io.waveline.storage.segment.CopyPolicy.Coding;
 import io.waveline.storage.segment.Retention;
 import io.waveline.window.AnalysisSettings;
 import io.waveline.window.WindowContext;
@@ -46,6 +48,8 @@ final class PipelineCluster {
 
   /** Applies to the nodes that are started afterwards. */
   boolean erasureCoding;
+
+  boolean copiesAcrossZones;
 
   private final List<Member> members;
   private final long maxBufferedBytes;
@@ -144,7 +148,8 @@ final class PipelineCluster {
                 maxBufferedBytes,
                 Long.MAX_VALUE,
                 retention,
-                erasureCoding,
+                new CopyPolicy(
+                    copiesAcrossZones, erasureCoding ? Coding.ALWAYS : Coding.IN_LARGE_ZONES),
                 failingSteps.createFactory(
                     getMachine(id),
                     () -> {

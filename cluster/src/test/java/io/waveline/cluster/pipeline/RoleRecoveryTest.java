@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.state.Command;
 import io.waveline.common.Windows;
-import io.waveline.common.testing.ExpectedFailure;
 import io.waveline.window.AnalysisSettings;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,7 +68,6 @@ class RoleRecoveryTest {
 
   /** Any four of six fragments suffice, so a sixth of the stored bytes replaces the lost ones. */
   @Test
-  @ExpectedFailure(bug = "cluster 23", message = "bytes written again")
   void survivorsWriteOnlyTheLostFragmentsOfOpenWindows() {
     PipelineCluster cluster = new PipelineCluster(7);
     cluster.erasureCoding = true;

@@ -5,11 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
+import io.waveline.cluster.pipeline.verify.Verification;
+import io.waveline.protocol.Frame.Outcome;
+import io.waveline.storage.segment.SegmentKind;
 import io.waveline.storage.segment.StoredSegment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Member i is in site i mod 3. */
 class SiteCopiesTest {
@@ -26,6 +34,74 @@ class SiteCopiesTest {
     assertThat(publishWindow(cluster, sender, 1).parts())
         .isNotEmpty()
         .allMatch(part -> countSites(part.index()) > 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, DATA", "21, CODED_DATA"})
+  void keepsMessagesInTheirSiteAndAnswersRepeatsAfterItsLoss(int nodeCount, SegmentKind kind) {
+    PipelineCluster cluster = new PipelineCluster(nodeCount);
+    assertThat(publishWindow(cluster, cluster.startSender(), 0).parts())
+        .flatMap(WindowManifest.Part::segments)
+        .isNotEmpty()
+        .allMatch(segment -> segment.id().kind() == kind && countSites(segment) == 1);
+
+    IntStream.range(0, nodeCount)
+        .filter(id -> id % 3 == 1)
+        .forEach(id -> cluster.getMachine(id).kill());
+    cluster.simulation.runFor(15_000);
+    TestSender repeater = cluster.startSender();
+    repeater.sendWindows(0, 1);
+    cluster.waitUntil(repeater::isResolved);
+
+    assertThat(repeater.getOutcomeCounts()).containsOnlyKeys(Outcome.ACKED);
+  }
+
+  @Test
+  void verifiesAWindowThatWasCopiedAcrossSitesAfterEachDiskIsReplaced() {
+    PipelineCluster cluster = new PipelineCluster(9);
+    restartNodes(cluster, true);
+    assertThat(publishWindow(cluster, cluster.startSender(), 0).parts())
+        .flatMap(WindowManifest.Part::segments)
+        .allMatch(segment -> countSites(segment) == 3);
+    restartNodes(cluster, false);
+    replaceDisks(cluster, 2);
+
+    assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 21})
+  void keepsMessagesWhenAllDisksAreReplacedInPairsOfOneSite(int nodeCount) {
+    PipelineCluster cluster = new PipelineCluster(nodeCount);
+    publishWindow(cluster, cluster.startSender(), 0);
+    replaceDisks(cluster, 2);
+
+    assertThat(cluster.verifyWindow(0, 0).status()).isEqualTo(Verification.Status.MATCH);
+  }
+
+  private static void restartNodes(PipelineCluster cluster, boolean copiesAcrossZones) {
+    cluster.copiesAcrossZones = copiesAcrossZones;
+    for (int id : cluster.listRunningIds()) {
+      cluster.getMachine(id).kill();
+      cluster.startNode(id);
+    }
+    cluster.simulation.runFor(30_000);
+  }
+
+  private static void replaceDisks(PipelineCluster cluster, int groupSize) {
+    for (List<Integer> ids :
+        cluster.listRunningIds().stream()
+            .sorted(Comparator.comparingInt(id -> id % 3))
+            .gather(Gatherers.windowFixed(groupSize))
+            .toList()) {
+      for (int id : ids) {
+        cluster.getMachine(id).kill();
+        cluster.getMachine(id).getDisk().wipe();
+        cluster.startNode(id);
+      }
+      cluster.waitUntil(() -> ids.stream().map(cluster::getAnalyzer).allMatch(Analyzer::isReady));
+    }
+    cluster.simulation.runFor(10_000);
   }
 
   private static long countSites(StoredSegment segment) {

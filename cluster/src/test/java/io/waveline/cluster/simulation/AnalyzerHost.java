@@ -8,6 +8,8 @@ import io.waveline.consensus.Member;
 import io.waveline.runtime.Endpoint;
 import io.waveline.runtime.Environment;
 import io.waveline.runtime.simulation.SimulatedMachine;
+import io.waveline.storage.segment.CopyPolicy;
+import io.waveline.storage.segment.CopyPolicy.Coding;
 import io.waveline.storage.segment.Retention;
 import io.waveline.window.AnalysisSettings;
 import java.io.IOException;
@@ -87,7 +89,8 @@ final class AnalyzerHost extends SimulatedHost {
                       cluster.maxBufferedBytes,
                       Long.MAX_VALUE,
                       RETENTION,
-                      cluster.erasureCoding,
+                      new CopyPolicy(
+                          false, cluster.erasureCoding ? Coding.ALWAYS : Coding.IN_LARGE_ZONES),
                       new VersionedSteps(
                           cluster.failingSteps.createFactory(
                               machine, () -> cluster.onFatalStep.accept(this)),

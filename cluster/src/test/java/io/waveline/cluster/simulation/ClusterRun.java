@@ -355,7 +355,13 @@ final class ClusterRun {
   private void checkHolders() {
     // After a change of the members, one zone may be a majority.
     if (cluster.analyzers.size() == analyzerCount && cluster.getUnusedId() == analyzerCount) {
-      HolderCheck check = new HolderCheck(cluster);
+      // Fragments need six members of a zone besides a localizer without shards.
+      boolean hasLargeZones =
+          analyzerCount / AnalyzerHost.ZONE_COUNT >= (cluster.erasureCoding ? 7 : 3);
+      long healthyWindowMs = Simulation.START_WALL_CLOCK_MS + Windows.LENGTH_MS;
+      HolderCheck check =
+          new HolderCheck(
+              cluster, startMs -> hasLargeZones && offsetMs == 0 && startMs == healthyWindowMs);
       waitUntil(check::isFinished, "a manifest could not be read");
     }
   }

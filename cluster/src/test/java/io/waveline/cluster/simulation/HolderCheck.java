@@ -4,14 +4,18 @@ import io.waveline.cluster.Analyzer;
 import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.storage.segment.StoredSegment;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 
 /** Checks in which zones the manifests of the latest windows list their holders. */
 final class HolderCheck {
   private static final int WINDOW_COUNT = 100;
 
+  private final LongPredicate isSiteLocal;
   private int pendingCount;
 
-  HolderCheck(SimulatedCluster cluster) {
+  /** {@code isSiteLocal} accepts the starts of the windows whose messages must stay in a zone. */
+  HolderCheck(SimulatedCluster cluster, LongPredicate isSiteLocal) {
+    this.isSiteLocal = isSiteLocal;
     Analyzer analyzer = cluster.analyzers.getFirst().getAnalyzer();
     cluster.publications.windows.reversed().stream()
         .limit(WINDOW_COUNT)
@@ -33,6 +37,12 @@ final class HolderCheck {
     for (WindowManifest.Part part : WindowManifest.decode(encoded).parts()) {
       Invariant.P1_IDENTITIES_SURVIVE_SITE_LOSS.require(
           countZones(part.index()) > 1, "one zone has all copies of %s", part.index());
+      for (StoredSegment segment : part.segments()) {
+        Invariant.MESSAGES_STAY_IN_THEIR_SITE.require(
+            countZones(segment) <= 1 || !isSiteLocal.test(segment.id().windowStartMs()),
+            "%s spans zones",
+            segment);
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package io.waveline.server.config;
 import io.waveline.cluster.pipeline.PipelineConfig;
 import io.waveline.cluster.pipeline.node.StepFactory;
 import io.waveline.runtime.Endpoint;
+import io.waveline.storage.segment.CopyPolicy;
+import io.waveline.storage.segment.CopyPolicy.Coding;
 import io.waveline.storage.segment.Retention;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +14,9 @@ public record StorageConfig(
     @Nullable Long retentionMinutes,
     @Nullable Long retentionMib,
     @Nullable Long minFreeMib,
-    @Nullable Boolean erasureCoding) {
-  static final StorageConfig DEFAULT = new StorageConfig(null, null, null, null, null);
+    @Nullable Boolean erasureCoding,
+    @Nullable Boolean copiesAcrossZones) {
+  static final StorageConfig DEFAULT = new StorageConfig(null, null, null, null, null, null);
 
   private static final long MAX_MIB = 1L << 30;
 
@@ -42,7 +45,11 @@ public record StorageConfig(
             retentionMinutes == null ? Retention.DEFAULT.maxAgeMs() : retentionMinutes * 60_000,
             retentionMib == null ? Retention.DEFAULT.maxBytes() : retentionMib << 20,
             minFreeMib == null ? Retention.DEFAULT.minFreeBytes() : minFreeMib << 20),
-        Boolean.TRUE.equals(erasureCoding),
+        new CopyPolicy(
+            Boolean.TRUE.equals(copiesAcrossZones),
+            erasureCoding == null
+                ? Coding.IN_LARGE_ZONES
+                : erasureCoding ? Coding.ALWAYS : Coding.NEVER),
         StepFactory.DEFAULT);
   }
 }

@@ -16,15 +16,18 @@ final class HolderSelector {
 
   private final EventLoop loop;
   private final Membership membership;
+  private final CopyPolicy policy;
   private final Map<Integer, Long> failureTimesMs = new HashMap<>();
   private final HolderDelays delays = new HolderDelays();
   private List<String> unreachableZones = List.of();
   private int sparedId = -1;
   private List<Member> members = List.of();
-  private HolderRing ring = new HolderRing(members);
+  private HolderRing ring;
   private Map<Integer, Long> liveIncarnations = Map.of();
 
-  HolderSelector(EventLoop loop, Membership membership) {
+  HolderSelector(EventLoop loop, Membership membership, CopyPolicy policy) {
+    this.policy = policy;
+    ring = new HolderRing(List.of(membership.getLocalMember()), policy.acrossZones());
     this.loop = loop;
     this.membership = membership;
   }
@@ -54,8 +57,22 @@ final class HolderSelector {
     return liveIncarnations.containsKey(memberId);
   }
 
-  long countHealthyMembers() {
-    return liveIncarnations.keySet().stream().filter(this::isHealthy).count();
+  /** Returns how a new segment of messages is stored. */
+  SegmentKind selectMessageKind() {
+    String zone = membership.getLocalMember().zone();
+    long holderCount =
+        membership.getMembers().stream()
+            .filter(member -> isHealthy(member.id()))
+            .filter(
+                member ->
+                    switch (policy.coding()) {
+                      case NEVER -> false;
+                      case IN_LARGE_ZONES -> member.zone().equals(zone);
+                      case ALWAYS -> true;
+                    })
+            .limit(SegmentFragment.HOLDER_COUNT)
+            .count();
+    return holderCount == SegmentFragment.HOLDER_COUNT ? SegmentKind.CODED_DATA : SegmentKind.DATA;
   }
 
   boolean takesCopiesOf(int originId, int memberId) {
@@ -123,13 +140,14 @@ final class HolderSelector {
             < membership.getMajoritySize();
   }
 
-  List<Integer> selectHolders(int originId, IntPredicate isEligible, int limit) {
-    return getRing().selectHolders(originId, isEligible, limit);
+  List<Integer> selectHolders(SegmentKind kind, int originId, IntPredicate isEligible, int limit) {
+    return getRing().selectHolders(kind, originId, isEligible, limit);
   }
 
   /** Returns the members, live or not, that may hold a fragment from {@code originId}. */
   List<Integer> listFragmentCandidates(int originId) {
-    return selectHolders(originId, _ -> true, 4 * SegmentFragment.HOLDER_COUNT);
+    return selectHolders(
+        SegmentKind.CODED_DATA, originId, _ -> true, 4 * SegmentFragment.HOLDER_COUNT);
   }
 
   List<Integer> listAliveNeighbours() {
@@ -137,9 +155,10 @@ final class HolderSelector {
   }
 
   /** Selects among the members that answer the leader, which the attempt may not include yet. */
-  List<Integer> selectAliveHolders(int originId) {
+  List<Integer> selectAliveHolders(SegmentKind kind, int originId) {
     int localId = membership.getLocalMember().id();
     return selectHolders(
+        kind,
         originId,
         id ->
             (id == localId || membership.isProbablyAlive(id)) && (id != sparedId || id == originId),
@@ -148,23 +167,29 @@ final class HolderSelector {
 
   /**
    * Returns the live members that an origin's writes or a repair may have chosen. The attempt may
-   * not list them yet.
+   * not list them yet, and an earlier release or policy may have spread the copies like an index.
    */
   List<Integer> listPossibleHolders(SegmentId id) {
     return Stream.<IntPredicate>of(this::isLive, membership::isProbablyAlive)
         .flatMap(
             isEligible ->
-                selectHolders(id.originId(), isEligible, 2 * id.kind().getHolderCount()).stream())
+                Stream.of(id.kind(), SegmentKind.INDEX)
+                    .flatMap(
+                        kind ->
+                            selectHolders(
+                                kind, id.originId(), isEligible, 2 * id.kind().getHolderCount())
+                                .stream()))
         .distinct()
         .toList();
   }
 
   /** Selects holders for a new segment: the origin and the chosen ones first, then the fastest. */
   List<Integer> selectFastestHolders(
-      int originId, IntPredicate isEligible, IntPredicate isChosen, int limit) {
+      SegmentKind kind, int originId, IntPredicate isEligible, IntPredicate isChosen, int limit) {
     long nowMs = loop.getMonotonicMs();
     return getRing()
         .selectCheapestHolders(
+            kind,
             originId,
             isEligible,
             id ->
@@ -182,7 +207,7 @@ final class HolderSelector {
   private HolderRing getRing() {
     if (!members.equals(membership.getMembers())) {
       members = List.copyOf(membership.getMembers());
-      ring = new HolderRing(members);
+      ring = new HolderRing(members, policy.acrossZones());
     }
     return ring;
   }

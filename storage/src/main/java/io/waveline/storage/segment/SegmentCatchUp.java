@@ -46,7 +46,7 @@ final class SegmentCatchUp {
   /** For each peer, the start of its consecutive failed listings. It is shared with the retries. */
   private final Map<Integer, Long> failureStartTimesMs;
 
-  private final Map<Integer, List<Integer>> holderIdsByOrigin = new HashMap<>();
+  private final Map<SegmentId.Origin, List<Integer>> holderIdsByOrigin = new HashMap<>();
   private final Map<SegmentId, Deque<Integer>> sourceIds = new LinkedHashMap<>();
   private final Map<SegmentId, BitSet> fragmentIndexes = new HashMap<>();
   private final Deque<Map.Entry<SegmentId, Deque<Integer>>> queue = new ArrayDeque<>();
@@ -207,7 +207,9 @@ final class SegmentCatchUp {
     BitSet indexes = fragmentIndexes.get(id);
     int copyCount = indexes == null ? sourceCount : indexes.cardinality();
     List<Integer> holderIds =
-        holderIdsByOrigin.computeIfAbsent(id.originId(), selector::selectAliveHolders);
+        holderIdsByOrigin.computeIfAbsent(
+            selector.selectRepairedId(id).getOrigin(),
+            origin -> selector.selectAliveHolders(origin.kind(), origin.memberId()));
     int rank = holderIds.indexOf(localId);
     int holderCount = selector.selectRepairedId(id).kind().getHolderCount();
     return (rank >= 0 && rank < holderCount)

@@ -11,6 +11,9 @@ import io.waveline.common.ContentHash;
  * @param originId the member that sealed the segment, which decides where its copies belong
  */
 public record SegmentId(SegmentKind kind, long windowStartMs, int originId, ContentHash hash) {
+  /** What decides the holders of a segment. */
+  record Origin(SegmentKind kind, int memberId) {}
+
   static SegmentId readFrom(BinaryReader reader) {
     return new SegmentId(
         SegmentKind.readFrom(reader),
@@ -24,6 +27,10 @@ public record SegmentId(SegmentKind kind, long windowStartMs, int originId, Cont
     return kind == SegmentKind.CODED_DATA
         ? SegmentFragment.isIntact(stored)
         : ContentHash.of(stored).equals(hash);
+  }
+
+  Origin getOrigin() {
+    return new Origin(kind, originId);
   }
 
   SegmentId withKind(SegmentKind newKind) {

@@ -29,6 +29,11 @@ public enum SegmentKind {
     return this == INDEX ? totalBytes / 8 : totalBytes - totalBytes / 8;
   }
 
+  /** Returns whether the segment must survive the loss of a zone. */
+  boolean spansZones() {
+    return this == INDEX;
+  }
+
   int getHolderCount() {
     return this == CODED_DATA ? SegmentFragment.HOLDER_COUNT : SegmentStore.COPY_COUNT;
   }

@@ -92,19 +92,16 @@ final class SegmentRepair {
 
   /** Offers the segments of the windows before {@code nextWindowMs}, which are committed. */
   void sendOffers(long nextWindowMs) {
-    Map<Integer, List<Integer>> holdersByOrigin = new HashMap<>();
+    Map<SegmentId.Origin, List<Integer>> holdersByOrigin = new HashMap<>();
     Map<Integer, List<ListedCopy>> copiesByPeer = new TreeMap<>();
     for (SegmentKind kind : List.of(SegmentKind.DATA, SegmentKind.INDEX)) {
       for (ListedCopy copy : logs.apply(kind).listCopies()) {
         SegmentId id = copy.id();
         if (id.windowStartMs() < nextWindowMs) {
           List<Integer> holderIds =
-              holdersByOrigin.computeIfAbsent(id.originId(), this::selectHolders);
-          for (int holderId :
-              holderIds.subList(
-                  0,
-                  Math.min(
-                      holderIds.size(), selector.selectRepairedId(id).kind().getHolderCount()))) {
+              holdersByOrigin.computeIfAbsent(
+                  selector.selectRepairedId(id).getOrigin(), this::selectHolders);
+          for (int holderId : holderIds) {
             copiesByPeer.computeIfAbsent(holderId, _ -> new ArrayList<>()).add(copy);
           }
         }
@@ -127,9 +124,12 @@ final class SegmentRepair {
     peerCopies.forEach(logs.apply(SegmentKind.CODED_DATA)::markIfDuplicate);
   }
 
-  private List<Integer> selectHolders(int originId) {
+  private List<Integer> selectHolders(SegmentId.Origin origin) {
     return selector.selectHolders(
-        originId, id -> selector.takesCopiesOf(originId, id), SegmentFragment.HOLDER_COUNT);
+        origin.kind(),
+        origin.memberId(),
+        id -> selector.takesCopiesOf(origin.memberId(), id),
+        origin.kind().getHolderCount());
   }
 
   private void fetchNextCopy() {

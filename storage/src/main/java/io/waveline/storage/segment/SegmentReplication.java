@@ -2,8 +2,10 @@ package io.waveline.storage.segment;
 
 import io.waveline.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -34,6 +36,11 @@ public final class SegmentReplication {
   private final List<Integer> holderIds = new ArrayList<>();
   private final Set<Integer> pendingIds = new HashSet<>();
   private final Set<Integer> triedIds = new HashSet<>();
+
+  /** By member: the first write whose answer counts. */
+  private final Map<Integer, Integer> writeNumbers = new HashMap<>();
+
+  private int writeCount;
   private EventLoop.Timer timer = () -> {};
   private SegmentId id;
   private @Nullable FragmentSource fragments;
@@ -61,11 +68,31 @@ public final class SegmentReplication {
     timer.cancel();
   }
 
-  void start(List<Integer> presentHolderIds) {
+  /**
+   * Replaces the synced and pending copies or fragments on the members that {@code isIntact}
+   * rejects, and keeps the others. Returns whether the segment is still stored; otherwise the
+   * callback follows, possibly for a second time. It must not follow {@link #cancel}.
+   */
+  public boolean retainHolders(IntPredicate isIntact) {
+    if (!holderIds.removeIf(holderId -> !isIntact.test(holderId)) && finished) {
+      return true;
+    }
+    pendingIds.removeIf(holderId -> !isIntact.test(holderId));
+    writeNumbers.keySet().retainAll(pendingIds);
+    triedIds.removeIf(holderId -> !holderIds.contains(holderId) && !pendingIds.contains(holderId));
+    finished = false;
+    scheduleAdvance();
+    return false;
+  }
+
+  void start() {
     fragments = id.kind() == SegmentKind.CODED_DATA ? new FragmentSource(content) : null;
-    holderIds.addAll(presentHolderIds);
-    triedIds.addAll(presentHolderIds);
-    // The present copies may suffice, and the callback must not run inside this call.
+    scheduleAdvance();
+  }
+
+  /** The present copies may suffice, and the callback must not run inside the caller. */
+  private void scheduleAdvance() {
+    timer.cancel();
     timer = loop.schedule(0, this::advance);
   }
 
@@ -78,13 +105,14 @@ public final class SegmentReplication {
       return;
     }
     startWrites(selector::isLive, selector.getMinCopyCount());
-    boolean lacksZone = id.kind() == SegmentKind.INDEX && !selector.survivesZoneLoss(holderIds);
+    boolean lacksZone = id.kind().spansZones() && !selector.survivesZoneLoss(holderIds);
     if (lacksZone && pendingIds.isEmpty()) {
       startWrites(selector::isLive, holderIds.size() + 1);
     }
     if (!lacksZone
         && holderIds.size() >= (pendingIds.isEmpty() ? selector.getMinCopyCount() : holderCount)) {
       cancel();
+      pendingIds.clear();
       onStored.accept(new StoredSegment(id, List.copyOf(holderIds)));
     } else if (pendingIds.isEmpty()) {
       timer = loop.schedule(RETRY_DELAY_MS, this::retryFailedHolders);
@@ -103,6 +131,7 @@ public final class SegmentReplication {
     holderIds.clear();
     pendingIds.clear();
     triedIds.clear();
+    writeNumbers.clear();
     advance();
   }
 
@@ -115,20 +144,21 @@ public final class SegmentReplication {
     IntPredicate isCandidate =
         isChosen.or(member -> isEligible.test(member) && !triedIds.contains(member));
     for (int holderId :
-        selector.selectFastestHolders(id.originId(), isCandidate, isChosen, copyCount)) {
+        selector.selectFastestHolders(id.kind(), id.originId(), isCandidate, isChosen, copyCount)) {
       if (holderIds.size() + pendingIds.size() < copyCount
           && (fragments == null || !fragments.isExhausted())
           && triedIds.add(holderId)) {
         pendingIds.add(holderId);
         Runnable recordEnd = selector.recordWrite(holderId);
-        SegmentKind kind = id.kind();
+        int writeNumber = ++writeCount;
+        writeNumbers.putIfAbsent(holderId, writeNumber);
         transport.writeCopy(
             holderId,
             id,
             fragments == null ? content : fragments.takeFragment(),
             synced -> {
               recordEnd.run();
-              if (kind == id.kind()) {
+              if (writeNumber >= writeNumbers.getOrDefault(holderId, Integer.MAX_VALUE)) {
                 finishWrite(holderId, synced);
               }
             });

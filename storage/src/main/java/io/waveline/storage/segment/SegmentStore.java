@@ -31,7 +31,6 @@ public final class SegmentStore {
   private final EventLoop loop;
   private final int localId;
   private final LongSupplier nextWindowMs;
-  private final boolean erasureCoding;
   private final SegmentLog dataLog;
   private final SegmentLog indexLog;
   private final SegmentTransport transport;
@@ -48,17 +47,16 @@ public final class SegmentStore {
       Membership membership,
       PeerMessenger messenger,
       Retention retention,
-      boolean erasureCoding,
+      CopyPolicy policy,
       LongSupplier nextWindowMs,
       SegmentUsage usage)
       throws IOException {
-    this.erasureCoding = erasureCoding;
     this.nextWindowMs = nextWindowMs;
     loop = environment.loop();
     localId = messenger.getLocalId();
     dataLog = new SegmentLog(environment, SegmentKind.DATA, retention, nextWindowMs);
     indexLog = new SegmentLog(environment, SegmentKind.INDEX, retention, nextWindowMs);
-    selector = new HolderSelector(loop, membership);
+    selector = new HolderSelector(loop, membership, policy);
     transport =
         new SegmentTransport(
             loop, messenger, membership, this::getLog, selector::recordWorkBacklog);
@@ -125,9 +123,7 @@ public final class SegmentStore {
 
   /** Returns how a new segment of messages is stored. */
   public SegmentKind selectMessageKind() {
-    return erasureCoding && selector.countHealthyMembers() >= SegmentFragment.HOLDER_COUNT
-        ? SegmentKind.CODED_DATA
-        : SegmentKind.DATA;
+    return selector.selectMessageKind();
   }
 
   /** Returns the id that {@link #store} gives to the content with {@code hash}. */
@@ -135,17 +131,16 @@ public final class SegmentStore {
     return new SegmentId(kind, windowStartMs, localId, hash);
   }
 
-  /** Keeps trying until enough nodes have synced {@code content}, as {@code holderIds} have. */
+  /** Keeps trying until enough nodes have synced {@code content}. */
   public SegmentReplication store(
       SegmentKind kind,
       long windowStartMs,
       SegmentContent content,
-      List<Integer> holderIds,
       Consumer<StoredSegment> onStored) {
     SegmentId id = createId(kind, windowStartMs, content.hash());
     SegmentReplication replication =
         new SegmentReplication(loop, transport, selector, id, content, onStored);
-    replication.start(holderIds);
+    replication.start();
     return replication;
   }
 
@@ -181,7 +176,9 @@ public final class SegmentStore {
   public void findSegments(long windowStartMs, Consumer<List<StoredSegment>> onResult) {
     listFromNext(
         windowStartMs,
-        selector.selectHolders(localId, selector::isLive, Integer.MAX_VALUE).iterator(),
+        selector
+            .selectHolders(SegmentKind.DATA, localId, selector::isLive, Integer.MAX_VALUE)
+            .iterator(),
         new LinkedHashMap<>(),
         onResult);
   }

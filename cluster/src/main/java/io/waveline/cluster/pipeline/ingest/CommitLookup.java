@@ -153,7 +153,6 @@ public final class CommitLookup {
                 SegmentKind.DATA,
                 batch.windowStartMs,
                 SegmentContent.of(List.of(batch.messages)),
-                List.of(),
                 _ -> answerBatch(batch, outcomes));
       }
     }

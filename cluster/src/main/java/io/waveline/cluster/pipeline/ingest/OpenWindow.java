@@ -79,7 +79,6 @@ final class OpenWindow {
                   SegmentKind.INDEX,
                   startMs,
                   SegmentContent.of(segments.stream().map(SealedSegment::getMessageIds).toList()),
-                  List.of(),
                   stored -> {
                     index = stored;
                     answerFreeze();

@@ -66,6 +66,7 @@ final class SealedSegment {
   boolean retainBatches(Predicate<HeldBatch> isKept) {
     if (!batches.stream().allMatch(isKept)) {
       content = null;
+      cancelCopies();
       indexBatches(batches.stream().filter(isKept).toList());
     }
     return content != null || (stored && !batches.isEmpty());
@@ -92,7 +93,7 @@ final class SealedSegment {
   }
 
   boolean isBeingCopied() {
-    return replication != null;
+    return replication != null && !stored;
   }
 
   /** Lists no holders until all copies are synced. */
@@ -103,15 +104,13 @@ final class SealedSegment {
 
   void startMissingCopies(Runnable onStored) {
     if (!stored && replication == null && content != null) {
-      kind = holderIds.isEmpty() ? store.selectMessageKind() : SegmentKind.DATA;
+      kind = store.selectMessageKind();
       replication =
           store.store(
               kind,
               windowStartMs,
               content,
-              holderIds,
               result -> {
-                replication = null;
                 kind = result.id().kind();
                 holderIds = result.holderIds();
                 stored = true;
@@ -122,13 +121,10 @@ final class SealedSegment {
 
   /** Forgets the copies that may be lost, so that others replace them. */
   void retainHolders(IntPredicate isHolderIntact) {
-    cancelCopies();
-    stored &= holderIds.stream().allMatch(isHolderIntact::test);
-    // Fragments are all written again, since it is unknown which of them remain.
-    holderIds =
-        !stored && kind == SegmentKind.CODED_DATA
-            ? List.of()
-            : holderIds.stream().filter(isHolderIntact::test).toList();
+    stored =
+        replication == null
+            ? stored && holderIds.stream().allMatch(isHolderIntact::test)
+            : replication.retainHolders(isHolderIntact);
   }
 
   void cancelCopies() {

@@ -6,7 +6,6 @@ import io.waveline.storage.segment.SegmentKind;
 import io.waveline.storage.segment.SegmentReplication;
 import io.waveline.storage.segment.SegmentStore;
 import io.waveline.storage.segment.StoredSegment;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,6 @@ final class InputCheckpoint {
               SegmentKind.DATA,
               windowStartMs,
               content,
-              List.of(),
               result -> {
                 replication = null;
                 stored = result;
