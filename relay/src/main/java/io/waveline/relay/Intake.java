@@ -29,6 +29,9 @@ final class Intake implements AdmissionSink {
   private static final long PAUSE_MARGIN_MS = 3_000;
   private static final long TEMPLATE_SAVE_INTERVAL_US = 1_000_000;
 
+  /** With one more block, a chunk stays below half of a small region of the heap. */
+  private static final int CHUNK_BYTES = 768 << 10;
+
   private final AdmissionSettings settings;
   private final Spool spool;
   private final OutcomeCounts counts;
@@ -45,6 +48,7 @@ final class Intake implements AdmissionSink {
   private long lastTemplateSaveUs = Long.MIN_VALUE / 2;
 
   private long datagramCount;
+  private boolean hasUnspooledBlock;
   private long lastBlockEndUs = Long.MAX_VALUE;
 
   /** The last period in which the sockets were not read, in capture time. */
@@ -79,12 +83,13 @@ final class Intake implements AdmissionSink {
 
   /**
    * Drains {@code block}; the system clock is {@code systemOffsetUs} ahead of the monotonic one.
-   * {@link Spool#writeDeferredChunks} must follow the last of the blocks that are queued.
+   * {@link #flushMessages} must follow the last of the blocks that are queued.
    */
   void processBlock(DatagramBlock block, long systemOffsetUs, Inventory inventory) {
     latestInventory = inventory;
     if (clock.update(block.getEndUs(), systemOffsetUs, committedMs)) {
       LOGGER.warn("following a step of the system clock by {} ms", clock.getErrorUs() / 1000);
+      flushMessages();
       restartAdmission();
       clockOffsetUs = clock.getOffsetUs();
       if (clock.getErrorUs() < 0) {
@@ -106,13 +111,25 @@ final class Intake implements AdmissionSink {
       admitDatagram(datagram, inventory);
     }
     admission.advanceTo(block.getEndUs() + clock.getOffsetUs());
-    spoolMessages(spool::appendDeferred);
+    hasUnspooledBlock = true;
+    if (messages.size() >= CHUNK_BYTES) {
+      spoolMessages(spool::appendDeferred);
+    }
     if (block.getEndUs() - lastTemplateSaveUs > TEMPLATE_SAVE_INTERVAL_US && snapshotTemplates()) {
       lastTemplateSaveUs = block.getEndUs();
     }
     publishedDatagramCount = datagramCount;
     clockErrorUs = clock.getErrorUs();
     clockOffsetUs = clock.getOffsetUs();
+  }
+
+  /**
+   * Appends the messages of the processed blocks; {@link Spool#writeDeferredChunks} must follow.
+   */
+  void flushMessages() {
+    if (hasUnspooledBlock) {
+      spoolMessages(spool::appendDeferred);
+    }
   }
 
   /** Spools the data that still waits for its templates. */
@@ -248,6 +265,7 @@ final class Intake implements AdmissionSink {
   }
 
   private void spoolMessages(Consumer<SpoolChunk> appender) {
+    hasUnspooledBlock = false;
     long watermarkMs =
         Math.min(
             admission.getWatermarkMs(), clock.isConfirmed() ? Long.MAX_VALUE : knownWindowEndMs);

@@ -96,7 +96,6 @@ public final class Relay implements Closeable {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final CountDownLatch inventorySignal = new CountDownLatch(1);
   private final DiskWorker maintenanceWorker = new DiskWorker(SYNC_TIMEOUT_MS);
-  private final SocketDrops socketDrops;
   private final ClusterLocator locator;
   private final FileChannel lockFile;
   private final Disk disk;
@@ -191,7 +190,6 @@ public final class Relay implements Closeable {
             config.resolveEndpoints(),
             Math.min(MAX_RECEIVE_QUEUE_BYTES, heapBytes / 8),
             savedToken);
-    socketDrops = new SocketDrops(receiver.getEndpoints());
     status =
         new RelayStatus(
             0,
@@ -224,8 +222,8 @@ public final class Relay implements Closeable {
     forwarderThread = startThread("forwarder", () -> forwarder.forwardNextChunk(intake));
     threads =
         List.of(
-            startThread("receiver", receiver::receiveBlock),
-            startThread("intake", this::decodeNextBlock),
+            startThread("receiver", receiver::receiveBlocks),
+            startThread("intake", this::decodeQueuedBlocks),
             startThread("maintenance", this::awaitAndMaintain));
     Thread.ofPlatform().daemon().name("relay-discovery").start(this::repeatDiscovery);
     LOGGER.info("relay is listening for UDP on {}", receiver.getEndpoints());
@@ -261,7 +259,7 @@ public final class Relay implements Closeable {
         thread.join();
       }
       receiver.drainBlocks().forEach(this::decodeBlock);
-      receiver.receiveBlock();
+      receiver.receiveBlocks();
       receiver.drainBlocks().forEach(this::decodeBlock);
       intake.finish();
       flushForwarder();
@@ -293,16 +291,15 @@ public final class Relay implements Closeable {
     flusher.join();
   }
 
-  private void decodeNextBlock() throws InterruptedException {
+  private void decodeQueuedBlocks() throws InterruptedException {
     inventorySignal.await();
-    DatagramBlock block = receiver.pollBlock();
-    if (block != null) {
+    receiver.awaitBlocks();
+    for (DatagramBlock block = receiver.pollBlock(); block != null; block = receiver.pollBlock()) {
       decodeBlock(block);
       receiver.recycleBlock(block);
     }
-    if (!receiver.hasQueuedBlock()) {
-      spool.writeDeferredChunks();
-    }
+    intake.flushMessages();
+    spool.writeDeferredChunks();
   }
 
   private void decodeBlock(DatagramBlock block) {
@@ -381,7 +378,7 @@ public final class Relay implements Closeable {
     status =
         new RelayStatus(
             intake.getDatagramCount(),
-            socketDrops.readCount(),
+            receiver.readDropCount(),
             counts.getSnapshot(),
             spool.getSizeBytes(),
             droppedBytes,

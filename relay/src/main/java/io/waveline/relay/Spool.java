@@ -53,8 +53,8 @@ final class Spool {
     int chunkCount;
     boolean precedesClockStep;
 
-    /** The chunk at {@link #readPosition}, if the reader had caught up when it was written. */
-    @Nullable SpoolChunk nextChunk;
+    /** The chunks from {@link #readPosition} on, if the reader had caught up at their write. */
+    final Deque<SpoolChunk> cachedChunks = new ArrayDeque<>();
 
     SpoolFile(String path, long size) {
       this.path = path;
@@ -218,7 +218,7 @@ final class Spool {
           summary.messageCount,
           summary.recordCount);
       file.readPosition = file.size;
-      file.nextChunk = null;
+      file.cachedChunks.clear();
       file.lastExportTimeMs = summary.lastExportTimeMs;
       readFiles.add(unreadFiles.removeFirst());
     }
@@ -256,7 +256,7 @@ final class Spool {
     }
     for (SpoolFile file : unreadFiles) {
       file.readPosition = 0;
-      file.nextChunk = null;
+      file.cachedChunks.clear();
       file.lastExportTimeMs = Frame.NO_TIME;
     }
   }
@@ -389,7 +389,9 @@ final class Spool {
         } else {
           releaseChunk(readMemoryChunks.removeFirst());
           // The reader has had this chunk and all before it.
-          unreadFiles.getLast().nextChunk = chunk;
+          if (unreadFiles.getLast().cachedChunks.isEmpty()) {
+            unreadFiles.getLast().cachedChunks.add(chunk);
+          }
           var _ = poll();
         }
       }
@@ -444,7 +446,7 @@ final class Spool {
       long position = target.file().size;
       worker.runAction(() -> target.handle().write(position, data, 0, length));
       if (unreadFiles.size() == 1 && target.file().readPosition == target.file().size) {
-        target.file().nextChunk = chunks.getFirst();
+        target.file().cachedChunks.addAll(chunks);
       }
       for (SpoolChunk chunk : chunks) {
         target.file().summary.addChunk(target.file().size, chunk);
@@ -509,8 +511,7 @@ final class Spool {
   }
 
   private SpoolChunk readChunk(SpoolFile file) throws IOException {
-    SpoolChunk chunk = file.nextChunk;
-    file.nextChunk = null;
+    SpoolChunk chunk = file.cachedChunks.poll();
     if (chunk == null) {
       try (Disk.File handle = disk.open(file.path)) {
         chunk = SpoolChunk.read(handle, file.readPosition);

@@ -1,17 +1,14 @@
 package io.waveline.relay;
 
-import io.waveline.common.IpAddress;
 import io.waveline.protocol.client.DatagramBlock;
 import io.waveline.runtime.Endpoint;
+import io.waveline.runtime.system.DatagramBatch;
+import io.waveline.runtime.system.UdpSocket;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
-import java.nio.ByteBuffer;
-import java.nio.channels.DatagramChannel;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.Selector;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +16,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -35,25 +33,37 @@ final class UdpReceiver implements Closeable {
   private static final int MIN_ADVISED_SOCKET_BUFFER_BYTES = 4 << 20;
   private static final int MAX_SOCKETS_PER_ENDPOINT = 16;
   private static final int BLOCK_INTERVAL_MS = 50;
-  private static final int MAX_DATAGRAMS_PER_SOCKET_TURN = 256;
+  private static final int MAX_BATCHES_PER_SOCKET_TURN = 8;
 
   /**
-   * A wake-up costs more than reading a datagram, so the thread pauses to let several collect, for
-   * less time than a 16 Gbit/s burst takes to fill the socket buffer.
+   * A wake-up costs as much as reading 20 datagrams, so the thread pauses to let them collect, for
+   * less time than a 4 Gbit/s burst takes to fill one socket's buffer.
    */
-  private static final long MAX_PAUSE_NS = 2_000_000;
+  private static final long MAX_PAUSE_NS = 10_000_000;
 
-  private static final int BURST_BYTES_PER_NS = 2;
+  private static final long BURST_NS_PER_BYTE = 2;
 
-  private final Selector selector = Selector.open();
-  private final List<DatagramChannel> channels = new ArrayList<>();
+  private final List<UdpSocket> sockets = new ArrayList<>();
+
+  /** The configured port of each socket. Saved templates are keyed by it, even if it is 0. */
+  private final List<Integer> collectorPorts = new ArrayList<>();
+
   private final List<Endpoint> endpoints = new ArrayList<>();
   private final Set<Integer> wildcardPorts = new HashSet<>();
-  private final ByteBuffer payload = ByteBuffer.allocateDirect(DatagramBlock.MAX_PAYLOAD_BYTES);
+  private final DatagramBatch batch = new DatagramBatch();
+
+  /** Wakes the decoder once for all blocks of an interval. */
+  private final Semaphore intervalSignal = new Semaphore(0);
+
   private final BlockingQueue<DatagramBlock> filledBlocks;
   private final BlockingDeque<DatagramBlock> emptyBlocks;
   private final long pauseNs;
   private DatagramBlock block = new DatagramBlock();
+  private int batchIndex;
+  private int batchSize;
+  private int batchCollectorPort;
+  private int nextSocketIndex;
+  private boolean hasWarnedOfDrops;
   private volatile long latestToken;
 
   /** The latest token that precedes every unread datagram, however long it has been waiting. */
@@ -74,8 +84,8 @@ final class UdpReceiver implements Closeable {
       close();
       throw failure;
     }
-    int bufferBytes = channels.getFirst().getOption(StandardSocketOptions.SO_RCVBUF);
-    pauseNs = Math.min(MAX_PAUSE_NS, bufferBytes / BURST_BYTES_PER_NS);
+    int bufferBytes = sockets.getFirst().getBufferBytes();
+    pauseNs = Math.min(MAX_PAUSE_NS, bufferBytes * BURST_NS_PER_BYTE);
     if (bufferBytes < MIN_ADVISED_SOCKET_BUFFER_BYTES) {
       LOGGER.warn(
           "the UDP receive buffer has only {} bytes, so bursts may be lost; raise net.core.rmem_max to {}",
@@ -101,39 +111,56 @@ final class UdpReceiver implements Closeable {
     return latestToken;
   }
 
-  /** Queues one block, when it is full or after {@link #BLOCK_INTERVAL_MS} even if it is empty. */
-  void receiveBlock() throws IOException, InterruptedException {
+  /** Queues the blocks of {@link #BLOCK_INTERVAL_MS}, at least an empty one if there is room. */
+  void receiveBlocks() throws InterruptedException {
     long deadlineUs = getMonotonicUs() + BLOCK_INTERVAL_MS * 1000L;
     for (long remainingUs = deadlineUs - getMonotonicUs();
-        remainingUs > 0 && block.hasRoom();
+        remainingUs > 0;
         remainingUs = deadlineUs - getMonotonicUs()) {
       long token = latestToken;
-      selector.select(Math.ceilDiv(remainingUs, 1000));
+      BitSet readable = UdpSocket.awaitReadable(sockets, (int) Math.ceilDiv(remainingUs, 1000));
       boolean isDrained = true;
-      for (SelectionKey key : selector.selectedKeys()) {
-        isDrained &= receiveDatagrams((DatagramChannel) key.channel(), (Integer) key.attachment());
+      for (int turn = 0; turn < sockets.size() && storeBatch(); turn++) {
+        isDrained &= !readable.get(nextSocketIndex) || receiveDatagrams(nextSocketIndex);
+        nextSocketIndex = (nextSocketIndex + 1) % sockets.size();
       }
-      drainedToken = isDrained ? token : drainedToken;
-      if (isDrained && !selector.selectedKeys().isEmpty()) {
-        LockSupport.parkNanos(pauseNs);
+      if (isDrained && batchIndex == batchSize) {
+        drainedToken = token;
+        LockSupport.parkNanos(Math.min(pauseNs, 1000 * (deadlineUs - getMonotonicUs())));
       }
-      selector.selectedKeys().clear();
     }
-    block.seal(getMonotonicUs());
-    if (filledBlocks.offer(block, BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
-      DatagramBlock recycled = emptyBlocks.pollFirst();
-      block = recycled != null ? recycled : new DatagramBlock();
-      block.setLeaseToken(drainedToken);
+    var _ = queueBlock();
+    intervalSignal.release();
+  }
+
+  /** Waits for the end of an interval, or for twice its length after receiving has stopped. */
+  void awaitBlocks() throws InterruptedException {
+    if (intervalSignal.tryAcquire(2L * BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+      intervalSignal.drainPermits();
     }
   }
 
-  /** Returns null if no block arrives in time, as after receiving has stopped. */
-  @Nullable DatagramBlock pollBlock() throws InterruptedException {
-    return filledBlocks.poll(2L * BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+  @Nullable DatagramBlock pollBlock() {
+    return filledBlocks.poll();
   }
 
-  boolean hasQueuedBlock() {
-    return !filledBlocks.isEmpty();
+  /** Returns the datagrams that the sockets dropped, or null if the kernel does not report it. */
+  @Nullable Long readDropCount() {
+    long count = 0;
+    for (UdpSocket socket : sockets) {
+      Long socketCount = socket.readDropCount();
+      if (socketCount == null) {
+        return null;
+      }
+      count += socketCount;
+    }
+    if (count > 0 && !hasWarnedOfDrops) {
+      hasWarnedOfDrops = true;
+      LOGGER.warn(
+          "the kernel has dropped {} datagrams at the sockets; give the relay more CPU, or raise net.core.rmem_max",
+          count);
+    }
+    return count;
   }
 
   /** Returns the blocks that remain after receiving has stopped. */
@@ -149,29 +176,59 @@ final class UdpReceiver implements Closeable {
 
   @Override
   public void close() throws IOException {
-    selector.close();
-    for (DatagramChannel channel : channels) {
-      channel.close();
+    for (UdpSocket socket : sockets) {
+      socket.close();
     }
   }
 
   /** Returns whether the socket is empty. */
-  private boolean receiveDatagrams(DatagramChannel channel, int collectorPort) throws IOException {
-    long arrivalUs = getMonotonicUs();
-    for (int count = 0; count < MAX_DATAGRAMS_PER_SOCKET_TURN && block.hasRoom(); count++) {
-      if (!(channel.receive(payload.clear()) instanceof InetSocketAddress source)) {
+  private boolean receiveDatagrams(int socketIndex) throws InterruptedException {
+    batchCollectorPort = collectorPorts.get(socketIndex);
+    for (int count = 0; count < MAX_BATCHES_PER_SOCKET_TURN; count++) {
+      batchIndex = 0;
+      batchSize = batch.receiveFrom(sockets.get(socketIndex));
+      if (!storeBatch()) {
+        return false;
+      } else if (batchSize < DatagramBatch.CAPACITY) {
         return true;
       }
-      IpAddress address = IpAddress.of(source.getAddress());
-      block.add(
-          arrivalUs,
-          address.high(),
-          address.low(),
-          source.getPort(),
-          collectorPort,
-          payload.flip());
     }
     return false;
+  }
+
+  /** Copies the rest of the batch into blocks. Returns false if the queue stays full. */
+  private boolean storeBatch() throws InterruptedException {
+    while (batchIndex < batchSize) {
+      if (!block.hasRoom() && !queueBlock()) {
+        return false;
+      }
+      for (long arrivalUs = getMonotonicUs();
+          batchIndex < batchSize && block.hasRoom();
+          batchIndex++) {
+        block.add(
+            arrivalUs,
+            batch.getSourceHigh(batchIndex),
+            batch.getSourceLow(batchIndex),
+            batch.getSourcePort(batchIndex),
+            batchCollectorPort,
+            batch.getPayload(batchIndex));
+      }
+    }
+    return true;
+  }
+
+  private boolean queueBlock() throws InterruptedException {
+    if (filledBlocks.size() >= filledBlocks.remainingCapacity()) {
+      intervalSignal.release();
+    }
+    block.seal(getMonotonicUs());
+    if (!filledBlocks.offer(block, BLOCK_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+      return false;
+    }
+    DatagramBlock recycled = emptyBlocks.pollFirst();
+    block = recycled != null ? recycled : new DatagramBlock();
+    block.setLeaseToken(drainedToken);
+    return true;
   }
 
   /**
@@ -190,29 +247,21 @@ final class UdpReceiver implements Closeable {
     try {
       int socketCount;
       // Unlike the shared sockets, this one fails if another process has the port.
-      try (DatagramChannel probe = openChannel().bind(address)) {
-        address = (InetSocketAddress) probe.getLocalAddress();
+      try (UdpSocket probe = UdpSocket.bind(address, SOCKET_BUFFER_BYTES, false)) {
+        address = new InetSocketAddress(address.getAddress(), probe.getPort());
         socketCount =
             Math.min(
                 MAX_SOCKETS_PER_ENDPOINT,
-                Math.ceilDiv(
-                    SOCKET_BUFFER_BYTES, probe.getOption(StandardSocketOptions.SO_RCVBUF)));
+                Math.ceilDiv(SOCKET_BUFFER_BYTES, probe.getBufferBytes()));
       }
       for (int index = 0; index < socketCount; index++) {
-        DatagramChannel channel = openChannel();
-        channels.add(channel);
-        channel.setOption(StandardSocketOptions.SO_REUSEPORT, true).bind(address);
-        // Saved templates are keyed by the configured port; an ephemeral one changes at each start.
-        channel.configureBlocking(false).register(selector, SelectionKey.OP_READ, endpoint.port());
+        sockets.add(UdpSocket.bind(address, SOCKET_BUFFER_BYTES, true));
+        collectorPorts.add(endpoint.port());
       }
     } catch (IOException failure) {
       throw new IOException(
           "cannot listen on UDP " + endpoint + ": " + failure.getMessage(), failure);
     }
     endpoints.add(new Endpoint(endpoint.host(), address.getPort()));
-  }
-
-  private static DatagramChannel openChannel() throws IOException {
-    return DatagramChannel.open().setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
   }
 }

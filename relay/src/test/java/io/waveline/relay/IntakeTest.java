@@ -246,6 +246,7 @@ class IntakeTest {
           block,
           START_US + clockErrorUs,
           new Inventory(INVENTORY, exporters, Frame.Exporters.NONE));
+      intake.flushMessages();
     }
     for (SpoolChunk chunk = spool.poll(); chunk != null; chunk = spool.poll()) {
       watermarkMs = Math.max(watermarkMs, chunk.getWatermarkMs());

@@ -326,8 +326,8 @@ class RelayTest {
                 payload, payload.length, flooded.getEndpoints().getFirst().toSocketAddress()));
       }
 
-      assertThat(new SocketDrops(flooded.getEndpoints()).readCount()).isBetween(1L, 2_499L);
-      assertThat(new SocketDrops(idle.getEndpoints()).readCount()).isZero();
+      assertThat(flooded.readDropCount()).isBetween(1L, 2_499L);
+      assertThat(idle.readDropCount()).isZero();
     }
   }
 

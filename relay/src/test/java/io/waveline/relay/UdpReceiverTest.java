@@ -1,18 +1,63 @@
 package io.waveline.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.waveline.flow.Datagram;
 import io.waveline.protocol.client.DatagramBlock;
 import io.waveline.runtime.Endpoint;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UdpReceiverTest {
+  /** The queue has two blocks, so batches wait for it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "::1"})
+  void keepsTheSourceAndPayloadOfEachDatagramThroughAFullQueue(String host)
+      throws IOException, InterruptedException {
+    assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral(host)) != null);
+    try (UdpReceiver receiver = new UdpReceiver(List.of(new Endpoint(host, 0)), 0, 0);
+        DatagramChannel exporter = DatagramChannel.open()) {
+      Random random = new Random(1);
+      List<ByteBuffer> sent = new ArrayList<>();
+      for (int index = 0; index < 12; index++) {
+        byte[] payload = new byte[index == 0 ? 0 : 65_507 - index];
+        random.nextBytes(payload);
+        sent.add(ByteBuffer.wrap(payload));
+        exporter.send(
+            ByteBuffer.wrap(payload), receiver.getEndpoints().getFirst().toSocketAddress());
+        receiver.receiveBlocks();
+      }
+
+      List<ByteBuffer> received = new ArrayList<>();
+      for (int round = 0; round < 3; round++) {
+        for (DatagramBlock block : receiver.drainBlocks()) {
+          for (Datagram datagram = block.readNext();
+              datagram != null;
+              datagram = block.readNext()) {
+            assertThat(
+                    new InetSocketAddress(
+                        datagram.getSourceAddress().toInetAddress(), datagram.sourcePort))
+                .isEqualTo(exporter.getLocalAddress());
+            received.add(ByteBuffer.wrap(datagram.copy().data));
+          }
+        }
+        receiver.receiveBlocks();
+      }
+      assertThat(received).isEqualTo(sent);
+    }
+  }
+
   @Test
   void givesADatagramOnlyATokenThatPrecedesItsArrival() throws IOException, InterruptedException {
     try (UdpReceiver receiver =
@@ -22,9 +67,9 @@ class UdpReceiverTest {
       // This datagram waits in the socket, as in a pause, while a later commit becomes known.
       exporter.write(ByteBuffer.allocate(8));
       receiver.setLeaseToken(2);
-      receiver.receiveBlock();
+      receiver.receiveBlocks();
       exporter.write(ByteBuffer.allocate(8));
-      receiver.receiveBlock();
+      receiver.receiveBlocks();
 
       List<Long> tokens = new ArrayList<>();
       for (DatagramBlock block : receiver.drainBlocks()) {
