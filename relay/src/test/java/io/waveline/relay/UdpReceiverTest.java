@@ -28,6 +28,7 @@ class UdpReceiverTest {
     assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral(host)) != null);
     try (UdpReceiver receiver = new UdpReceiver(List.of(new Endpoint(host, 0)), 0, 0);
         DatagramChannel exporter = DatagramChannel.open()) {
+      exporter.bind(new InetSocketAddress(host, 0));
       Random random = new Random(1);
       List<ByteBuffer> sent = new ArrayList<>();
       for (int index = 0; index < 12; index++) {

@@ -41,6 +41,10 @@ public final class RejectedMessages {
             || conflictingRecordHashes.contains(message.hashId()));
   }
 
+  public boolean isEmpty() {
+    return unknownSequences.isEmpty() && conflictingRecordHashes.isEmpty();
+  }
+
   void addPossibleCopy(StreamKey key, long sequence) {
     unknownSequences.computeIfAbsent(key, _ -> new SequenceRanges()).addSequence(sequence);
   }

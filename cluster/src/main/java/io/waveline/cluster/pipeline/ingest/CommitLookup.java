@@ -16,7 +16,6 @@ import io.waveline.storage.segment.SegmentKind;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -176,7 +175,7 @@ public final class CommitLookup {
 
   private void answerAll(WindowLookup lookup, Outcome outcome) {
     for (HeldBatch batch : lookup.batches) {
-      answerBatch(batch, repeatOutcome(batch, outcome));
+      answerBatch(batch, batch.repeatOutcome(outcome));
     }
     lookup.batches.clear();
     finishLookup(lookup);
@@ -195,12 +194,6 @@ public final class CommitLookup {
       lookups.values().remove(idle.getFirst());
     }
     startLookups();
-  }
-
-  private static byte[] repeatOutcome(HeldBatch batch, Outcome outcome) {
-    byte[] outcomes = new byte[batch.messageCount];
-    Arrays.fill(outcomes, outcome.getCode());
-    return outcomes;
   }
 
   private static boolean isIdle(WindowLookup lookup) {

@@ -2,7 +2,9 @@ package io.waveline.cluster.pipeline.ingest;
 
 import io.waveline.cluster.pipeline.node.PipelineCounters;
 import io.waveline.cluster.pipeline.protocol.MessageIndex;
+import io.waveline.cluster.pipeline.protocol.WindowManifest;
 import io.waveline.common.BinaryWriter;
+import io.waveline.common.LittleEndian;
 import io.waveline.detector.step.RejectedMessages;
 import io.waveline.flow.FlowMessage;
 import io.waveline.protocol.Frame;
@@ -10,6 +12,7 @@ import io.waveline.protocol.Frame.Outcome;
 import io.waveline.protocol.FrameCodec;
 import io.waveline.runtime.Connection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -29,6 +32,11 @@ public final class HeldBatch {
   public final int shardIndex;
   public final byte[] messages;
   final int messageCount;
+
+  /** The {@link MessageIndex} of the messages, computed while they are in the cache. */
+  final byte[] indexKeys;
+
+  final int[] exporterKeys;
 
   /** The sum of the sender's id and the messages' index keys. */
   private long contentHash;
@@ -50,7 +58,16 @@ public final class HeldBatch {
     this.messages = messages;
     this.messageCount = messageCount;
     contentHash = batch.senderId();
-    FlowMessage.forEach(messages, message -> contentHash += MessageIndex.computeKey(message));
+    int heldCount = messages.length == 0 ? 0 : messageCount;
+    indexKeys = new byte[Long.BYTES * heldCount];
+    exporterKeys = new int[heldCount];
+    FlowMessage message = new FlowMessage();
+    for (int index = 0, offset = 0; index < heldCount; index++, offset += message.getLength()) {
+      long indexKey = MessageIndex.computeKey(message.wrap(messages, offset));
+      LittleEndian.putLong(indexKeys, Long.BYTES * index, indexKey);
+      exporterKeys[index] = WindowManifest.computeExporterKey(message);
+      contentHash += indexKey;
+    }
   }
 
   long getContentHash() {
@@ -73,6 +90,12 @@ public final class HeldBatch {
           outcomes.writeByte(outcome.getCode());
         });
     return outcomes.toByteArray();
+  }
+
+  byte[] repeatOutcome(Outcome outcome) {
+    byte[] outcomes = new byte[messageCount];
+    Arrays.fill(outcomes, outcome.getCode());
+    return outcomes;
   }
 
   void addConnection(Connection connection) {

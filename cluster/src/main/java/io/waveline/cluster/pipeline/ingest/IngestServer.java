@@ -225,15 +225,17 @@ public final class IngestServer implements Connection.Handler {
       refuseRequest(connection, batch.requestId(), String.valueOf(failure.getMessage()));
       return;
     }
-    HeldBatch held = new HeldBatch(connection, batch, batch.messages(), messageCount);
     if ((committed || placement != null) && owner.acceptRepeat(connection, batch)) {
       return;
     }
-    if (messageCount == 0) {
-      held.sendOutcomes(new byte[0], counters);
-    } else if (placement != null) {
+    if (placement != null && messageCount > 0) {
       owner.acceptBatch(connection, batch, messageCount);
       pushStatusIfChanged();
+      return;
+    }
+    HeldBatch held = new HeldBatch(connection, batch, batch.messages(), messageCount);
+    if (messageCount == 0) {
+      held.sendOutcomes(new byte[0], counters);
     } else if (committed && services.membership().isReady() && lookup.submitBatch(held)) {
       // A node without a majority may hold windows that a restore discards.
       held.sendReceipt();

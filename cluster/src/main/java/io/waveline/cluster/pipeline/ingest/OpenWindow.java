@@ -78,7 +78,8 @@ final class OpenWindow {
               .store(
                   SegmentKind.INDEX,
                   startMs,
-                  SegmentContent.of(segments.stream().map(SealedSegment::getMessageIds).toList()),
+                  SegmentContent.of(
+                      listCountedBatches().stream().map(batch -> batch.indexKeys).toList()),
                   stored -> {
                     index = stored;
                     answerFreeze();
@@ -262,7 +263,11 @@ final class OpenWindow {
       bytesByShard.merge(batch.shardIndex, (long) batch.messages.length, Long::sum);
     }
     IntOpenHashSet exporterKeys = new IntOpenHashSet();
-    segments.forEach(segment -> exporterKeys.addAll(segment.getExporterKeys()));
+    for (HeldBatch batch : listCountedBatches()) {
+      for (int key : batch.exporterKeys) {
+        exporterKeys.add(key);
+      }
+    }
     int[] sortedKeys = exporterKeys.toIntArray();
     Arrays.sort(sortedKeys);
     return new WindowManifest.Part(

@@ -1,16 +1,11 @@
 package io.waveline.cluster.pipeline.ingest;
 
-import io.waveline.cluster.pipeline.protocol.MessageIndex;
-import io.waveline.cluster.pipeline.protocol.WindowManifest;
-import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
-import io.waveline.flow.FlowMessage;
 import io.waveline.storage.segment.SegmentContent;
 import io.waveline.storage.segment.SegmentKind;
 import io.waveline.storage.segment.SegmentReplication;
 import io.waveline.storage.segment.SegmentStore;
 import io.waveline.storage.segment.StoredSegment;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -21,9 +16,7 @@ final class SealedSegment {
   private final SegmentStore store;
   private final long windowStartMs;
   private final ContentHash hash;
-  private List<HeldBatch> batches = List.of();
-  private byte[] messageIds = {};
-  private final IntOpenHashSet exporterKeys = new IntOpenHashSet();
+  private List<HeldBatch> batches;
 
   /** Null once the copies have batches that this node has dropped. */
   private @Nullable SegmentContent content;
@@ -43,20 +36,11 @@ final class SealedSegment {
 
     content = SegmentContent.of(batches.stream().map(batch -> batch.messages).toList());
     hash = content.hash();
-    indexBatches(batches);
+    this.batches = batches;
   }
 
   List<HeldBatch> getBatches() {
     return batches;
-  }
-
-  /** Returns the {@link MessageIndex} of the messages. */
-  byte[] getMessageIds() {
-    return messageIds;
-  }
-
-  IntOpenHashSet getExporterKeys() {
-    return exporterKeys;
   }
 
   /**
@@ -67,25 +51,9 @@ final class SealedSegment {
     if (!batches.stream().allMatch(isKept)) {
       content = null;
       cancelCopies();
-      indexBatches(batches.stream().filter(isKept).toList());
+      batches = batches.stream().filter(isKept).toList();
     }
     return content != null || (stored && !batches.isEmpty());
-  }
-
-  private void indexBatches(List<HeldBatch> newBatches) {
-    batches = newBatches;
-    exporterKeys.clear();
-    BinaryWriter ids =
-        new BinaryWriter(Long.BYTES * batches.stream().mapToInt(batch -> batch.messageCount).sum());
-    for (HeldBatch batch : batches) {
-      FlowMessage.forEach(
-          batch.messages,
-          message -> {
-            ids.writeLong(MessageIndex.computeKey(message));
-            exporterKeys.add(WindowManifest.computeExporterKey(message));
-          });
-    }
-    messageIds = ids.getBuffer();
   }
 
   boolean isStored() {

@@ -282,7 +282,11 @@ public final class ShardOwner {
       RejectedMessages rejected = window.rejected;
       if (rejected != null) {
         for (HeldBatch batch : window.removeStoredBatches()) {
-          batch.sendOutcomes(batch.computeOutcomes(_ -> Frame.Outcome.ACKED, rejected), counters);
+          batch.sendOutcomes(
+              rejected.isEmpty()
+                  ? batch.repeatOutcome(Frame.Outcome.ACKED)
+                  : batch.computeOutcomes(_ -> Frame.Outcome.ACKED, rejected),
+              counters);
         }
       }
     }
