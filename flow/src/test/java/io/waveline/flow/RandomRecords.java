@@ -43,7 +43,7 @@ final class RandomRecords {
   private static int getExpectedDetails(FlowRecord record) {
     boolean isEstablished = (record.tcpFlags & 0x16) == 0x10;
     return SampleDetails.TCP
-        | (record.octets > (record.isIpv4() ? 58 : 78) ? SampleDetails.HAS_PAYLOAD : 0)
+        | (record.octets > (record.isIpv4() ? 70 : 90) ? SampleDetails.HAS_PAYLOAD : 0)
         | ((record.tcpFlags & 2) != 0 ? SampleDetails.SYN : 0)
         | (isEstablished ? SampleDetails.ESTABLISHED : 0)
         | (isEstablished && (record.tcpFlags & 0x40) != 0 ? SampleDetails.ECN_ECHO : 0);

@@ -77,7 +77,8 @@ public final class SampledLossMonitor {
             new TracedFlows(
                 windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())),
             exposure::estimateFlowCount);
-    return assessCauses(
+    if (System.getenv("DBG") != null) for (LossCause c : explainer.causes) System.err.printf("%d %s/%d w%d-%d/%d f=%.3f llr=%.0f E=%.1f b=%.4f util=%.2f usual=%.2f full=%s %s%n", context.getEndMs() / 1000 % 10000, context.topology().getLinkId(c.directedLink() >> 1), c.directedLink() & 1, c.firstWindow(), c.lastWindow(), windows.size(), c.sackShare(), c.logRatio(), exposure.estimateFlowCount(c.directedLink()), explainer.getBackgroundShare(), observation.getUtilization(c.directedLink()), observation.capacities().getUsualUtilization(c.directedLink()), mayBeFull.test(c.directedLink()), LossAssessor.assessCause(explainer, c, 0).rivalLinks()); // DBG
+return assessCauses(
         explainer,
         context.getEndMs(),
         mayBeFull.or(

@@ -350,6 +350,26 @@ suites:
           repeat: 300
           every_s: 4
 
+  # Each switch samples 1 in 1,024 to 8,192 packets and exports their headers.
+  sampling:
+    sampled-faults:
+      extends: sampled
+      duration_s: 270
+      events:
+        - {type: operations, repeat: 25, start_s: 100, every_s: 5}
+        - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 9, start_s: {uniform: [120, 145]}, target: {tier: {choice: [host, host, host, rack, rack, spine, spine, inter_region]}}}
+        - {type: blackhole, start_s: {uniform: [120, 145]}, flow_fraction: {log_uniform: [0.02, 0.5]}}
+    sampled-loss:
+      extends: sampled
+      duration_s: 230
+      events:
+        - {type: loss, repeat: 8, start_s: {uniform: [90, 105]}, target: {tier: {choice: [host, rack, spine]}}}
+    sampled-week:
+      extends: sampled
+      duration_s: 720
+      events:
+        - {type: operations, repeat: 600, start_s: 90, every_s: 0.9}
+
   coverage:
     datagram-loss:
       events:

@@ -83,7 +83,7 @@ final class SimulatedSource implements DatagramSource {
     counterAgents = new CounterAgent[exporters.length];
     Map<Integer, RackGenerator> generatorsByTimeout = new HashMap<>();
     SeededRandom random = new SeededRandom(simulation.getScenario().seed(), "cache scans");
-    double maxDelayUs = spec.protocol() == ExportProtocol.SFLOW5 ? 0 : 1e6 * spec.maxDelayS();
+    double maxDelayUs = spec.exportsEachSample() ? 0 : 1e6 * spec.maxDelayS();
     for (int index = 0; index < exporters.length; index++) {
       long phaseUs = random.nextIndex((int) SECOND_US);
       long delayUs = (long) (maxDelayUs * random.nextDouble());
@@ -196,6 +196,7 @@ final class SimulatedSource implements DatagramSource {
     record.classOfService = slice.classOfService;
 
     record.tcpSequence = slice.tcpSequence;
+record.sampleDetails = slice.sampleDetails;
     if (spec.everyHop() || spec.bothRackSwitches()) {
       simulation.getForwarding().traceRoute(route, slice.endUs);
       int switchCount = route.getLinkCount() - 1;
@@ -219,7 +220,7 @@ final class SimulatedSource implements DatagramSource {
       record.ingressIfindex = network.getReportedIfindex(ingressLink ^ 1);
       record.egressIfindex = network.getReportedIfindex(egressLink);
     }
-    record.tcpFlags = route.protocol == Route.TCP ? slice.tcpFlags : 0;
+    record.tcpFlags = (route.protocol == Route.TCP || slice.sampleDetails != 0) ? slice.tcpFlags : 0;
     record.octets =
         slice.octets + (spec.protocol() == ExportProtocol.SFLOW5 ? ETHERNET_OVERHEAD_BYTES : 0);
     record.packets = slice.packets;
@@ -250,7 +251,6 @@ final class SimulatedSource implements DatagramSource {
         spec.protocol() == ExportProtocol.IPFIX ? resolutionUs : FlowRecord.MILLISECONDS,
         report,
         samplingInterval,
-        spec.interfaces(),
-        Set.of());
+        spec.interfaces(), spec.packetHeaders() ? Set.of(ExportFormat.Option.PACKET_SECTIONS) : Set.of());
   }
 }

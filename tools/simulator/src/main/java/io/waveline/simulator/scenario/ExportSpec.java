@@ -27,7 +27,7 @@ public record ExportSpec(
     boolean everyHop,
     boolean bothRackSwitches,
     boolean bothDirections,
-    boolean portCounters,
+    boolean packetHeaders, boolean portCounters,
     double maxDelayS,
     double clockErrorMs,
     int templateIntervalS,
@@ -45,9 +45,9 @@ public record ExportSpec(
     if (protocol == ExportProtocol.SFLOW5 && samplingMode != SamplingMode.PACKET) {
       throw new IllegalArgumentException("protocol sflow5 needs sampling_mode packet");
     }
-    if (bothDirections && samplingMode != SamplingMode.FLOW) {
-      throw new IllegalArgumentException("both_directions needs sampling_mode flow");
-    }
+    if (packetHeaders && (protocol != ExportProtocol.IPFIX || samplingMode != SamplingMode.PACKET || !bothDirections)) {
+throw new IllegalArgumentException("packet_headers needs protocol ipfix, sampling_mode packet and both_directions");
+}
     requireRange("sampling_interval", samplingInterval, 0, 1 << 24);
     requireRange("records_per_host_second", recordsPerHostSecond, 0.001, 10_000);
     requireRange("active_timeout_s", activeTimeoutS, 1, 600);
@@ -66,7 +66,12 @@ public record ExportSpec(
     }
   }
 
-  /** Returns the active timeout of the switches with {@link ExportVariant#LONG_TIMEOUT}, if any. */
+  /** Returns whether each record is the header of one packet, which no flow cache delays. */
+public boolean exportsEachSample() {
+return packetHeaders || protocol == ExportProtocol.SFLOW5;
+}
+
+/** Returns the active timeout of the switches with {@link ExportVariant#LONG_TIMEOUT}, if any. */
   public int computeMaxActiveTimeoutS() {
     return variants.containsKey(ExportVariant.LONG_TIMEOUT.getLabel())
         ? Math.max(LONG_TIMEOUT_S, activeTimeoutS)

@@ -1,5 +1,7 @@
 package io.waveline.simulator.traffic;
 
+import io.waveline.flow.SampleDetails;
+
 import static io.waveline.simulator.traffic.Headers.ACK;
 import static io.waveline.simulator.traffic.Headers.FIN;
 import static io.waveline.simulator.traffic.Headers.PSH;
@@ -28,6 +30,12 @@ final class ConnectionMeter {
   /** A receiver acknowledges every packet, not every second one, for a window after a loss. */
   private static final int MAX_EXTRA_ACKS_PER_LOSS = 16;
 
+/** The segments that follow a gap until its repair, and their largest share of a transfer; fitted to Linux (journal/decisions/sampled-headers.md). */
+private static final double SACKS_PER_GAP = 8;
+
+private static final double MAX_GAP_SHARE = 0.4;
+private static final int SACK_OPTION_BYTES = 12;
+
   /**
    * The part of the background loss that is in queues between switches; the rest is at the
    * receiver.
@@ -52,8 +60,8 @@ final class ConnectionMeter {
         traffic.export.everyHop() || traffic.export.bothRackSwitches()
             ? Route.MAX_LINK_COUNT - 1
             : 1;
-    data = new SwitchCounts(switchCount);
-    acks = new SwitchCounts(switchCount);
+    data = new SwitchCounts(switchCount, sampling.switchCount() > 0);
+acks = new SwitchCounts(switchCount, sampling.switchCount() > 0);
   }
 
   /** Adds the packets that {@code flow} has sent since its slice began. */
@@ -176,6 +184,7 @@ final class ConnectionMeter {
       lostAckCount = drawDrops(events.ackLosses, fraction, ackCount - 1, ackDrops);
     }
     ackCount = Math.min(segmentCount, ackCount + MAX_EXTRA_ACKS_PER_LOSS * resentCount);
+long gapCount = resentCount;
     for (long remaining = Math.round(events.timeoutCount); remaining > 0; remaining--) {
       resentCount++;
       ackCount += drawTimeoutDrop(events, fraction) ? 1 : 0;
@@ -207,7 +216,12 @@ final class ConnectionMeter {
         events.firstTransferUs,
         events.lastTransferUs,
         NOT_BLOCKED);
-    if (resentCount + lostAckCount > 0) {
+    if (sampling.switchCount() > 0) {
+describeControlPackets(flow, hasSyn, hasFin);
+acks.describePackets(hasRequest ? 1 : 0, headerBytes + getRequestBytes(flow), ACK | PSH, 0);
+acks.describePackets(Math.min(ackCount, drawSackCount(segmentCount, gapCount)), headerBytes + SACK_OPTION_BYTES, ACK, SampleDetails.SACK);
+}
+if (resentCount + lostAckCount > 0) {
       applyDrops(data, dataDrops, headerBytes + segmentBytes);
       applyDrops(acks, ackDrops, headerBytes);
     }
@@ -216,7 +230,29 @@ final class ConnectionMeter {
     }
   }
 
-  /**
+  private void describeControlPackets(Flow flow, boolean hasSyn, boolean hasFin) {
+long headerBytes = getHeaderBytes(flow);
+SwitchCounts client = flow.isResponse ? acks : data;
+SwitchCounts server = flow.isResponse ? data : acks;
+if (hasSyn) {
+client.describePackets(1, headerBytes + SYN_OPTION_BYTES, SYN, 0);
+server.describePackets(1, headerBytes + SYN_OPTION_BYTES, SYN | ACK, 0);
+client.describePackets(1, headerBytes, ACK, 0);
+}
+if (hasFin) {
+client.describePackets(1, headerBytes, FIN | ACK, 0);
+server.describePackets(1, headerBytes, FIN | ACK, 0);
+client.describePackets(1, headerBytes, ACK, 0);
+}
+}
+
+/** Each segment between a gap and its repair gets an ACK with a SACK block. Gaps can overlap. */
+private long drawSackCount(long segmentCount, long gapCount) {
+double gapShare = Math.min(MAX_GAP_SHARE, SACKS_PER_GAP / (double) segmentCount);
+return (long) ((double) segmentCount * (1 - Math.pow(1 - gapShare, (double) gapCount)) + random.nextDouble());
+}
+
+/**
    * Adds to {@code drops} what each link loses of {@code packetCount} packets, and returns the sum.
    */
   private long drawDrops(double[] losses, double fraction, long packetCount, long[] drops) {

@@ -101,6 +101,11 @@ public final class Flow {
   /** Under packet sampling, the progress at which the next sampled packet is sent. */
   double nextSampleFraction;
 
+/** For a {@link PacketSampler}: the packets before the next sample, and the seed of its draws. */
+long skipCount;
+
+long samplingSeed;
+
   /** The bytes that a persistent connection sent before this slice. */
   long sequenceOffset;
 

@@ -135,7 +135,15 @@ final class FlowFactory {
     flow.isNewConnection = false;
     flow.isPersistent = true;
     flow.isPooled = true;
-  }
+if (sampling.switchCount() > 0) {
+startSampling(flow, 1, random);
+}
+}
+
+private void startSampling(Flow flow, double selectionProbability, SeededRandom random) {
+flow.skipCount = sampling.drawSkipCount(selectionProbability, random);
+flow.samplingSeed = random.nextLong();
+}
 
   /** Starts one flow of {@code workload}. */
   void startWorkloadFlow(Flow flow, Workload workload, long startUs, SeededRandom random) {
@@ -176,7 +184,9 @@ final class FlowFactory {
   void startBlock(Flow flow, double bytes, long startUs, SeededRandom random) {
     startFlow(flow, bytes, startUs, startUs + (long) MAX_TRANSFER_US, random);
     flow.isPersistent = false;
-    if (sampling.isPerPacket()) {
+if (sampling.switchCount() > 0) {
+startSampling(flow, sampling.getSelectionProbability(bytes, false), random);
+} else if (sampling.isPerPacket()) {
       // The flow exists because at least one packet is sampled: a truncated exponential.
       double meanCount = sampling.countPackets(bytes, flow.isAckOnly) / sampling.interval();
       flow.nextSampleFraction =
@@ -189,7 +199,9 @@ final class FlowFactory {
     startFlow(flow, Math.ceil(rate * (double) (endUs - startUs)), startUs, endUs, random);
     flow.isPersistent = true;
     flow.applicationUs = (double) (endUs - startUs) * getSlowdownFactor(flow);
-    if (sampling.isPerPacket()) {
+if (sampling.switchCount() > 0) {
+startSampling(flow, 1, random);
+} else if (sampling.isPerPacket()) {
       flow.nextSampleFraction =
           random.nextExponential()
               * sampling.interval()

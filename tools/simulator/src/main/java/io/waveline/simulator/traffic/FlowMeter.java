@@ -16,6 +16,7 @@ final class FlowMeter {
 
   private final TcpModel tcp;
   private final ConnectionMeter connection;
+private final PacketSampler sampler;
   private final boolean exportsBothDirections;
   private final Sampling sampling;
   private final long activeTimeoutUs;
@@ -40,6 +41,7 @@ final class FlowMeter {
     this.exportsEachSample = exportsEachSample;
     this.sink = sink;
     sampling = traffic.getSampling();
+sampler = new PacketSampler(sampling, exportsEachSample, slice, tcp, this::publishSlice);
     headerBytes = TCP_HEADER_BYTES + (traffic.network.spec.ipv6() ? 40 : 20);
     classesOfService =
         traffic.spec.services().stream().mapToInt(service -> service.classOfService()).toArray();
@@ -83,7 +85,7 @@ final class FlowMeter {
   void emitConnection(Flow flow) {
     boolean isAckOnly = flow.isAckOnly;
     // Packet sampling selected the flow by its size, but a failed connection has about one packet.
-    if (!sampling.isPerPacket()
+    if (!sampling.isPerPacket() || exportsBothDirections
         || flow.timeoutDraw
                 * (flow.isPersistent ? 1 : sampling.getSelectionProbability(flow.bytes, isAckOnly))
             < sampling.getSelectionProbability(1, false)) {
@@ -105,6 +107,10 @@ final class FlowMeter {
   }
 
   private void emitDirection(Flow flow) {
+if (sampling.switchCount() > 0) {
+sampler.emitSamples(flow, flow.isAckOnly ? connection.acks : connection.data);
+return;
+}
     slice.switchCounts = flow.isAckOnly ? connection.acks : connection.data;
     if (slice.selectSwitch(0)) {
       if (sampling.isPerPacket()) {

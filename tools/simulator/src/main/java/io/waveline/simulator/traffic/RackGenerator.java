@@ -54,8 +54,7 @@ public final class RackGenerator {
     spec = traffic.spec;
     this.disturbances = disturbances;
     seed = SeededRandom.deriveSeed(scenario.seed(), "flows");
-    // sFlow has no flow cache: samples leave with the next datagram.
-    boolean exportsEachSample = scenario.export().protocol() == ExportProtocol.SFLOW5;
+    boolean exportsEachSample = scenario.export().exportsEachSample();
     activeTimeoutUs = exportsEachSample ? STEP_US : STEP_US * activeTimeoutS;
     tcp = new TcpModel(traffic, disturbances, forwarding);
     peers = new PeerSelector(traffic.network, spec);

@@ -81,7 +81,13 @@ final class TcpModel {
     progress.isFinished |= progress.nowUs >= flow.deadlineUs;
   }
 
-  double getHealthyTransferUs(Flow flow) {
+  /** Returns the switches on the route of the flow's exported direction. */
+int countSwitches(Flow flow, long timeUs) {
+forwarding.get().traceRoute(flow.orientRoute(route, !flow.isAckOnly), timeUs);
+return route.getLinkCount() - 1;
+}
+
+double getHealthyTransferUs(Flow flow) {
     return getTransferUs(flow, flow.roundTripUs, flow.rate);
   }
 

@@ -1,5 +1,7 @@
 package io.waveline.simulator.traffic;
 
+import io.waveline.simulator.network.Route;
+
 import io.waveline.fabric.SamplingMode;
 import io.waveline.simulator.network.ClosNetwork;
 import io.waveline.simulator.scenario.Effect;
@@ -76,7 +78,8 @@ public final class TrafficModel {
       interval = Math.clamp(Math.round(hostFlowRate / sampledRate), 1, 1 << 24);
       hostFlowRate = interval * sampledRate;
     }
-    sampling = new Sampling(isPerPacket, interval, spec.mssBytes());
+    int switchCount = export.everyHop() ? Route.MAX_LINK_COUNT - 1 : export.bothRackSwitches() ? 2 : 1;
+sampling = new Sampling(isPerPacket, interval, spec.mssBytes(), isPerPacket && export.bothDirections() ? switchCount : 0);
     totalFlowRate = hostFlowRate * network.hostCount;
     populations = createPopulations(1, 1, Long.MIN_VALUE, Long.MAX_VALUE);
     loads = new LinkLoads(network, spec, populations);

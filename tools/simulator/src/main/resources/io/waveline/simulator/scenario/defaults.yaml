@@ -93,6 +93,7 @@ scenario:
     every_hop: false
     both_rack_switches: false
     both_directions: false
+    packet_headers: false
     port_counters: false
     max_delay_s: {uniform: [0.3, 2.5]}
     clock_error_ms: {uniform: [20, 240]}
