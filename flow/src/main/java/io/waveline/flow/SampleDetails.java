@@ -3,7 +3,7 @@ package io.waveline.flow;
 /**
  * The bits of {@link FlowRecord#sampleDetails}: what the TCP header of one sampled packet shows. In
  * a VXLAN or Geneve packet they describe the inner header, whereas the record's key is the outer
- * one. The value is 0 for a record that is not a sampled TCP header.
+ * one. The value is 0 for a flow record.
  */
 public final class SampleDetails {
   /** The sample has a TCP header, which the other bits describe. */
@@ -30,5 +30,8 @@ public final class SampleDetails {
 
   public static final int SYN = 1 << 8;
 
-  private SampleDetails() {}
+  /** The bits from this one on hold the bytes of the IP packet that the frame length of an sFlow sample lacks. Some agents state the length of the captured part. */
+public static final int UNREPORTED_BYTES_SHIFT = 16;
+
+private SampleDetails() {}
 }

@@ -97,6 +97,14 @@ class SampledHeadersTest {
   }
 
   @Test
+void frameLengthOfTheCapturedPartIsCompletedFromTheIpHeader() {
+byte[] frame = Arrays.copyOf(buildFrame(concat(buildAck(), new byte[1448])), 196);
+FlowRecord record = decodeSample(frame);
+assertThat(record.octets).isEqualTo(200);
+assertThat(record.sampleDetails >>> SampleDetails.UNREPORTED_BYTES_SHIFT).isEqualTo(1318);
+}
+
+@Test
   void dropNotificationsAreNoRecords() {
     byte[] notification = buildSflowStructure(5, encode(4, 1, 0, 3, 0, 3, 4, 259, 0));
     RecordingSink sink = decode(buildSflow(notification, buildSample(buildFrame(buildAck()))));

@@ -69,11 +69,14 @@ public final class HeaderScan {
       if (hashes.contains(hash)) {
         int index = Arrays.binarySearch(query.flowHashes(), hash);
         int exporter = sampleLocations.getInt(3 * sample);
-        IntStream.of(
-                topology.findIngressLink(exporter, sampleLocations.getInt(3 * sample + 1)),
-                topology.findEgressLink(exporter, sampleLocations.getInt(3 * sample + 2)))
-            .filter(link -> link != Topology.NONE)
-            .forEach(link -> answer.add(HopQuery.createKey(index, link), 1));
+        int input = topology.getBundles().findReportedCable(exporter, sampleLocations.getInt(3 * sample + 1));
+int output = topology.getBundles().findReportedCable(exporter, sampleLocations.getInt(3 * sample + 2));
+if (input != Topology.NONE) {
+answer.add(HopQuery.createKey(index, input ^ 1), 1);
+}
+if (output != Topology.NONE) {
+answer.add(HopQuery.createKey(index, output), 1);
+}
       }
     }
     return answer;
@@ -177,7 +180,7 @@ public final class HeaderScan {
   }
 
   private void addDrop(int exporter, DropNotification drop) {
-    int link = topology.findEgressLink(exporter, drop.egressIfindex());
+    int link = topology.getBundles().findReportedCable(exporter, drop.egressIfindex());
     if (link == Topology.NONE) {
       summary.switchDrops.add(exporter, 1);
     } else {

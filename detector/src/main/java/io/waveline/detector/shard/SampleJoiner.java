@@ -1,5 +1,7 @@
 package io.waveline.detector.shard;
 
+import io.waveline.flow.SampleDetails;
+
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
@@ -85,7 +87,8 @@ public final class SampleJoiner {
       if (!predicate.acceptSample(exporter, columns, row)) {
         continue;
       }
-      FlowId id =
+      columns.octets[row] += columns.sampleDetails[row] >>> SampleDetails.UNREPORTED_BYTES_SHIFT;
+FlowId id =
           new FlowId(
               columns.sourceHigh[row],
               columns.sourceLow[row],
