@@ -416,7 +416,12 @@ public final class FlowMessage {
     return data[offset] > MessageLayout.EXTENDED_VERSION;
   }
 
-  public boolean hasCounters() {
+  /** Returns whether a record has {@link SampleDetails}. */
+public boolean hasSampleDetails() {
+return mayHaveSampleDetails() && getRecordCount() > 0 && data[getRecordSectionOffset() + MessageLayout.TCP_SEQUENCE] > Integer.SIZE;
+}
+
+public boolean hasCounters() {
     return (getFlags() & HAS_COUNTERS) != 0;
   }
 

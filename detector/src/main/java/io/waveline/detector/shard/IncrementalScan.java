@@ -54,7 +54,7 @@ public final class IncrementalScan {
    * Returns whether {@link #countReadyMessages} counts {@code candidate} with the present routes.
    */
   public boolean isReady(FlowMessage candidate) {
-    return candidate.getProtocol() != ExportProtocol.SFLOW5
+    return !SampleJoiner.hasPacketSamples(candidate)
         && getTracedToMs(candidate) <= context.routing().getToMs();
   }
 
@@ -68,7 +68,7 @@ public final class IncrementalScan {
     for (; nextIndex < messages.size(); nextIndex++) {
       if (isReady(messages.getMessage(nextIndex, message))) {
         countMessage(nextIndex);
-      } else if (message.getProtocol() != ExportProtocol.SFLOW5) {
+      } else if (!SampleJoiner.hasPacketSamples(message)) {
         pendingIndexes
             .computeIfAbsent(getTracedToMs(message), _ -> new IntArrayList())
             .add(nextIndex);
@@ -86,6 +86,7 @@ public final class IncrementalScan {
     countReadyMessages();
     scan.sampleFilter.sumPackets(sflowMessages, messages);
     SampleJoiner.joinSamples(sflowMessages, scan.sampleFilter::acceptSample, scan::addMessage);
+SampleJoiner.joinSamples(SampleJoiner.selectPacketReports(messages), (_, _, _) -> true, scan::addMessage);
     return scan;
   }
 

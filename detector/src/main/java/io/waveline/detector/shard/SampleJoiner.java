@@ -1,5 +1,9 @@
 package io.waveline.detector.shard;
 
+import java.util.Comparator;
+import io.waveline.flow.ExportProtocol;
+import java.util.stream.IntStream;
+
 import io.waveline.flow.SampleDetails;
 
 import io.waveline.fabric.Topology;
@@ -13,10 +17,7 @@ import java.util.Map;
 import java.util.function.ObjIntConsumer;
 
 /**
- * Joins the sFlow samples that one exporter took of one flow in a window into a packet-sampled flow
- * record. A sample has no duration, but a slow flow's samples are spread over several datagrams. An
- * agent may hold a sample for up to a second, so that is the resolution of the record's times.
- */
+ * Joins the packet samples that one exporter took of one flow in a window into a flow record. */
 public final class SampleJoiner {
   private static final int RECORDS_PER_MESSAGE = 32;
 
@@ -26,7 +27,7 @@ public final class SampleJoiner {
   private final FlowMessage message = new FlowMessage();
   private final FlowMessageWriter writer = new FlowMessageWriter();
   private final RecordColumns columns = new RecordColumns();
-  private final Map<FlowId, FlowRecord> flows = new LinkedHashMap<>();
+  private final Map<FlowId, JoinedSamples> flows = new LinkedHashMap<>();
 
   private long latestExportTimeMs;
 
@@ -56,14 +57,31 @@ public final class SampleJoiner {
   /**
    * Passes messages of joined records to {@code consumer}, each with its exporting switch.
    *
-   * @param messages sFlow messages, by exporter and in sequence order
+   * @param messages by exporter, and in an order that is the same on every node
    */
   public static void joinSamples(
       MessageList messages, SamplePredicate predicate, ObjIntConsumer<FlowMessage> consumer) {
     new SampleJoiner(messages, predicate, consumer).joinExporters();
   }
 
-  private void joinExporters() {
+  /** Returns whether the records of {@code message} are single packets, which are joined. */
+static boolean hasPacketSamples(FlowMessage message) {
+return message.getProtocol() == ExportProtocol.SFLOW5 || message.hasSampleDetails();
+}
+
+/** Returns the IPFIX and NetFlow messages with packet samples, in the order for {@link #joinSamples}. */
+static MessageList selectPacketReports(MessageList messages) {
+FlowMessage message = new FlowMessage();
+MessageList reports = new MessageList();
+IntStream.range(0, messages.size())
+.filter(index -> messages.getMessage(index, message).hasSampleDetails() && message.getProtocol() != ExportProtocol.SFLOW5)
+.boxed()
+.sorted(Comparator.comparingInt(messages::getExporterSwitch).thenComparingLong(index -> messages.getMessage(index, message).hashId()))
+.forEachOrdered(index -> reports.addMessage(messages.getMessage(index, message), messages.getExporterSwitch(index)));
+return reports;
+}
+
+private void joinExporters() {
     for (int index = 0; index < messages.size(); index++) {
       int exporter = messages.getExporterSwitch(index);
       messages.getMessage(index, message);
@@ -87,7 +105,7 @@ public final class SampleJoiner {
       if (!predicate.acceptSample(exporter, columns, row)) {
         continue;
       }
-      columns.octets[row] += columns.sampleDetails[row] >>> SampleDetails.UNREPORTED_BYTES_SHIFT;
+      columns.octets[row] += SampleDetails.getUnreportedBytes(columns.sampleDetails[row]);
 FlowId id =
           new FlowId(
               columns.sourceHigh[row],
@@ -99,31 +117,23 @@ FlowId id =
               columns.egressIfindex[row],
               columns.samplingInterval[row],
               columns.flags[row] & (FlowRecord.EGRESS | FlowRecord.NOT_FORWARDED));
-      FlowRecord flow = flows.get(id);
-      if (flow == null) {
-        flows.put(id, columns.readRecord(row, new FlowRecord()));
-      } else {
-        flow.octets += columns.octets[row];
-        flow.packets += columns.packets[row];
-        flow.tcpFlags |= columns.tcpFlags[row];
-        flow.startUs = Math.min(flow.startUs, columns.startUs[row]);
-        flow.endUs = Math.max(flow.endUs, columns.endUs[row]);
-      }
+      JoinedSamples flow = flows.get(id);
+if (flow == null) {
+flows.put(id, new JoinedSamples(columns, row));
+} else {
+flow.addSample(columns, row);
+}
     }
   }
 
   /** Writes the joined flows as messages of the present message's exporter. */
   private void writeFlows(int exporter) {
     int writtenCount = 0;
-    for (FlowRecord flow : flows.values()) {
+    for (JoinedSamples flow : flows.values()) {
       if (writtenCount % RECORDS_PER_MESSAGE == 0) {
         writer.start(message.getExporter(), 0, writtenCount, latestExportTimeMs);
       }
-      flow.timeResolutionUs = FlowRecord.SECONDS;
-      flow.flags &= ~FlowRecord.HAS_TCP_SEQUENCE;
-      flow.tcpSequence = 0;
-      flow.sampleDetails = 0;
-      writer.addRecord(flow);
+      writer.addRecord(flow.finishRecord());
       if (++writtenCount % RECORDS_PER_MESSAGE == 0 || writtenCount == flows.size()) {
         consumer.accept(writer.finish(), exporter);
       }

@@ -56,7 +56,7 @@ private final PacketHeaders innerHeaders = new PacketHeaders();
     }
 int missingBytes = transport + headers.payloadLength - limit;
 if (missingBytes > 0 && record.octets > 0 && record.octets <= limit - headers.ipOffset + MAX_FRAME_OVERHEAD && record.octets < transport + headers.payloadLength - headers.ipOffset) {
-record.sampleDetails |= missingBytes << SampleDetails.UNREPORTED_BYTES_SHIFT;
+record.sampleDetails |= SampleDetails.encodeUnreportedBytes(missingBytes);
 }
   }
 

@@ -51,7 +51,7 @@ private static final int TUNNEL_LENGTH = 50;
 buffer.putInt(payloadLength << 16).putInt(0x08000000).putInt(1 << 8);
 buffer.putLong(0).putInt(0).putShort((short) 0x0800);
 buffer.putInt(0x45 << 24 | (payloadLength - TUNNEL_LENGTH + 20)).putInt(0x4000);
-buffer.putInt(HOP_LIMIT << 24 | PacketHeaders.TCP << 16).putLong(0);
+buffer.putInt(HOP_LIMIT << 24 | PacketHeaders.TCP << 16).putLong(0).putInt(0);
 putTcpFields(buffer, record);
 } else {
       buffer.putInt(payloadLength << 16).putInt(0).putLong(0);
@@ -64,7 +64,7 @@ putTcpFields(buffer, record);
     buffer.putInt(record.tcpSequence).putInt(0);
     buffer.putInt(getTcpLength(record) << 26 | record.tcpFlags << 16 | window).putInt(0);
     if (record.sampleDetails != 0) {
-buffer.putInt(TIMESTAMP_OPTION_PREFIX).putLong(0);
+buffer.putInt(TIMESTAMP_OPTION_PREFIX).putInt(SampleDetails.getTimestamp(record.sampleDetails)).putInt(0);
 }
 if (hasSackOption(record)) {
       int leftEdge =

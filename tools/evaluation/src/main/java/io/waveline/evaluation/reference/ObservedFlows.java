@@ -58,7 +58,7 @@ final class ObservedFlows implements RecordObserver {
     this.sink = sink;
     network = simulation.getNetwork();
     isPerPacket = simulation.getTraffic().getSampling().isPerPacket();
-    isSflow = simulation.getScenario().export().protocol() == ExportProtocol.SFLOW5;
+    isSflow = simulation.getScenario().export().exportsEachSample();
   }
 
   @Override

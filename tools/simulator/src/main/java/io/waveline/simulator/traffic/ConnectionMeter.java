@@ -30,8 +30,8 @@ final class ConnectionMeter {
   /** A receiver acknowledges every packet, not every second one, for a window after a loss. */
   private static final int MAX_EXTRA_ACKS_PER_LOSS = 16;
 
-/** The segments that follow a gap until its repair, and their largest share of a transfer; fitted to Linux (journal/decisions/sampled-headers.md). */
-private static final double SACKS_PER_GAP = 8;
+/** At a loss rate p, this over the square root of p segments follow a gap until its repair, and at most the second share of a transfer. Fitted to Linux (journal/decisions/sampled-headers.md). */
+private static final double GAP_LENGTH_FACTOR = 0.7;
 
 private static final double MAX_GAP_SHARE = 0.4;
 private static final int SACK_OPTION_BYTES = 12;
@@ -219,7 +219,7 @@ long gapCount = resentCount;
     if (sampling.switchCount() > 0) {
 describeControlPackets(flow, hasSyn, hasFin);
 acks.describePackets(hasRequest ? 1 : 0, headerBytes + getRequestBytes(flow), ACK | PSH, 0);
-acks.describePackets(Math.min(ackCount, drawSackCount(segmentCount, gapCount)), headerBytes + SACK_OPTION_BYTES, ACK, SampleDetails.SACK);
+acks.describePackets(Math.min(ackCount, drawSackCount(flow, segmentCount, gapCount)), headerBytes + SACK_OPTION_BYTES, ACK, SampleDetails.SACK);
 }
 if (resentCount + lostAckCount > 0) {
       applyDrops(data, dataDrops, headerBytes + segmentBytes);
@@ -247,8 +247,12 @@ client.describePackets(1, headerBytes, ACK, 0);
 }
 
 /** Each segment between a gap and its repair gets an ACK with a SACK block. Gaps can overlap. */
-private long drawSackCount(long segmentCount, long gapCount) {
-double gapShare = Math.min(MAX_GAP_SHARE, SACKS_PER_GAP / (double) segmentCount);
+private long drawSackCount(Flow flow, long segmentCount, long gapCount) {
+if (gapCount == 0) {
+return 0;
+}
+double gapLength = GAP_LENGTH_FACTOR / Math.sqrt(flow.progress.lossRate + backgroundLossRate);
+double gapShare = Math.min(MAX_GAP_SHARE, gapLength / (double) segmentCount);
 return (long) ((double) segmentCount * (1 - Math.pow(1 - gapShare, (double) gapCount)) + random.nextDouble());
 }
 

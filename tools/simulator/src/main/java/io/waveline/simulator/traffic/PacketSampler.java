@@ -63,9 +63,12 @@ slice.samplingHop = (index == 1 && sampling.switchCount() == 2) ? Math.max(1, la
     slice.tcpFlags = (isFirst ? 0 : slice.tcpFlags) | group.tcpFlags();
     if (exportsEachSample) {
       slice.tcpSequence = (int) (flow.id + flow.sequenceOffset + (flow.isAckOnly ? 0 : flow.skipCount * sampling.mssBytes()));
-      slice.sampleDetails = switch (flow.transport) {
-        case TCP -> SampleDetails.TCP | group.details();
-        case VXLAN -> SampleDetails.TCP | SampleDetails.TUNNELLED | group.details();
+      // Each end of a connection has a millisecond clock with a random offset. A SYN has its options in another order.
+int timestamp = (group.tcpFlags() & Headers.SYN) != 0 ? 0 : (int) (timeUs / 1000 + SeededRandom.deriveSeed(flow.id, flow.isAckOnly ? 1 : 0));
+int details = SampleDetails.TCP | SampleDetails.encodeTimestamp(timestamp) | group.details();
+slice.sampleDetails = switch (flow.transport) {
+        case TCP -> details;
+        case VXLAN -> details | SampleDetails.TUNNELLED;
         case UDP -> 0;
       };
       publisher.accept(flow);
