@@ -1,5 +1,7 @@
 package io.waveline.detector.candidate;
 
+import io.waveline.detector.policy.PolicyState;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.sample.LinkSample;
@@ -48,6 +50,7 @@ public final class Candidate implements CandidateView {
 
   /** It is set anew in each window. */
   private boolean hasSwitchEvidence;
+private boolean hasRepairEvidence;
 
   /** Whether the link is sampled for a {@link HostAudit}. It is set anew in each window. */
   private boolean isAudited;
@@ -221,7 +224,13 @@ public final class Candidate implements CandidateView {
     this.isCause = isCause;
   }
 
-  void setSwitchEvidence(boolean hasSwitchEvidence) {
+  @Override
+public boolean hasRepairEvidence() {
+return hasRepairEvidence;
+}
+
+void setSwitchEvidence(boolean hasSwitchEvidence, boolean hasRepairEvidence) {
+this.hasRepairEvidence = hasRepairEvidence;
     this.hasSwitchEvidence = hasSwitchEvidence;
   }
 
@@ -348,8 +357,11 @@ public final class Candidate implements CandidateView {
     frozenWindowCount = 0;
   }
 
-  void beginEpisode() {
-    episode = new Episode();
+  /** A series of wins that rests on the switches' evidence goes on without slow flows. */
+void beginEpisode() {
+PolicyState policyState = hasSwitchEvidence ? episode.policyState : PolicyState.INITIAL;
+episode = new Episode();
+episode.policyState = policyState;
     location.clearSums();
   }
 

@@ -1,5 +1,7 @@
 package io.waveline.detector.inference;
 
+import java.util.Optional;
+
 import io.waveline.common.Windows;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.LinkFault;
@@ -34,25 +36,24 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
     return new FaultEvidence(
         topology.getLinkId(candidate.getLink()),
         endMs,
-        endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
+        findSampledLoss(conclusion).isPresent() ? conclusion.onsetMs() - Windows.LENGTH_MS : endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
         conclusion.onsetMs(),
         located.canAlarm(),
         topology.isHostLink(candidate.getLink()) && !candidate.getLocation().cables.isIsolated(),
         conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
         conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
         conclusion.symptom(),
-        describeLoad(assessment, conclusion.onsetMs()),
+        describeLoad(assessment, conclusion),
         assessment
             .attribution()
             .map(result -> describeFlows(candidate, conclusion.onsetMs(), result))
             .orElse(null));
   }
 
-  private FaultEvidence.Load describeLoad(Assessment assessment, long onsetMs) {
+  private FaultEvidence.Load describeLoad(Assessment assessment, Conclusion conclusion) {
+
     int link = assessment.candidate().getLink();
-    PortState portState =
-        PortLoad.create(link, onsetMs, watchlist.switches, observation)
-            .findState(assessment.candidate().getEpisode().getImpairedUntilMs());
+    
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
         AttributionInputs.isLoadKnown(assessment.candidate(), watchlist, observation)
@@ -66,14 +67,26 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
                     record.hasFlag(OutlierFlow.PACKET_SAMPLED) ? 1 : record.samplingInterval())
             .max()
             .orElse(Integer.MAX_VALUE),
-        (portState == PortState.UNKNOWN && watchlist.switches.ports.isPolled(link))
-            ? PortState.PENDING
-            : portState);
+        findPortState(assessment.candidate(), conclusion));
   }
 
-  private FaultEvidence.Flows describeFlows(
-      Candidate candidate, long onsetMs, Attribution attribution) {
-    int link = candidate.getLink();
+private PortState findPortState(Candidate candidate, Conclusion conclusion) {
+int link = candidate.getLink();
+Optional<Measurement> sampledLoss = findSampledLoss(conclusion);
+PortState state = PortLoad.create(link, conclusion.onsetMs(), watchlist.switches, observation)
+.findState(sampledLoss.isPresent() ? observation.context().getEndMs() : candidate.getEpisode().getImpairedUntilMs());
+// Bursts overflow a queue at any mean load, so sampled loss needs the port's count of discards.
+boolean isUnknown = state == PortState.UNKNOWN || (state == PortState.SPARE_CAPACITY && sampledLoss.filter(loss -> !watchlist.switches.ports.hasDiscardCount(2 * link + loss.direction())).isPresent());
+return (isUnknown && watchlist.switches.ports.isPolled(link)) ? PortState.PENDING : state;
+}
+
+/** Such a loss needs no slow flows, and so does not depend on their episode. */
+private static Optional<Measurement> findSampledLoss(Conclusion conclusion) {
+return conclusion.measurement().filter(measurement -> measurement.source() == Source.SAMPLED_HEADERS);
+}
+
+private FaultEvidence.Flows describeFlows(Candidate candidate, long onsetMs, Attribution attribution) {
+int link = candidate.getLink();
     LinkFault fault = attribution.fault();
     Impairment harm = fault.fit().harm();
     Map<String, Double> margins = new TreeMap<>();

@@ -1,5 +1,7 @@
 package io.waveline.detector.measurement;
 
+import java.util.function.IntPredicate;
+
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.Conclusion.Kind;
 import io.waveline.detector.conclusion.Measurement;
@@ -37,24 +39,19 @@ final class SampledLossAttribution {
 
   private SampledLossAttribution() {}
 
-  /** Returns the conclusions by link. {@code losses} are in descending order of evidence. */
-  static Map<Integer, Conclusion> concludeFaults(
-      List<SampledLoss> losses, IntFunction<LinkPorts> ports, Topology topology) {
-    Map<Integer, Conclusion> conclusions = new TreeMap<>();
-    for (SampledLoss loss : losses) {
-      int link = loss.directedLink() >> 1;
-      if (isFault(loss, ports.apply(link), topology)) {
-        conclusions.putIfAbsent(
-            link, createConclusion(loss, findLocation(loss, losses, topology), topology));
-      }
-    }
-    return conclusions;
-  }
+  /** Returns the conclusions about {@code faults} by link. They are the {@code losses} that pass {@link #isFault}, from the strongest. */
+static Map<Integer, Conclusion> concludeFaults(List<SampledLoss> faults, List<SampledLoss> losses, IntPredicate hasLowReceivePower, Topology topology) {
+Map<Integer, Conclusion> conclusions = new TreeMap<>();
+for (SampledLoss loss : faults) {
+conclusions.putIfAbsent(loss.directedLink() >> 1, createConclusion(loss, findLocation(loss, losses, topology), hasLowReceivePower.test(loss.directedLink() ^ 1), topology));
+}
+return conclusions;
+}
 
   /**
    * A full queue shows as congestion marks, as discards of the sending port, or as sampled load.
    */
-  private static boolean isFault(SampledLoss loss, LinkPorts ports, Topology topology) {
+  static boolean isFault(SampledLoss loss, LinkPorts ports, Topology topology) {
     Optional<PortTraffic> output =
         ports.traffic().get(loss.directedLink() & 1).stream()
             .findFirst()
@@ -121,21 +118,21 @@ final class SampledLossAttribution {
   }
 
   private static Conclusion createConclusion(
-      SampledLoss loss, Location location, Topology topology) {
+      SampledLoss loss, Location location, boolean hasLowReceivePower, Topology topology) {
     return new Conclusion(
         Kind.LINK_FAULT,
         Symptom.LOSS,
         loss.onsetMs(),
         Topology.NONE,
-        "the sampled ACKs of %d of about %d flows from %s to %s report missing data"
+        "the sampled ACKs of %d of about %d flows from %s to %s report missing data%s"
             .formatted(
                 loss.counts().outlierFlows(),
                 loss.counts().flows(),
                 topology.getDeviceName(topology.getSourceDevice(loss.directedLink())),
-                topology.getDeviceName(topology.getTargetDevice(loss.directedLink()))),
+                topology.getDeviceName(topology.getTargetDevice(loss.directedLink())), hasLowReceivePower ? ", and the receiving port gets too little light" : ""),
         Optional.of(
             new Measurement(
-                Source.SAMPLED_HEADERS,
+                hasLowReceivePower ? Source.PORT_COUNTERS : Source.SAMPLED_HEADERS,
                 location,
                 true,
                 loss.directedLink() & 1,

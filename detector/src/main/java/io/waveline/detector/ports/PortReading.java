@@ -12,7 +12,11 @@ record PortReading(int port, long timeMs, InterfaceCounters counters) {
           .thenComparingLong(PortReading::timeMs)
           .thenComparing(reading -> reading.counters.toString());
 
-  boolean isUp() {
+  boolean isInactiveMember() {
+return isUp() && (counters.status() & InterfaceCounters.INACTIVE_MEMBER) != 0;
+}
+
+boolean isUp() {
     return (counters.status() & InterfaceCounters.OPERATIONAL_UP) != 0;
   }
 

@@ -27,9 +27,17 @@ final class AckExposure {
     return observation.getTopology().getDirectedLinkCount();
   }
 
-  double estimateFlowCount(int directedLink) {
-    double present =
-        observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
+  /** Unlike {@link #estimateFlowCount}, this is 0 for a link that has lost its traffic. */
+double countPresentFlows(int directedLink) {
+return flowsPerRecord * countRecords(directedLink);
+}
+
+private double countRecords(int directedLink) {
+return observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
+}
+
+double estimateFlowCount(int directedLink) {
+    double present = countRecords(directedLink);
     double mean =
         observation.baselines().getAge(directedLink >> 1) == 0
             ? present

@@ -12,7 +12,10 @@ final class JoinedSamples {
   /** Timestamps whose span differs more from that of the datagrams do not count milliseconds. */
   private static final long MAX_SPAN_ERROR_US = 2_000_000;
 
-  private final FlowRecord record = new FlowRecord();
+  /** FIN and RST. */
+private static final int CLOSING_FLAGS = 0x05;
+
+private final FlowRecord record = new FlowRecord();
   private int referenceTimestamp;
   private int timestampCount;
 
@@ -22,7 +25,7 @@ final class JoinedSamples {
 
   JoinedSamples(RecordColumns samples, int row) {
     samples.readRecord(row, record);
-    addTimestamp(record.sampleDetails);
+    addTimestamp(samples, row);
   }
 
   void addSample(RecordColumns samples, int row) {
@@ -31,12 +34,13 @@ final class JoinedSamples {
     record.tcpFlags |= samples.tcpFlags[row];
     record.startUs = Math.min(record.startUs, samples.startUs[row]);
     record.endUs = Math.max(record.endUs, samples.endUs[row]);
-    addTimestamp(samples.sampleDetails[row]);
+    addTimestamp(samples, row);
   }
 
-  private void addTimestamp(int details) {
-    int timestamp = SampleDetails.getTimestamp(details);
-    if (timestamp != 0) {
+  /** A connection may be closed long after its data. */
+private void addTimestamp(RecordColumns samples, int row) {
+int timestamp = SampleDetails.getTimestamp(samples.sampleDetails[row]);
+if (timestamp != 0 && (samples.tcpFlags[row] & CLOSING_FLAGS) == 0) {
       referenceTimestamp = timestampCount++ == 0 ? timestamp : referenceTimestamp;
       firstMs = Math.min(firstMs, (short) (timestamp - referenceTimestamp));
       lastMs = Math.max(lastMs, (short) (timestamp - referenceTimestamp));

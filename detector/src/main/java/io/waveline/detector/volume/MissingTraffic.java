@@ -1,5 +1,7 @@
 package io.waveline.detector.volume;
 
+import java.util.function.IntPredicate;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -119,7 +121,12 @@ public final class MissingTraffic implements FaultSource {
         });
   }
 
-  /** Measures the routes from before each onset while the routing view still has them. */
+  /** Withdraws the present conclusions about links that their switches are known not to use. */
+public void removeConclusions(IntPredicate isUnusedLink) {
+conclusions.keySet().removeIf(isUnusedLink::test);
+}
+
+/** Measures the routes from before each onset while the routing view still has them. */
   private void measureRoutes(Observation observation) {
     collapses.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
         .filter(entry -> entry.getValue().isUnmeasured())

@@ -30,8 +30,8 @@ final class ConnectionMeter {
   /** A receiver acknowledges every packet, not every second one, for a window after a loss. */
   private static final int MAX_EXTRA_ACKS_PER_LOSS = 16;
 
-/** At a loss rate p, this over the square root of p segments follow a gap until its repair, and at most the second share of a transfer. Fitted to Linux (journal/decisions/sampled-headers.md). */
-private static final double GAP_LENGTH_FACTOR = 0.7;
+/** At a loss rate p, this over the fourth root of p segments follow a gap until its repair, and at most the second share of a transfer. Fitted to Linux (journal/decisions/sampled-headers.md). */
+private static final double GAP_LENGTH_FACTOR = 2.1;
 
 private static final double MAX_GAP_SHARE = 0.4;
 private static final int SACK_OPTION_BYTES = 12;
@@ -251,7 +251,7 @@ private long drawSackCount(Flow flow, long segmentCount, long gapCount) {
 if (gapCount == 0) {
 return 0;
 }
-double gapLength = GAP_LENGTH_FACTOR / Math.sqrt(flow.progress.lossRate + backgroundLossRate);
+double gapLength = GAP_LENGTH_FACTOR / Math.sqrt(Math.sqrt(flow.progress.lossRate + backgroundLossRate));
 double gapShare = Math.min(MAX_GAP_SHARE, gapLength / (double) segmentCount);
 return (long) ((double) segmentCount * (1 - Math.pow(1 - gapShare, (double) gapCount)) + random.nextDouble());
 }

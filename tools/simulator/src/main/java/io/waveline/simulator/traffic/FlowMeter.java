@@ -49,6 +49,9 @@ sampler = new PacketSampler(sampling, exportsEachSample, slice, tcp, this::publi
 
   /** Emits the slices that end by {@code untilUs}, and returns whether the flow has ended. */
   boolean runFlow(Flow flow, long untilUs) {
+if (isUnsampledSlice(flow)) {
+return true;
+}
     Progress progress = flow.progress;
     while (true) {
       long sliceEndUs = flow.sliceStartUs + activeTimeoutUs;
@@ -77,13 +80,24 @@ sampler = new PacketSampler(sampling, exportsEachSample, slice, tcp, this::publi
    * together.
    */
   void runRequest(Flow flow) {
+if (isUnsampledSlice(flow)) {
+return;
+}
     tcp.advanceFlow(flow, flow.progress, flow.deadlineUs, TcpModel.NO_CAUSE);
     countConnection(flow);
   }
 
-  /** Emits the packets that have been counted since the last call. */
+  private boolean isUnsampledSlice(Flow flow) {
+return flow.isPersistent && sampling.switchCount() > 0 && (double) flow.skipCount >= sampling.countMaxTrials(flow.bytes);
+}
+
+/** Emits the packets that have been counted since the last call. */
   void emitConnection(Flow flow) {
-    boolean isAckOnly = flow.isAckOnly;
+    if (sampling.switchCount() > 0 && connection.data.groups.isEmpty() && connection.acks.groups.isEmpty()) {
+clearCauses();
+return;
+}
+boolean isAckOnly = flow.isAckOnly;
     // Packet sampling selected the flow by its size, but a failed connection has about one packet.
     if (!sampling.isPerPacket() || exportsBothDirections
         || flow.timeoutDraw

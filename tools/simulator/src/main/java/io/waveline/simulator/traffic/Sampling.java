@@ -22,15 +22,19 @@ public record Sampling(boolean isPerPacket, int interval, int mssBytes, int swit
   /** Returns the probability that a transfer of {@code bytes} is generated. No other one appears in any record. */
   public double getSelectionProbability(double bytes, boolean isAckOnly) {
     if (switchCount > 0) {
-      double trialCount = switchCount * Math.ceil(MAX_PACKETS_PER_SEGMENT * countPackets(bytes, false) + MAX_CONTROL_PACKET_COUNT);
-      return -StrictMath.expm1(trialCount * getLogSkipProbability());
+      return -StrictMath.expm1(countMaxTrials(bytes) * getLogSkipProbability());
     }
     return isPerPacket
         ? -StrictMath.expm1(-countPackets(bytes, isAckOnly) / interval)
         : 1.0 / interval;
   }
 
-  /** Draws the number of packets between two samples. */
+  /** Returns an upper bound on the packets of a transfer, summed over the sampling switches. */
+double countMaxTrials(double bytes) {
+return switchCount * Math.ceil(MAX_PACKETS_PER_SEGMENT * countPackets(bytes, false) + MAX_CONTROL_PACKET_COUNT);
+}
+
+/** Draws the number of packets between two samples. */
   long drawSkipCount(SeededRandom random) {
     return drawSkipCount(1, random);
   }

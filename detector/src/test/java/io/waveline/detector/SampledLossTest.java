@@ -1,0 +1,180 @@
+package io.waveline.detector;
+
+import io.waveline.flow.DropNotification;
+import io.waveline.fabric.EcmpHash;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.waveline.flow.ExportProtocol;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.FlowRecord;
+import java.util.HashSet;
+import io.waveline.flow.InterfaceCounters;
+import io.waveline.common.IpAddress;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.Predicate;
+import java.util.Random;
+import io.waveline.flow.SampleDetails;
+import io.waveline.fabric.SamplingMode;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Each flow has one sampled segment and one sampled ACK. */
+class SampledLossTest {
+  private static final String UPLINK = TestFabric.getUplinkId(0, 1);
+  private static final int UPLINK_IFINDEX = 102;
+  private static final int ACK = SampleDetails.TCP | SampleDetails.ESTABLISHED;
+  private static final Predicate<TestFabric.Flow> NO_FLOWS = _ -> false;
+  private static final Predicate<TestFabric.Flow> UPLINK_FLOWS = flow -> flow.source < TestFabric.HOSTS_PER_RACK && flow.sendsDataOver(UPLINK);
+
+  private final TestFabric fabric = new TestFabric();
+  private final Random random = new Random(1);
+  private final Set<FlowKey> lossyFlows = new HashSet<>();
+  private int lossDetails = SampleDetails.SACK;
+  private int portIfindex = UPLINK_IFINDEX;
+  private long portSpeedBps = 40_000_000_000L;
+  private int portStatus = InterfaceCounters.UP;
+  private int discardsPerWindow;
+  private boolean sendsCounters;
+  private int notifiedDropCount;
+
+  SampledLossTest() {
+    fabric.samplingMode = SamplingMode.PACKET;
+    fabric.samplingInterval = 1024;
+    fabric.isVerified = true;
+    fabric.rackExport = this::exportSamples;
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = EcmpHash.class, names = {"MURMUR3", "OPAQUE"})
+  void lossBetweenSwitchesIsNamedAndAlarmedAndRecovers(EcmpHash hash) {
+    fabric.statedHash = hash;
+    runWindows(12, NO_FLOWS);
+    runWindows(5, UPLINK_FLOWS);
+    assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [" + UPLINK + "]");
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    runWindows(15, UPLINK_FLOWS);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+    runWindows(24, NO_FLOWS);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
+  }
+
+  @Test
+  void alarmWaitsForTheDiscardCounter() {
+    sendsCounters = true;
+    runWindows(12, NO_FLOWS);
+    runWindows(9, UPLINK_FLOWS);
+    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
+  }
+
+  @Test
+  void discardsAtALowMeanLoadRaiseNoAlarm() {
+    sendsCounters = true;
+    runWindows(12, NO_FLOWS);
+    discardsPerWindow = 20_000;
+    runWindows(20, UPLINK_FLOWS);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+  }
+
+  @Test
+  void notifiedDropsAreCongestion() {
+    runWindows(12, NO_FLOWS);
+    notifiedDropCount = 50;
+    runWindows(12, UPLINK_FLOWS);
+    assertThat(listAdvisories()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {SampleDetails.SACK | SampleDetails.ECN_ECHO, SampleDetails.SACK | SampleDetails.ZERO_WINDOW, SampleDetails.DUPLICATE_SACK})
+  void otherCausesOfSackBlocksNameNoLink(int details) {
+    runWindows(12, NO_FLOWS);
+    lossDetails = details;
+    runWindows(12, UPLINK_FLOWS);
+    assertThat(listAdvisories()).isEmpty();
+  }
+
+  @Test
+  void reorderingEverywhereAndOneBurstNameNoLink() {
+    runWindows(12, NO_FLOWS);
+    runWindows(1, UPLINK_FLOWS);
+    runWindows(3, NO_FLOWS);
+    runWindows(12, _ -> true);
+    assertThat(listAdvisories()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lossOnAHostLinkRaisesAnAlarmOnlyWithLowReceivePower(boolean hasLowPower) {
+    sendsCounters = true;
+    portIfindex = 3;
+    portSpeedBps = 10_000_000_000L;
+    portStatus |= hasLowPower ? InterfaceCounters.LOW_RECEIVE_POWER : 0;
+    runWindows(12, NO_FLOWS);
+    runWindows(20, flow -> flow.source == 2);
+    assertThat(fabric.listAlarmChanges()).isEqualTo(hasLowPower ? List.of("host2 raised") : List.of());
+    if (!hasLowPower) {
+      assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [host2]");
+    }
+  }
+
+  @Test
+  void verdictsDoNotDependOnTheWorkers() {
+    SampledLossTest sharded = new SampledLossTest();
+    sharded.fabric.workerCount = 3;
+    for (SampledLossTest test : List.of(this, sharded)) {
+      test.fabric.statedHash = EcmpHash.OPAQUE;
+      test.runWindows(8, NO_FLOWS);
+      test.runWindows(6, UPLINK_FLOWS);
+    }
+    assertThat(listAdvisories()).isNotEmpty();
+    assertThat(sharded.fabric.checkpoint).isEqualTo(fabric.checkpoint);
+  }
+
+  private List<String> listAdvisories() {
+    return fabric.verdicts.stream().flatMap(verdict -> verdict.advisoryChanges().stream()).filter(change -> change.reason() == null).map(change -> change.cause() + " " + change.links()).toList();
+  }
+
+  private void runWindows(int windowCount, Predicate<TestFabric.Flow> isAffected) {
+    for (int window = 0; window < windowCount; window++) {
+      lossyFlows.clear();
+      sendPortReports();
+      fabric.runWindows(1, flow -> {
+        if (random.nextDouble() < (isAffected.test(flow) ? 0.2 : 0.002)) {
+          lossyFlows.add(flow.key);
+        }
+      });
+    }
+  }
+
+  private void sendPortReports() {
+    int window = fabric.verdicts.size();
+    IpAddress agent = TestFabric.getExporterAddress(0);
+    FlowMessageWriter writer = new FlowMessageWriter().start(ExportProtocol.SFLOW5, agent.high(), agent.low(), 0, 1, window, fabric.getWindowStartMs());
+    if (sendsCounters && window % 3 == 0) {
+      int packetCount = 1_000_000 * window;
+      writer.addCounters(new InterfaceCounters(portIfindex, window, portSpeedBps, portStatus, 100L * packetCount, packetCount, 0, 0, 100L * packetCount, packetCount, discardsPerWindow * window, 0));
+    }
+    for (int drop = 0; drop < notifiedDropCount; drop++) {
+      writer.addDropNotification(new DropNotification(1, portIfindex, DropNotification.NO_BUFFER_SPACE));
+    }
+    fabric.extraMessages.add(writer.finish().toByteArray());
+  }
+
+  private void exportSamples(int rack, FlowRecord record, FlowMessageWriter writer) {
+    FlowKey key = new FlowKey(record.getSourceAddress(), record.getDestinationAddress(), record.sourcePort, record.destinationPort, record.protocol);
+    record.packets = 1;
+    record.octets = 1500;
+    record.tcpFlags = FlowRecord.TCP_ACK;
+    record.startUs = record.endUs;
+    record.sampleDetails = ACK | SampleDetails.HAS_PAYLOAD;
+    writer.addRecord(record);
+    record.swapEndpoints();
+    record.octets = 52;
+    record.egressIfindex = 0;
+    record.sampleDetails = ACK | (lossyFlows.contains(key) ? lossDetails : 0);
+    writer.addRecord(record);
+  }
+}
