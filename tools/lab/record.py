@@ -88,8 +88,8 @@ class Recording:
         self.fabric.write_routes(self.dataset)
         build_network(self.fabric, self.generator, options.offloads)
         Behavior().publish(self.directory)
-        is_counter_agent = f"src port {COUNTER_SOURCE_PORT}"
-        for name, condition in ("export", f"not {is_counter_agent}"), ("counters", is_counter_agent):
+        counters = f"src port {COUNTER_SOURCE_PORT}"
+        for name, condition in ("export", f"not {counters}"), ("counters", counters):
             path = self.dataset / "flows" / f"{name}.pcap"
             capture = ["tcpdump", "-Z", "root", "-U", "-i", MANAGEMENT_BRIDGE, "-w", str(path)]
             ports = f"udp dst port ({IPFIX_PORT} or {SFLOW_PORT})"

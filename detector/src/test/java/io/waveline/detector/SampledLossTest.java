@@ -1,26 +1,26 @@
 package io.waveline.detector;
 
-import io.waveline.flow.DropNotification;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.common.IpAddress;
 import io.waveline.fabric.EcmpHash;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.waveline.flow.ExportProtocol;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.flow.DropNotification;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
-import java.util.HashSet;
 import io.waveline.flow.InterfaceCounters;
-import io.waveline.common.IpAddress;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Predicate;
-import java.util.Random;
 import io.waveline.flow.SampleDetails;
-import io.waveline.fabric.SamplingMode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Each flow has one sampled segment and one sampled ACK. */
 class SampledLossTest {
@@ -28,7 +28,8 @@ class SampledLossTest {
   private static final int UPLINK_IFINDEX = 102;
   private static final int ACK = SampleDetails.TCP | SampleDetails.ESTABLISHED;
   private static final Predicate<TestFabric.Flow> NO_FLOWS = _ -> false;
-  private static final Predicate<TestFabric.Flow> UPLINK_FLOWS = flow -> flow.source < TestFabric.HOSTS_PER_RACK && flow.sendsDataOver(UPLINK);
+  private static final Predicate<TestFabric.Flow> UPLINK_FLOWS =
+      flow -> flow.source < TestFabric.HOSTS_PER_RACK && flow.sendsDataOver(UPLINK);
 
   private final TestFabric fabric = new TestFabric();
   private final Random random = new Random(1);
@@ -49,7 +50,9 @@ class SampledLossTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = EcmpHash.class, names = {"MURMUR3", "OPAQUE"})
+  @EnumSource(
+      value = EcmpHash.class,
+      names = {"MURMUR3", "OPAQUE"})
   void lossBetweenSwitchesIsNamedAndAlarmedAndRecovers(EcmpHash hash) {
     fabric.statedHash = hash;
     runWindows(12, NO_FLOWS);
@@ -59,7 +62,8 @@ class SampledLossTest {
     runWindows(15, UPLINK_FLOWS);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
     runWindows(24, NO_FLOWS);
-    assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
+    assertThat(fabric.listAlarmChanges())
+        .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
   }
 
   @Test
@@ -88,7 +92,12 @@ class SampledLossTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {SampleDetails.SACK | SampleDetails.ECN_ECHO, SampleDetails.SACK | SampleDetails.ZERO_WINDOW, SampleDetails.DUPLICATE_SACK})
+  @ValueSource(
+      ints = {
+        SampleDetails.SACK | SampleDetails.ECN_ECHO,
+        SampleDetails.SACK | SampleDetails.ZERO_WINDOW,
+        SampleDetails.DUPLICATE_SACK
+      })
   void otherCausesOfSackBlocksNameNoLink(int details) {
     runWindows(12, NO_FLOWS);
     lossDetails = details;
@@ -114,7 +123,8 @@ class SampledLossTest {
     portStatus |= hasLowPower ? InterfaceCounters.LOW_RECEIVE_POWER : 0;
     runWindows(12, NO_FLOWS);
     runWindows(20, flow -> flow.source == 2);
-    assertThat(fabric.listAlarmChanges()).isEqualTo(hasLowPower ? List.of("host2 raised") : List.of());
+    assertThat(fabric.listAlarmChanges())
+        .isEqualTo(hasLowPower ? List.of("host2 raised") : List.of());
     if (!hasLowPower) {
       assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [host2]");
     }
@@ -134,37 +144,72 @@ class SampledLossTest {
   }
 
   private List<String> listAdvisories() {
-    return fabric.verdicts.stream().flatMap(verdict -> verdict.advisoryChanges().stream()).filter(change -> change.reason() == null).map(change -> change.cause() + " " + change.links()).toList();
+    return fabric.verdicts.stream()
+        .flatMap(verdict -> verdict.advisoryChanges().stream())
+        .filter(change -> change.reason() == null)
+        .map(change -> change.cause() + " " + change.links())
+        .toList();
   }
 
   private void runWindows(int windowCount, Predicate<TestFabric.Flow> isAffected) {
     for (int window = 0; window < windowCount; window++) {
       lossyFlows.clear();
       sendPortReports();
-      fabric.runWindows(1, flow -> {
-        if (random.nextDouble() < (isAffected.test(flow) ? 0.2 : 0.002)) {
-          lossyFlows.add(flow.key);
-        }
-      });
+      fabric.runWindows(
+          1,
+          flow -> {
+            if (random.nextDouble() < (isAffected.test(flow) ? 0.2 : 0.002)) {
+              lossyFlows.add(flow.key);
+            }
+          });
     }
   }
 
   private void sendPortReports() {
     int window = fabric.verdicts.size();
     IpAddress agent = TestFabric.getExporterAddress(0);
-    FlowMessageWriter writer = new FlowMessageWriter().start(ExportProtocol.SFLOW5, agent.high(), agent.low(), 0, 1, window, fabric.getWindowStartMs());
+    FlowMessageWriter writer =
+        new FlowMessageWriter()
+            .start(
+                ExportProtocol.SFLOW5,
+                agent.high(),
+                agent.low(),
+                0,
+                1,
+                window,
+                fabric.getWindowStartMs());
     if (sendsCounters && window % 3 == 0) {
       int packetCount = 1_000_000 * window;
-      writer.addCounters(new InterfaceCounters(portIfindex, window, portSpeedBps, portStatus, 100L * packetCount, packetCount, 0, 0, 100L * packetCount, packetCount, discardsPerWindow * window, 0));
+      writer.addCounters(
+          new InterfaceCounters(
+              portIfindex,
+              window,
+              portSpeedBps,
+              portStatus,
+              100L * packetCount,
+              packetCount,
+              0,
+              0,
+              100L * packetCount,
+              packetCount,
+              discardsPerWindow * window,
+              0));
     }
     for (int drop = 0; drop < notifiedDropCount; drop++) {
-      writer.addDropNotification(new DropNotification(1, portIfindex, DropNotification.NO_BUFFER_SPACE));
+      writer.addDropNotification(
+          new DropNotification(1, portIfindex, DropNotification.NO_BUFFER_SPACE));
     }
     fabric.extraMessages.add(writer.finish().toByteArray());
   }
 
   private void exportSamples(int rack, FlowRecord record, FlowMessageWriter writer) {
-    FlowKey key = new FlowKey(record.getSourceAddress(), record.getDestinationAddress(), record.sourcePort, record.destinationPort, record.protocol);
+    FlowKey key =
+        new FlowKey(
+            record.getSourceAddress(),
+            record.getDestinationAddress(),
+            record.sourcePort,
+            record.destinationPort,
+            record.protocol);
     record.packets = 1;
     record.octets = 1500;
     record.tcpFlags = FlowRecord.TCP_ACK;

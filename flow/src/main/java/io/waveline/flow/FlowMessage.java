@@ -417,11 +417,13 @@ public final class FlowMessage {
   }
 
   /** Returns whether a record has {@link SampleDetails}. */
-public boolean hasSampleDetails() {
-return mayHaveSampleDetails() && getRecordCount() > 0 && data[getRecordSectionOffset() + MessageLayout.TCP_SEQUENCE] > Integer.SIZE;
-}
+  public boolean hasSampleDetails() {
+    return mayHaveSampleDetails()
+        && getRecordCount() > 0
+        && data[getRecordSectionOffset() + MessageLayout.TCP_SEQUENCE] > Integer.SIZE;
+  }
 
-public boolean hasCounters() {
+  public boolean hasCounters() {
     return (getFlags() & HAS_COUNTERS) != 0;
   }
 

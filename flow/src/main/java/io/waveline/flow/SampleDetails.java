@@ -31,27 +31,34 @@ public final class SampleDetails {
   public static final int SYN = 1 << 8;
 
   private static final int UNREPORTED_BYTES_SHIFT = 9;
-private static final int MAX_UNREPORTED_UNITS = 0x7f;
-private static final int UNREPORTED_UNIT_BYTES = 128;
-private static final int TIMESTAMP_SHIFT = 16;
+  private static final int MAX_UNREPORTED_UNITS = 0x7f;
+  private static final int UNREPORTED_UNIT_BYTES = 128;
+  private static final int TIMESTAMP_SHIFT = 16;
 
-private SampleDetails() {}
+  private SampleDetails() {}
 
-/** Returns about how many bytes of the IP packet the frame length of an sFlow sample lacks. Some agents state the length of the captured part. */
-public static int getUnreportedBytes(int details) {
-return UNREPORTED_UNIT_BYTES * (details >>> UNREPORTED_BYTES_SHIFT & MAX_UNREPORTED_UNITS);
-}
+  /**
+   * Returns about how many bytes of the IP packet the frame length of an sFlow sample lacks. Some
+   * agents state the length of the captured part.
+   */
+  public static int getUnreportedBytes(int details) {
+    return UNREPORTED_UNIT_BYTES * (details >>> UNREPORTED_BYTES_SHIFT & MAX_UNREPORTED_UNITS);
+  }
 
-public static int encodeUnreportedBytes(int byteCount) {
-return Math.min(MAX_UNREPORTED_UNITS, Math.round((float) byteCount / UNREPORTED_UNIT_BYTES)) << UNREPORTED_BYTES_SHIFT;
-}
+  public static int encodeUnreportedBytes(int byteCount) {
+    return Math.min(MAX_UNREPORTED_UNITS, Math.round((float) byteCount / UNREPORTED_UNIT_BYTES))
+        << UNREPORTED_BYTES_SHIFT;
+  }
 
-/** Returns the low 16 bits of the sender's clock in the timestamp option (RFC 7323); 0 if they are unknown. */
-public static int getTimestamp(int details) {
-return details >>> TIMESTAMP_SHIFT;
-}
+  /**
+   * Returns the low 16 bits of the sender's clock in the timestamp option (RFC 7323); 0 if they are
+   * unknown.
+   */
+  public static int getTimestamp(int details) {
+    return details >>> TIMESTAMP_SHIFT;
+  }
 
-public static int encodeTimestamp(int timestamp) {
-return timestamp << TIMESTAMP_SHIFT;
-}
+  public static int encodeTimestamp(int timestamp) {
+    return timestamp << TIMESTAMP_SHIFT;
+  }
 }

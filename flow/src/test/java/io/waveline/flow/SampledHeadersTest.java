@@ -1,10 +1,5 @@
 package io.waveline.flow;
 
-import io.waveline.flow.encoding.ExportEncoder;
-import io.waveline.flow.encoding.ExportFormat;
-import java.util.List;
-import java.util.Set;
-
 import static io.waveline.flow.SampleDetails.DUPLICATE_SACK;
 import static io.waveline.flow.SampleDetails.SACK;
 import static io.waveline.flow.SampleDetails.TUNNELLED;
@@ -21,7 +16,11 @@ import static io.waveline.flow.Wire.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waveline.flow.admission.Admission;
+import io.waveline.flow.encoding.ExportEncoder;
+import io.waveline.flow.encoding.ExportFormat;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SampledHeadersTest {
@@ -41,13 +40,13 @@ class SampledHeadersTest {
   }
 
   @Test
-void timestampIsThatOfTheSender() {
-byte[] segment = buildAck();
-System.arraycopy(encode(4, 0x1234_fedc), 0, segment, 24, 4);
-assertThat(SampleDetails.getTimestamp(readDetails(buildFrame(segment)))).isEqualTo(0xfedc);
-}
+  void timestampIsThatOfTheSender() {
+    byte[] segment = buildAck();
+    System.arraycopy(encode(4, 0x1234_fedc), 0, segment, 24, 4);
+    assertThat(SampleDetails.getTimestamp(readDetails(buildFrame(segment)))).isEqualTo(0xfedc);
+  }
 
-@Test
+  @Test
   void ecnNegotiationIsNoEcho() {
     byte[] segment = buildAck();
     segment[13] = 0x52;
@@ -109,33 +108,43 @@ assertThat(SampleDetails.getTimestamp(readDetails(buildFrame(segment)))).isEqual
   }
 
   @Test
-void frameLengthOfTheCapturedPartIsCompletedFromTheIpHeader() {
-byte[] frame = Arrays.copyOf(buildFrame(concat(buildAck(), new byte[1448])), 196);
-FlowRecord record = decodeSample(frame);
-assertThat(record.octets).isEqualTo(200);
-assertThat(SampleDetails.getUnreportedBytes(record.sampleDetails)).isBetween(1318 - 64, 1318 + 64);
-}
+  void frameLengthOfTheCapturedPartIsCompletedFromTheIpHeader() {
+    byte[] frame = Arrays.copyOf(buildFrame(concat(buildAck(), new byte[1448])), 196);
+    FlowRecord record = decodeSample(frame);
+    assertThat(record.octets).isEqualTo(200);
+    assertThat(SampleDetails.getUnreportedBytes(record.sampleDetails))
+        .isBetween(1318 - 64, 1318 + 64);
+  }
 
-@Test
-void encodersWriteTheDetails() {
-FlowRecord record = new FlowRecord().setAddresses(Wire.EXPORTER, Wire.EXPORTER);
-record.protocol = 17;
-record.destinationPort = 4789;
-record.tcpFlags = FlowRecord.TCP_ACK;
-record.octets = 114;
-record.sampleDetails = ACK | SACK | TUNNELLED | SampleDetails.encodeTimestamp(77);
-ExportFormat packetReports = new ExportFormat(ExportProtocol.IPFIX, FlowRecord.MILLISECONDS, ExportFormat.Sampling.IN_RECORD, 64, true, Set.of(ExportFormat.Option.PACKET_SECTIONS));
-for (ExportFormat format : List.of(ExportFormat.of(ExportProtocol.SFLOW5), packetReports)) {
-RecordingSink sink = new RecordingSink();
-ExportEncoder encoder = ExportEncoder.create(format, Wire.EXPORTER, Wire.PORT, 0, Admission.createUntimed(sink)::accept);
-encoder.addTemplates(Wire.NOW_US);
-encoder.addRecord(record, Wire.NOW_US);
-encoder.flush(Wire.NOW_US);
-assertThat(sink.records).extracting("sampleDetails").containsExactly(record.sampleDetails);
-}
-}
+  @Test
+  void encodersWriteTheDetails() {
+    FlowRecord record = new FlowRecord().setAddresses(Wire.EXPORTER, Wire.EXPORTER);
+    record.protocol = 17;
+    record.destinationPort = 4789;
+    record.tcpFlags = FlowRecord.TCP_ACK;
+    record.octets = 114;
+    record.sampleDetails = ACK | SACK | TUNNELLED | SampleDetails.encodeTimestamp(77);
+    ExportFormat packetReports =
+        new ExportFormat(
+            ExportProtocol.IPFIX,
+            FlowRecord.MILLISECONDS,
+            ExportFormat.Sampling.IN_RECORD,
+            64,
+            true,
+            Set.of(ExportFormat.Option.PACKET_SECTIONS));
+    for (ExportFormat format : List.of(ExportFormat.of(ExportProtocol.SFLOW5), packetReports)) {
+      RecordingSink sink = new RecordingSink();
+      ExportEncoder encoder =
+          ExportEncoder.create(
+              format, Wire.EXPORTER, Wire.PORT, 0, Admission.createUntimed(sink)::accept);
+      encoder.addTemplates(Wire.NOW_US);
+      encoder.addRecord(record, Wire.NOW_US);
+      encoder.flush(Wire.NOW_US);
+      assertThat(sink.records).extracting("sampleDetails").containsExactly(record.sampleDetails);
+    }
+  }
 
-@Test
+  @Test
   void dropNotificationsAreNoRecords() {
     byte[] notification = buildSflowStructure(5, encode(4, 1, 0, 3, 0, 3, 4, 259, 0));
     RecordingSink sink = decode(buildSflow(notification, buildSample(buildFrame(buildAck()))));

@@ -1,7 +1,5 @@
 package io.waveline.detector.candidate;
 
-import io.waveline.detector.policy.PolicyState;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.attribution.sample.LinkSample;
@@ -12,6 +10,7 @@ import io.waveline.detector.localization.Hypotheses;
 import io.waveline.detector.localization.LocationEvidence;
 import io.waveline.detector.observation.Incasts;
 import io.waveline.detector.observation.Observation;
+import io.waveline.detector.policy.PolicyState;
 import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
@@ -50,7 +49,8 @@ public final class Candidate implements CandidateView {
 
   /** It is set anew in each window. */
   private boolean hasSwitchEvidence;
-private boolean hasRepairEvidence;
+
+  private boolean hasRepairEvidence;
 
   /** Whether the link is sampled for a {@link HostAudit}. It is set anew in each window. */
   private boolean isAudited;
@@ -225,12 +225,12 @@ private boolean hasRepairEvidence;
   }
 
   @Override
-public boolean hasRepairEvidence() {
-return hasRepairEvidence;
-}
+  public boolean hasRepairEvidence() {
+    return hasRepairEvidence;
+  }
 
-void setSwitchEvidence(boolean hasSwitchEvidence, boolean hasRepairEvidence) {
-this.hasRepairEvidence = hasRepairEvidence;
+  void setSwitchEvidence(boolean hasSwitchEvidence, boolean hasRepairEvidence) {
+    this.hasRepairEvidence = hasRepairEvidence;
     this.hasSwitchEvidence = hasSwitchEvidence;
   }
 
@@ -358,10 +358,10 @@ this.hasRepairEvidence = hasRepairEvidence;
   }
 
   /** A series of wins that rests on the switches' evidence goes on without slow flows. */
-void beginEpisode() {
-PolicyState policyState = hasSwitchEvidence ? episode.policyState : PolicyState.INITIAL;
-episode = new Episode();
-episode.policyState = policyState;
+  void beginEpisode() {
+    PolicyState policyState = hasSwitchEvidence ? episode.policyState : PolicyState.INITIAL;
+    episode = new Episode();
+    episode.policyState = policyState;
     location.clearSums();
   }
 

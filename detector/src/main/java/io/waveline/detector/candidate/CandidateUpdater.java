@@ -20,7 +20,9 @@ public record CandidateUpdater(Watchlist watchlist, Observation observation) {
   /** Adds the result of localization to the scores and the open alarms. */
   public void addEvidence(List<WindowEvidence> evidences, Lifecycle lifecycle) {
     for (Candidate candidate : watchlist.listCandidates()) {
-      candidate.setSwitchEvidence(watchlist.switches.hasEvidence(candidate.getLink(), observation), watchlist.switches.showsRepair(candidate.getLink()));
+      candidate.setSwitchEvidence(
+          watchlist.switches.hasEvidence(candidate.getLink(), observation),
+          watchlist.switches.showsRepair(candidate.getLink()));
     }
     Siblings siblings = new Siblings(watchlist, evidences, observation);
     // An accumulator changes only its own candidate.

@@ -1,7 +1,5 @@
 package io.waveline.detector.inference;
 
-import java.util.Optional;
-
 import io.waveline.common.Windows;
 import io.waveline.detector.attribution.Attribution;
 import io.waveline.detector.attribution.causes.LinkFault;
@@ -24,6 +22,7 @@ import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Symptom;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Describes a link whose fault has won for the alarm policy. */
@@ -36,7 +35,9 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
     return new FaultEvidence(
         topology.getLinkId(candidate.getLink()),
         endMs,
-        findSampledLoss(conclusion).isPresent() ? conclusion.onsetMs() - Windows.LENGTH_MS : endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
+        findSampledLoss(conclusion).isPresent()
+            ? conclusion.onsetMs() - Windows.LENGTH_MS
+            : endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
         conclusion.onsetMs(),
         located.canAlarm(),
         topology.isHostLink(candidate.getLink()) && !candidate.getLocation().cables.isIsolated(),
@@ -53,7 +54,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
   private FaultEvidence.Load describeLoad(Assessment assessment, Conclusion conclusion) {
 
     int link = assessment.candidate().getLink();
-    
+
     return new FaultEvidence.Load(
         observation.capacities().getSpeedGbps(link),
         AttributionInputs.isLoadKnown(assessment.candidate(), watchlist, observation)
@@ -70,23 +71,37 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
         findPortState(assessment.candidate(), conclusion));
   }
 
-private PortState findPortState(Candidate candidate, Conclusion conclusion) {
-int link = candidate.getLink();
-Optional<Measurement> sampledLoss = findSampledLoss(conclusion);
-PortState state = PortLoad.create(link, conclusion.onsetMs(), watchlist.switches, observation)
-.findState(sampledLoss.isPresent() ? observation.context().getEndMs() : candidate.getEpisode().getImpairedUntilMs());
-// Bursts overflow a queue at any mean load, so sampled loss needs the port's count of discards.
-boolean isUnknown = state == PortState.UNKNOWN || (state == PortState.SPARE_CAPACITY && sampledLoss.filter(loss -> !watchlist.switches.ports.hasDiscardCount(2 * link + loss.direction())).isPresent());
-return (isUnknown && watchlist.switches.ports.isPolled(link)) ? PortState.PENDING : state;
-}
+  private PortState findPortState(Candidate candidate, Conclusion conclusion) {
+    int link = candidate.getLink();
+    Optional<Measurement> sampledLoss = findSampledLoss(conclusion);
+    PortState state =
+        PortLoad.create(link, conclusion.onsetMs(), watchlist.switches, observation)
+            .findState(
+                sampledLoss.isPresent()
+                    ? observation.context().getEndMs()
+                    : candidate.getEpisode().getImpairedUntilMs());
+    // Bursts overflow a queue at any mean load, so sampled loss needs the port's count of discards.
+    boolean isUnknown =
+        state == PortState.UNKNOWN
+            || (state == PortState.SPARE_CAPACITY
+                && sampledLoss
+                    .filter(
+                        loss ->
+                            !watchlist.switches.ports.hasDiscardCount(2 * link + loss.direction()))
+                    .isPresent());
+    return (isUnknown && watchlist.switches.ports.isPolled(link)) ? PortState.PENDING : state;
+  }
 
-/** Such a loss needs no slow flows, and so does not depend on their episode. */
-private static Optional<Measurement> findSampledLoss(Conclusion conclusion) {
-return conclusion.measurement().filter(measurement -> measurement.source() == Source.SAMPLED_HEADERS);
-}
+  /** Such a loss needs no slow flows, and so does not depend on their episode. */
+  private static Optional<Measurement> findSampledLoss(Conclusion conclusion) {
+    return conclusion
+        .measurement()
+        .filter(measurement -> measurement.source() == Source.SAMPLED_HEADERS);
+  }
 
-private FaultEvidence.Flows describeFlows(Candidate candidate, long onsetMs, Attribution attribution) {
-int link = candidate.getLink();
+  private FaultEvidence.Flows describeFlows(
+      Candidate candidate, long onsetMs, Attribution attribution) {
+    int link = candidate.getLink();
     LinkFault fault = attribution.fault();
     Impairment harm = fault.fit().harm();
     Map<String, Double> margins = new TreeMap<>();

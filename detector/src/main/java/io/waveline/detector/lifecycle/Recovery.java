@@ -112,7 +112,9 @@ final class Recovery {
     recoveryScore =
         (float)
             Math.clamp(
-                recoveryScore - Hypotheses.sumChannels(evidence.logRatios, hypothesis), candidate.hasRepairEvidence() ? RECOVERY_SCORE : 0, 2 * RECOVERY_SCORE);
+                recoveryScore - Hypotheses.sumChannels(evidence.logRatios, hypothesis),
+                candidate.hasRepairEvidence() ? RECOVERY_SCORE : 0,
+                2 * RECOVERY_SCORE);
     explainedWindowCount = isHiddenByOthers(evidence, observation) ? explainedWindowCount + 1 : 0;
     quietWindowCount += explainedWindowCount % EXPLAINED_WINDOWS_PER_QUIET == 0 ? 1 : 0;
     int minQuietCount =

@@ -25,8 +25,8 @@ public interface CandidateView {
   /** Returns whether this window shows a fault without the durations of flows. */
   boolean hasSwitchEvidence();
 
-/** Returns whether such evidence has ended, and its input shows a healthy link. */
-boolean hasRepairEvidence();
+  /** Returns whether such evidence has ended, and its input shows a healthy link. */
+  boolean hasRepairEvidence();
 
   /** Returns the consecutive windows with neither slow flows nor evidence from switches. */
   int countQuietWindows();

@@ -1,7 +1,5 @@
 package io.waveline.detector.measurement;
 
-import java.util.function.IntPredicate;
-
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.Conclusion.Kind;
 import io.waveline.detector.conclusion.Measurement;
@@ -18,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,14 +37,27 @@ final class SampledLossAttribution {
 
   private SampledLossAttribution() {}
 
-  /** Returns the conclusions about {@code faults} by link. They are the {@code losses} that pass {@link #isFault}, from the strongest. */
-static Map<Integer, Conclusion> concludeFaults(List<SampledLoss> faults, List<SampledLoss> losses, IntPredicate hasLowReceivePower, Topology topology) {
-Map<Integer, Conclusion> conclusions = new TreeMap<>();
-for (SampledLoss loss : faults) {
-conclusions.putIfAbsent(loss.directedLink() >> 1, createConclusion(loss, findLocation(loss, losses, topology), hasLowReceivePower.test(loss.directedLink() ^ 1), topology));
-}
-return conclusions;
-}
+  /**
+   * Returns the conclusions about {@code faults} by link. They are the {@code losses} that pass
+   * {@link #isFault}, from the strongest.
+   */
+  static Map<Integer, Conclusion> concludeFaults(
+      List<SampledLoss> faults,
+      List<SampledLoss> losses,
+      IntPredicate hasLowReceivePower,
+      Topology topology) {
+    Map<Integer, Conclusion> conclusions = new TreeMap<>();
+    for (SampledLoss loss : faults) {
+      conclusions.putIfAbsent(
+          loss.directedLink() >> 1,
+          createConclusion(
+              loss,
+              findLocation(loss, losses, topology),
+              hasLowReceivePower.test(loss.directedLink() ^ 1),
+              topology));
+    }
+    return conclusions;
+  }
 
   /**
    * A full queue shows as congestion marks, as discards of the sending port, or as sampled load.
@@ -129,7 +140,8 @@ return conclusions;
                 loss.counts().outlierFlows(),
                 loss.counts().flows(),
                 topology.getDeviceName(topology.getSourceDevice(loss.directedLink())),
-                topology.getDeviceName(topology.getTargetDevice(loss.directedLink())), hasLowReceivePower ? ", and the receiving port gets too little light" : ""),
+                topology.getDeviceName(topology.getTargetDevice(loss.directedLink())),
+                hasLowReceivePower ? ", and the receiving port gets too little light" : ""),
         Optional.of(
             new Measurement(
                 hasLowReceivePower ? Source.PORT_COUNTERS : Source.SAMPLED_HEADERS,

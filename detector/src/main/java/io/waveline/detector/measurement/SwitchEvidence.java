@@ -1,8 +1,5 @@
 package io.waveline.detector.measurement;
 
-import io.waveline.flow.InterfaceCounters;
-import io.waveline.detector.sampling.SampledLoss;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.detector.baseline.CandidateFilter;
 import io.waveline.detector.conclusion.FaultSource;
@@ -19,10 +16,12 @@ import io.waveline.detector.ports.PortMonitor;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.ports.PortTraffic;
 import io.waveline.detector.sampling.HeaderSummary;
+import io.waveline.detector.sampling.SampledLoss;
 import io.waveline.detector.sampling.SampledLossMonitor;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.detector.volume.MissingTraffic;
 import io.waveline.fabric.Topology;
+import io.waveline.flow.InterfaceCounters;
 import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.BitSet;
@@ -147,35 +146,64 @@ public final class SwitchEvidence {
     }
     lowLoadStartsMs.keySet().retainAll(losses.keySet());
     missingTraffic.advanceWindow(observation);
-missingTraffic.removeConclusions(link -> ports.hasStatus(2 * link, InterfaceCounters.INACTIVE_MEMBER) || ports.hasStatus(2 * link + 1, InterfaceCounters.INACTIVE_MEMBER));
+    missingTraffic.removeConclusions(
+        link ->
+            ports.hasStatus(2 * link, InterfaceCounters.INACTIVE_MEMBER)
+                || ports.hasStatus(2 * link + 1, InterfaceCounters.INACTIVE_MEMBER));
     advanceHeaders(headerSummary, opaqueSwitches, isCandidateLink, observation);
-}
+  }
 
-private void advanceHeaders(HeaderSummary summary, BitSet opaqueSwitches, IntPredicate isCandidateLink, Observation observation) {
-Topology topology = observation.getTopology();
-headers.retainNamedFaults(isCandidateLink);
-List<SampledLoss> sampledLosses = headers.advanceWindow(summary, observation, opaqueSwitches, link -> showsHighLoad(link, observation));
-List<SampledLoss> faults = sampledLosses.stream().filter(loss -> SampledLossAttribution.isFault(loss, describePorts(loss.directedLink() >> 1, topology), topology)).toList();
-faults.forEach(headers::markNamed);
-sampledFaults.setConclusions(SampledLossAttribution.concludeFaults(faults, sampledLosses, port -> !contradictedSwitches.contains(topology.getSourceDevice(port)) && ports.hasStatus(port, InterfaceCounters.LOW_RECEIVE_POWER), topology));
-}
+  private void advanceHeaders(
+      HeaderSummary summary,
+      BitSet opaqueSwitches,
+      IntPredicate isCandidateLink,
+      Observation observation) {
+    Topology topology = observation.getTopology();
+    headers.retainNamedFaults(isCandidateLink);
+    List<SampledLoss> sampledLosses =
+        headers.advanceWindow(
+            summary, observation, opaqueSwitches, link -> showsHighLoad(link, observation));
+    List<SampledLoss> faults =
+        sampledLosses.stream()
+            .filter(
+                loss ->
+                    SampledLossAttribution.isFault(
+                        loss, describePorts(loss.directedLink() >> 1, topology), topology))
+            .toList();
+    faults.forEach(headers::markNamed);
+    sampledFaults.setConclusions(
+        SampledLossAttribution.concludeFaults(
+            faults,
+            sampledLosses,
+            port ->
+                !contradictedSwitches.contains(topology.getSourceDevice(port))
+                    && ports.hasStatus(port, InterfaceCounters.LOW_RECEIVE_POWER),
+            topology));
+  }
 
-/** A link that is always busy is left to its discard counter, if it has one. */
-private boolean showsHighLoad(int directedLink, Observation observation) {
-Capacities capacities = observation.capacities();
-double maxUtilization = ports.isPolled(directedLink >> 1) ? BUSY_UTILIZATION + BUSY_RISE : BUSY_UTILIZATION;
-return Incasts.hasSurge(directedLink, observation) || observation.getUtilization(directedLink) >= Math.min(maxUtilization, capacities.getUsualUtilization(directedLink) + BUSY_RISE);
-}
+  /** A link that is always busy is left to its discard counter, if it has one. */
+  private boolean showsHighLoad(int directedLink, Observation observation) {
+    Capacities capacities = observation.capacities();
+    double maxUtilization =
+        ports.isPolled(directedLink >> 1) ? BUSY_UTILIZATION + BUSY_RISE : BUSY_UTILIZATION;
+    return Incasts.hasSurge(directedLink, observation)
+        || observation.getUtilization(directedLink)
+            >= Math.min(maxUtilization, capacities.getUsualUtilization(directedLink) + BUSY_RISE);
+  }
 
-/** Returns the least loss rate on {@code directedLink} that sampled headers would name within 120 s, or infinity. Call it after {@link #advanceWindow}. */
-public double estimateSampledLoss(int directedLink, Observation observation) {
-return headers.estimateDetectableLoss(directedLink, Hypotheses.computeThreshold(observation.getTopology()));
-}
+  /**
+   * Returns the least loss rate on {@code directedLink} that sampled headers would name within 120
+   * s, or infinity. Call it after {@link #advanceWindow}.
+   */
+  public double estimateSampledLoss(int directedLink, Observation observation) {
+    return headers.estimateDetectableLoss(
+        directedLink, Hypotheses.computeThreshold(observation.getTopology()));
+  }
 
-/** Returns whether the input that named the fault of {@code link} shows that it has ended. */
-public boolean showsRepair(int link) {
-return headers.isRepaired(link);
-}
+  /** Returns whether the input that named the fault of {@code link} shows that it has ended. */
+  public boolean showsRepair(int link) {
+    return headers.isRepaired(link);
+  }
 
   /** Returns whether any of the inputs shows an impairment of {@code link} in this window. */
   public boolean hasEvidence(int link, Observation observation) {

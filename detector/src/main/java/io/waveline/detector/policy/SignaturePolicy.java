@@ -102,7 +102,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
     HOST_DROPS("a policer or a queue in the host could drop the packets too"),
     SLOW_HOST("sampled packets do not rule out a cause in the host"),
-BURSTS("short bursts could overflow the link's queue"),
+    BURSTS("short bursts could overflow the link's queue"),
     CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
     TENANT_LIMIT("a limit on some of the host's services could do the same"),
     RECEIVE_QUEUE("one overloaded receive queue of the host could do the same"),
@@ -135,7 +135,11 @@ BURSTS("short bursts could overflow the link's queue"),
     }
     SignaturePolicy policy = new SignaturePolicy(evidence, flows, state);
     Signature signature = policy.findSignature();
-    Optional<Doubt> doubt = policy.checkUnknownLoad().or(() -> policy.findDoubt(signature)).or(policy::checkSampledSpans);
+    Optional<Doubt> doubt =
+        policy
+            .checkUnknownLoad()
+            .or(() -> policy.findDoubt(signature))
+            .or(policy::checkSampledSpans);
     return createDecision(evidence, signature, doubt, state);
   }
 
@@ -245,11 +249,14 @@ BURSTS("short bursts could overflow the link's queue"),
   }
 
   /** The spans between sampled packets are too coarse to tell a host's waits from its link's. */
-private Optional<Doubt> checkSampledSpans() {
-return Doubt.SLOW_HOST.keepUnless(!evidence.isHostLink() || !flows.isPacketSampled() || evidence.load().portState() == PortState.DOWN);
-}
+  private Optional<Doubt> checkSampledSpans() {
+    return Doubt.SLOW_HOST.keepUnless(
+        !evidence.isHostLink()
+            || !flows.isPacketSampled()
+            || evidence.load().portState() == PortState.DOWN);
+  }
 
-private Optional<Doubt> checkUnknownLoad() {
+  private Optional<Doubt> checkUnknownLoad() {
     Load load = evidence.load();
     return Doubt.UNKNOWN_LOAD.keepUnless(
         !load.mayBeUnexported() || load.isKnown() || load.portState() == PortState.SPARE_CAPACITY);

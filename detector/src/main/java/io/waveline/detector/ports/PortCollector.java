@@ -62,7 +62,8 @@ public final class PortCollector {
             new PortSummary.FullSpeedPort(reading.port(), CompactReading.encode(reading)));
       }
       if (PortMonitor.isBelowInventorySpeed(reading, topology)
-          || reading.countErrors() != 0 || reading.isInactiveMember()
+          || reading.countErrors() != 0
+          || reading.isInactiveMember()
           || Arrays.binarySearch(candidateLinks, reading.port() >> 1) >= 0) {
         summary.readings.add(reading);
       }

@@ -1,11 +1,11 @@
 package io.waveline.detector.ports;
 
-import io.waveline.flow.InterfaceCounters;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
+import io.waveline.flow.InterfaceCounters;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.Arrays;
@@ -102,8 +102,9 @@ public final class PortMonitor {
               port,
               (_, former) -> former.latest().isPolled() == reading.isPolled() ? former : null);
       // Drain advice needs to know which siblings of a candidate are down.
-      boolean isAbnormal = reading.isInactiveMember() ||
-          (!reading.isUp()
+      boolean isAbnormal =
+          reading.isInactiveMember()
+              || (!reading.isUp()
                   && topology.isRedundantLink(port >> 1)
                   && Arrays.stream(topology.listRedundantLinks(port >> 1))
                       .anyMatch(isCandidateLink))
@@ -232,18 +233,23 @@ public final class PortMonitor {
   }
 
   /** Returns false for the first interval of a tracked {@code port}, which has only its octets. */
-public boolean hasDiscardCount(int port) {
-TrackedPort tracked = trackedPorts.get(port);
-return tracked != null && tracked.isSpeedRepeated() && tracked.latest().counters().outputDiscards() != InterfaceCounters.UNAVAILABLE;
-}
+  public boolean hasDiscardCount(int port) {
+    TrackedPort tracked = trackedPorts.get(port);
+    return tracked != null
+        && tracked.isSpeedRepeated()
+        && tracked.latest().counters().outputDiscards() != InterfaceCounters.UNAVAILABLE;
+  }
 
-/** Returns whether the latest sample of a tracked {@code port} has a status bit of {@link InterfaceCounters}. */
-public boolean hasStatus(int port, int statusBit) {
-TrackedPort tracked = trackedPorts.get(port);
-return tracked != null && (tracked.latest().counters().status() & statusBit) != 0;
-}
+  /**
+   * Returns whether the latest sample of a tracked {@code port} has a status bit of {@link
+   * InterfaceCounters}.
+   */
+  public boolean hasStatus(int port, int statusBit) {
+    TrackedPort tracked = trackedPorts.get(port);
+    return tracked != null && (tracked.latest().counters().status() & statusBit) != 0;
+  }
 
-private long getFullSpeedReading(int port) {
+  private long getFullSpeedReading(int port) {
     return port < fullSpeedReadings.length ? fullSpeedReadings[port] : CompactReading.NONE;
   }
 

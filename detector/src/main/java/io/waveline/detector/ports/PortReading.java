@@ -13,10 +13,10 @@ record PortReading(int port, long timeMs, InterfaceCounters counters) {
           .thenComparing(reading -> reading.counters.toString());
 
   boolean isInactiveMember() {
-return isUp() && (counters.status() & InterfaceCounters.INACTIVE_MEMBER) != 0;
-}
+    return isUp() && (counters.status() & InterfaceCounters.INACTIVE_MEMBER) != 0;
+  }
 
-boolean isUp() {
+  boolean isUp() {
     return (counters.status() & InterfaceCounters.OPERATIONAL_UP) != 0;
   }
 

@@ -28,15 +28,15 @@ final class AckExposure {
   }
 
   /** Unlike {@link #estimateFlowCount}, this is 0 for a link that has lost its traffic. */
-double countPresentFlows(int directedLink) {
-return flowsPerRecord * countRecords(directedLink);
-}
+  double countPresentFlows(int directedLink) {
+    return flowsPerRecord * countRecords(directedLink);
+  }
 
-private double countRecords(int directedLink) {
-return observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
-}
+  private double countRecords(int directedLink) {
+    return observation.counts().getExposure(directedLink >> 1, directedLink & 1, Severity.STALLED);
+  }
 
-double estimateFlowCount(int directedLink) {
+  double estimateFlowCount(int directedLink) {
     double present = countRecords(directedLink);
     double mean =
         observation.baselines().getAge(directedLink >> 1) == 0

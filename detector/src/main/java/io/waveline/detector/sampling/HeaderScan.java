@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Reads the sampled headers and the drop notifications in a worker's messages of one window. */
 public final class HeaderScan {
@@ -69,14 +68,20 @@ public final class HeaderScan {
       if (hashes.contains(hash)) {
         int index = Arrays.binarySearch(query.flowHashes(), hash);
         int exporter = sampleLocations.getInt(3 * sample);
-        int input = topology.getBundles().findReportedCable(exporter, sampleLocations.getInt(3 * sample + 1));
-int output = topology.getBundles().findReportedCable(exporter, sampleLocations.getInt(3 * sample + 2));
-if (input != Topology.NONE) {
-answer.add(HopQuery.createKey(index, input ^ 1), 1);
-}
-if (output != Topology.NONE) {
-answer.add(HopQuery.createKey(index, output), 1);
-}
+        int input =
+            topology
+                .getBundles()
+                .findReportedCable(exporter, sampleLocations.getInt(3 * sample + 1));
+        int output =
+            topology
+                .getBundles()
+                .findReportedCable(exporter, sampleLocations.getInt(3 * sample + 2));
+        if (input != Topology.NONE) {
+          answer.add(HopQuery.createKey(index, input ^ 1), 1);
+        }
+        if (output != Topology.NONE) {
+          answer.add(HopQuery.createKey(index, output), 1);
+        }
       }
     }
     return answer;

@@ -1,11 +1,5 @@
 package io.waveline.detector.sampling;
 
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -21,19 +15,27 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The localizer's state for sampled headers: the lossy flows of the last two minutes. */
 public final class SampledLossMonitor {
   private static final long HISTORY_MS = 120_000;
 
-/** Two minutes without the window of the onset, and without the strongest one, which does not count. */
-private static final int DETECTION_WINDOW_COUNT = 20;
+  /**
+   * Two minutes without the window of the onset, and without the strongest one, which does not
+   * count.
+   */
+  private static final int DETECTION_WINDOW_COUNT = 20;
 
-/** In nats, which equal missing lossy flows. */
-private static final double REPAIR_EVIDENCE = 15;
+  /** In nats, which equal missing lossy flows. */
+  private static final double REPAIR_EVIDENCE = 15;
 
   /**
    * Healthy queues overflow now and then, so fewer notifications in a window explain no lasting
@@ -55,37 +57,53 @@ private static final double REPAIR_EVIDENCE = 15;
    */
   private record CauseState(float sackShare, long lowLoadStartMs) {}
 
-/** By the directed link of each named fault. */
-private final Map<Integer, NamedFault> namedFaults = new TreeMap<>();
+  /** By the directed link of each named fault. */
+  private final Map<Integer, NamedFault> namedFaults = new TreeMap<>();
 
-/** {@code missingFlowCount} is the number of lossy flows that the fault would have had since it ended. */
-private record NamedFault(float sackShare, float missingFlowCount) {}
+  /**
+   * {@code missingFlowCount} is the number of lossy flows that the fault would have had since it
+   * ended.
+   */
+  private record NamedFault(float sackShare, float missingFlowCount) {}
 
-/** Of the latest window; null if it had no sampled ACK. */
-private @Nullable LossExplainer explainer;
+  /** Of the latest window; null if it had no sampled ACK. */
+  private @Nullable LossExplainer explainer;
 
   /** Begins to look for the repair of {@code loss}. */
-public void markNamed(SampledLoss loss) {
-namedFaults.put(loss.directedLink(), new NamedFault((float) loss.sackShare(), 0));
-}
+  public void markNamed(SampledLoss loss) {
+    namedFaults.put(loss.directedLink(), new NamedFault((float) loss.sackShare(), 0));
+  }
 
-/** Forgets the named faults of all other links. */
-public void retainNamedFaults(IntPredicate isRetainedLink) {
-namedFaults.keySet().removeIf(directedLink -> !isRetainedLink.test(directedLink >> 1));
-}
+  /** Forgets the named faults of all other links. */
+  public void retainNamedFaults(IntPredicate isRetainedLink) {
+    namedFaults.keySet().removeIf(directedLink -> !isRetainedLink.test(directedLink >> 1));
+  }
 
-/** Returns whether {@code link} has had a named fault, and enough sampled ACKs have shown none since. */
-public boolean isRepaired(int link) {
-List<NamedFault> faults = Stream.of(2 * link, 2 * link + 1).map(namedFaults::get).filter(Objects::nonNull).toList();
-return !faults.isEmpty() && faults.stream().allMatch(fault -> fault.missingFlowCount >= REPAIR_EVIDENCE);
-}
+  /**
+   * Returns whether {@code link} has had a named fault, and enough sampled ACKs have shown none
+   * since.
+   */
+  public boolean isRepaired(int link) {
+    List<NamedFault> faults =
+        Stream.of(2 * link, 2 * link + 1).map(namedFaults::get).filter(Objects::nonNull).toList();
+    return !faults.isEmpty()
+        && faults.stream().allMatch(fault -> fault.missingFlowCount >= REPAIR_EVIDENCE);
+  }
 
-/** Returns the least loss rate on {@code directedLink} that would give {@code minEvidence} nats within the two minutes, or infinity. Call it after {@link #advanceWindow}. */
-public double estimateDetectableLoss(int directedLink, double minEvidence) {
-return explainer == null ? Double.POSITIVE_INFINITY : DetectableLoss.estimateLossRate(explainer.getExposure(directedLink) * DETECTION_WINDOW_COUNT, explainer.getBackgroundShare(), minEvidence);
-}
+  /**
+   * Returns the least loss rate on {@code directedLink} that would give {@code minEvidence} nats
+   * within the two minutes, or infinity. Call it after {@link #advanceWindow}.
+   */
+  public double estimateDetectableLoss(int directedLink, double minEvidence) {
+    return explainer == null
+        ? Double.POSITIVE_INFINITY
+        : DetectableLoss.estimateLossRate(
+            explainer.getExposure(directedLink) * DETECTION_WINDOW_COUNT,
+            explainer.getBackgroundShare(),
+            minEvidence);
+  }
 
-/** Returns the links with an ongoing loss in the latest window. */
+  /** Returns the links with an ongoing loss in the latest window. */
   public IntStream listLossyLinks() {
     return causes.entrySet().stream()
         .filter(entry -> entry.getValue().sackShare > 0)
@@ -108,28 +126,41 @@ return explainer == null ? Double.POSITIVE_INFINITY : DetectableLoss.estimateLos
     windows.removeIf(old -> context.startMs() - old.startMs() >= HISTORY_MS);
     if (summary.ackFlowCount == 0) {
       explainer = null;
-causes.clear();
+      causes.clear();
       return List.of();
     }
     LossTracer tracer = new LossTracer(context, distrustedSwitches);
     AckExposure exposure = new AckExposure(observation, summary.ackFlowCount);
     windows.add(selectFlows(summary, context.startMs(), tracer, exposure));
-    explainer = new LossExplainer(
+    explainer =
+        new LossExplainer(
             windows,
             new TracedFlows(
                 windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())),
             exposure::estimateFlowCount);
-    List<SampledLoss> losses = assessCauses(
-        explainer,
-        context.getEndMs(),
-        mayBeFull.or(
-            link ->
-                summary.linkDrops.get(link)
-                        + summary.switchDrops.get(context.topology().getSourceDevice(link))
-                    >= MIN_NOTIFIED_DROP_COUNT));
-Set<Integer> lossyLinks = losses.stream().flatMap(loss -> Stream.concat(Stream.of(loss.directedLink()), loss.rivalLinks().stream())).collect(Collectors.toSet());
-namedFaults.replaceAll((link, fault) -> new NamedFault(fault.sackShare, lossyLinks.contains(link) ? 0 : fault.missingFlowCount + fault.sackShare * (float) exposure.countPresentFlows(link)));
-return losses;
+    List<SampledLoss> losses =
+        assessCauses(
+            explainer,
+            context.getEndMs(),
+            mayBeFull.or(
+                link ->
+                    summary.linkDrops.get(link)
+                            + summary.switchDrops.get(context.topology().getSourceDevice(link))
+                        >= MIN_NOTIFIED_DROP_COUNT));
+    Set<Integer> lossyLinks =
+        losses.stream()
+            .flatMap(
+                loss -> Stream.concat(Stream.of(loss.directedLink()), loss.rivalLinks().stream()))
+            .collect(Collectors.toSet());
+    namedFaults.replaceAll(
+        (link, fault) ->
+            new NamedFault(
+                fault.sackShare,
+                lossyLinks.contains(link)
+                    ? 0
+                    : fault.missingFlowCount
+                        + fault.sackShare * (float) exposure.countPresentFlows(link)));
+    return losses;
   }
 
   private LossWindow selectFlows(

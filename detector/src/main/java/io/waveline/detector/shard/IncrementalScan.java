@@ -7,7 +7,6 @@ import io.waveline.detector.rounds.CountSummary;
 import io.waveline.detector.rounds.EvidenceQuery;
 import io.waveline.detector.rounds.EvidenceSummary;
 import io.waveline.fabric.forwarding.MemberPredictor;
-import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.window.MessageList;
 import io.waveline.window.WindowContext;
@@ -86,7 +85,8 @@ public final class IncrementalScan {
     countReadyMessages();
     scan.sampleFilter.sumPackets(sflowMessages, messages);
     SampleJoiner.joinSamples(sflowMessages, scan.sampleFilter::acceptSample, scan::addMessage);
-SampleJoiner.joinSamples(SampleJoiner.selectPacketReports(messages), (_, _, _) -> true, scan::addMessage);
+    SampleJoiner.joinSamples(
+        SampleJoiner.selectPacketReports(messages), (_, _, _) -> true, scan::addMessage);
     return scan;
   }
 

@@ -1,23 +1,20 @@
 package io.waveline.detector.shard;
 
-import java.util.Comparator;
-import io.waveline.flow.ExportProtocol;
-import java.util.stream.IntStream;
-
-import io.waveline.flow.SampleDetails;
-
 import io.waveline.fabric.Topology;
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
+import io.waveline.flow.SampleDetails;
 import io.waveline.window.MessageList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
-/**
- * Joins the packet samples that one exporter took of one flow in a window into a flow record. */
+/** Joins the packet samples that one exporter took of one flow in a window into a flow record. */
 public final class SampleJoiner {
   private static final int RECORDS_PER_MESSAGE = 32;
 
@@ -65,23 +62,34 @@ public final class SampleJoiner {
   }
 
   /** Returns whether the records of {@code message} are single packets, which are joined. */
-static boolean hasPacketSamples(FlowMessage message) {
-return message.getProtocol() == ExportProtocol.SFLOW5 || message.hasSampleDetails();
-}
+  static boolean hasPacketSamples(FlowMessage message) {
+    return message.getProtocol() == ExportProtocol.SFLOW5 || message.hasSampleDetails();
+  }
 
-/** Returns the IPFIX and NetFlow messages with packet samples, in the order for {@link #joinSamples}. */
-static MessageList selectPacketReports(MessageList messages) {
-FlowMessage message = new FlowMessage();
-MessageList reports = new MessageList();
-IntStream.range(0, messages.size())
-.filter(index -> messages.getMessage(index, message).hasSampleDetails() && message.getProtocol() != ExportProtocol.SFLOW5)
-.boxed()
-.sorted(Comparator.comparingInt(messages::getExporterSwitch).thenComparingLong(index -> messages.getMessage(index, message).hashId()))
-.forEachOrdered(index -> reports.addMessage(messages.getMessage(index, message), messages.getExporterSwitch(index)));
-return reports;
-}
+  /**
+   * Returns the IPFIX and NetFlow messages with packet samples, in the order for {@link
+   * #joinSamples}.
+   */
+  static MessageList selectPacketReports(MessageList messages) {
+    FlowMessage message = new FlowMessage();
+    MessageList reports = new MessageList();
+    IntStream.range(0, messages.size())
+        .filter(
+            index ->
+                messages.getMessage(index, message).hasSampleDetails()
+                    && message.getProtocol() != ExportProtocol.SFLOW5)
+        .boxed()
+        .sorted(
+            Comparator.comparingInt(messages::getExporterSwitch)
+                .thenComparingLong(index -> messages.getMessage(index, message).hashId()))
+        .forEachOrdered(
+            index ->
+                reports.addMessage(
+                    messages.getMessage(index, message), messages.getExporterSwitch(index)));
+    return reports;
+  }
 
-private void joinExporters() {
+  private void joinExporters() {
     for (int index = 0; index < messages.size(); index++) {
       int exporter = messages.getExporterSwitch(index);
       messages.getMessage(index, message);
@@ -106,7 +114,7 @@ private void joinExporters() {
         continue;
       }
       columns.octets[row] += SampleDetails.getUnreportedBytes(columns.sampleDetails[row]);
-FlowId id =
+      FlowId id =
           new FlowId(
               columns.sourceHigh[row],
               columns.sourceLow[row],
@@ -118,11 +126,11 @@ FlowId id =
               columns.samplingInterval[row],
               columns.flags[row] & (FlowRecord.EGRESS | FlowRecord.NOT_FORWARDED));
       JoinedSamples flow = flows.get(id);
-if (flow == null) {
-flows.put(id, new JoinedSamples(columns, row));
-} else {
-flow.addSample(columns, row);
-}
+      if (flow == null) {
+        flows.put(id, new JoinedSamples(columns, row));
+      } else {
+        flow.addSample(columns, row);
+      }
     }
   }
 

@@ -1,7 +1,5 @@
 package io.waveline.detector.volume;
 
-import java.util.function.IntPredicate;
-
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -122,11 +121,11 @@ public final class MissingTraffic implements FaultSource {
   }
 
   /** Withdraws the present conclusions about links that their switches are known not to use. */
-public void removeConclusions(IntPredicate isUnusedLink) {
-conclusions.keySet().removeIf(isUnusedLink::test);
-}
+  public void removeConclusions(IntPredicate isUnusedLink) {
+    conclusions.keySet().removeIf(isUnusedLink::test);
+  }
 
-/** Measures the routes from before each onset while the routing view still has them. */
+  /** Measures the routes from before each onset while the routing view still has them. */
   private void measureRoutes(Observation observation) {
     collapses.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
         .filter(entry -> entry.getValue().isUnmeasured())

@@ -1,22 +1,29 @@
 package io.waveline.detector.sampling;
 
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.fabric.forwarding.FlowKey;
 import io.waveline.common.IpAddress;
+import io.waveline.fabric.forwarding.FlowKey;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 class HeaderSummaryTest {
   @Test
   void truncationDoesNotDependOnTheOrderOfMerges() {
-    LossyFlow flow = new LossyFlow(new FlowKey(IpAddress.parse("10.0.0.1"), IpAddress.parse("fd00::1"), 1, 2, 6), false, 700, false, new int[0]);
+    LossyFlow flow =
+        new LossyFlow(
+            new FlowKey(IpAddress.parse("10.0.0.1"), IpAddress.parse("fd00::1"), 1, 2, 6),
+            false,
+            700,
+            false,
+            new int[0]);
     Random random = new Random(1);
-    List<HeaderSummary> parts = List.of(new HeaderSummary(), new HeaderSummary(), new HeaderSummary());
+    List<HeaderSummary> parts =
+        List.of(new HeaderSummary(), new HeaderSummary(), new HeaderSummary());
     for (int index = 0; index < 131_072; index++) {
       long hash = random.nextLong() >>> 1;
       parts.get(random.nextInt(3)).addFlow(hash, flow);
@@ -29,7 +36,8 @@ class HeaderSummaryTest {
   }
 
   private static HeaderSummary mergeSummaries(HeaderSummary... summaries) {
-    return HeaderSummary.merge(Arrays.stream(summaries).map(summary -> new BinaryReader(encodeSummary(summary))).toList());
+    return HeaderSummary.merge(
+        Arrays.stream(summaries).map(summary -> new BinaryReader(encodeSummary(summary))).toList());
   }
 
   private static byte[] encodeSummary(HeaderSummary summary) {

@@ -1,12 +1,12 @@
 package io.waveline.detector.shard;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.waveline.flow.FlowRecord;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.waveline.flow.RecordColumns;
 import io.waveline.flow.SampleDetails;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JoinedSamplesTest {
   @ParameterizedTest
@@ -19,13 +19,20 @@ class JoinedSamplesTest {
     "100, 20000, 16, 1000000, 1000000",
     "100, 140, 17, 1000000, 1000000"
   })
-  void timestampsGiveTheSpanIfTheyCountMilliseconds(int firstTimestamp, int lastTimestamp, int lastFlags, long expectedSpanUs, int expectedResolutionUs) {
+  void timestampsGiveTheSpanIfTheyCountMilliseconds(
+      int firstTimestamp,
+      int lastTimestamp,
+      int lastFlags,
+      long expectedSpanUs,
+      int expectedResolutionUs) {
     RecordColumns samples = new RecordColumns(2);
     for (int row = 0; row < 2; row++) {
       samples.packets[row] = 1;
       samples.startUs[row] = 1_000_000L * (100 + row);
       samples.endUs[row] = samples.startUs[row];
-      samples.sampleDetails[row] = SampleDetails.TCP | SampleDetails.encodeTimestamp(row == 0 ? firstTimestamp : lastTimestamp);
+      samples.sampleDetails[row] =
+          SampleDetails.TCP
+              | SampleDetails.encodeTimestamp(row == 0 ? firstTimestamp : lastTimestamp);
     }
     samples.tcpFlags[1] = lastFlags;
     JoinedSamples joined = new JoinedSamples(samples, 0);

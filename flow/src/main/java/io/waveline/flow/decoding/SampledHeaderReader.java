@@ -17,9 +17,9 @@ final class SampledHeaderReader {
   private static final int TUNNEL_HEADERS_LENGTH = 16;
 
   /** An Ethernet header with two tags, and the frame check sequence. */
-private static final int MAX_FRAME_OVERHEAD = 26;
+  private static final int MAX_FRAME_OVERHEAD = 26;
 
-private final PacketHeaders innerHeaders = new PacketHeaders();
+  private final PacketHeaders innerHeaders = new PacketHeaders();
 
   static boolean hasPorts(int protocol) {
     return protocol == PacketHeaders.TCP || protocol == PacketHeaders.UDP || protocol == SCTP;
@@ -54,10 +54,13 @@ private final PacketHeaders innerHeaders = new PacketHeaders();
               data, innerHeaders.payloadOffset, limit, innerHeaders.payloadLength);
       record.sampleDetails = details == 0 ? 0 : details | SampleDetails.TUNNELLED;
     }
-int missingBytes = transport + headers.payloadLength - limit;
-if (missingBytes > 0 && record.octets > 0 && record.octets <= limit - headers.ipOffset + MAX_FRAME_OVERHEAD && record.octets < transport + headers.payloadLength - headers.ipOffset) {
-record.sampleDetails |= SampleDetails.encodeUnreportedBytes(missingBytes);
-}
+    int missingBytes = transport + headers.payloadLength - limit;
+    if (missingBytes > 0
+        && record.octets > 0
+        && record.octets <= limit - headers.ipOffset + MAX_FRAME_OVERHEAD
+        && record.octets < transport + headers.payloadLength - headers.ipOffset) {
+      record.sampleDetails |= SampleDetails.encodeUnreportedBytes(missingBytes);
+    }
   }
 
   private boolean parseTunnel(byte[] data, int udpOffset, int limit, int destinationPort) {

@@ -17,7 +17,7 @@ final class TcpHeaders {
   private static final int PADDING_OPTION = 1;
   private static final int SACK_OPTION = 5;
   private static final int SACK_BLOCK_LENGTH = 8;
-private static final int TIMESTAMP_PREFIX = 0x0101080a;
+  private static final int TIMESTAMP_PREFIX = 0x0101080a;
 
   /** Timestamps and one SACK block, each with two bytes of padding. */
   private static final int MIN_OPTIONS_LENGTH_WITH_SACK = 24;
@@ -36,7 +36,8 @@ private static final int TIMESTAMP_PREFIX = 0x0101080a;
     int headerLength = (data[offset + 12] & 0xf0) >>> 2;
     int flags = data[offset + 13];
     int details =
-        SampleDetails.TCP | readTimestamp(data, offset + FIXED_LENGTH, Math.min(limit, offset + headerLength))
+        SampleDetails.TCP
+            | readTimestamp(data, offset + FIXED_LENGTH, Math.min(limit, offset + headerLength))
             | (segmentLength > headerLength ? SampleDetails.HAS_PAYLOAD : 0)
             | ((flags & SYN_FLAG) != 0 ? SampleDetails.SYN : 0);
     if ((flags & (FlowRecord.TCP_ACK | SYN_FLAG | RESET_FLAG)) != FlowRecord.TCP_ACK) {
@@ -49,12 +50,17 @@ private static final int TIMESTAMP_PREFIX = 0x0101080a;
         | readOptions(data, offset, offset + headerLength, limit);
   }
 
-  /** Only the layout of RFC 7323, appendix A, is read, which all common stacks use after the handshake. */
-private static int readTimestamp(byte[] data, int offset, int limit) {
-return offset + Long.BYTES <= limit && BigEndian.getInt(data, offset) == TIMESTAMP_PREFIX ? SampleDetails.encodeTimestamp(BigEndian.getInt(data, offset + Integer.BYTES)) : 0;
-}
+  /**
+   * Only the layout of RFC 7323, appendix A, is read, which all common stacks use after the
+   * handshake.
+   */
+  private static int readTimestamp(byte[] data, int offset, int limit) {
+    return offset + Long.BYTES <= limit && BigEndian.getInt(data, offset) == TIMESTAMP_PREFIX
+        ? SampleDetails.encodeTimestamp(BigEndian.getInt(data, offset + Integer.BYTES))
+        : 0;
+  }
 
-private static int readOptions(byte[] data, int offset, int headerEnd, int limit) {
+  private static int readOptions(byte[] data, int offset, int headerEnd, int limit) {
     int position = offset + FIXED_LENGTH;
     while (position + 2 + SACK_BLOCK_LENGTH <= headerEnd) {
       if (position + 2 > limit) {

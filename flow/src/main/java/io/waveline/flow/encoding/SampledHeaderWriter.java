@@ -16,11 +16,11 @@ final class SampledHeaderWriter {
 
   private static final int SACK_OPTION_LENGTH = 12;
   private static final int SEGMENT_BYTES = 1448;
-private static final int TIMESTAMP_OPTION_PREFIX = 0x0101080a;
-private static final int TIMESTAMP_OPTION_LENGTH = 12;
+  private static final int TIMESTAMP_OPTION_PREFIX = 0x0101080a;
+  private static final int TIMESTAMP_OPTION_LENGTH = 12;
 
-/** UDP, VXLAN, and the inner Ethernet and IPv4 headers. */
-private static final int TUNNEL_LENGTH = 50;
+  /** UDP, VXLAN, and the inner Ethernet and IPv4 headers. */
+  private static final int TUNNEL_LENGTH = 50;
 
   private SampledHeaderWriter() {}
 
@@ -47,13 +47,13 @@ private static final int TUNNEL_LENGTH = 50;
     encoder.putPorts(record);
     if (record.protocol == PacketHeaders.TCP) {
       putTcpFields(buffer, record);
-} else if (isTunnelled(record)) {
-buffer.putInt(payloadLength << 16).putInt(0x08000000).putInt(1 << 8);
-buffer.putLong(0).putInt(0).putShort((short) 0x0800);
-buffer.putInt(0x45 << 24 | (payloadLength - TUNNEL_LENGTH + 20)).putInt(0x4000);
-buffer.putInt(HOP_LIMIT << 24 | PacketHeaders.TCP << 16).putLong(0).putInt(0);
-putTcpFields(buffer, record);
-} else {
+    } else if (isTunnelled(record)) {
+      buffer.putInt(payloadLength << 16).putInt(0x08000000).putInt(1 << 8);
+      buffer.putLong(0).putInt(0).putShort((short) 0x0800);
+      buffer.putInt(0x45 << 24 | (payloadLength - TUNNEL_LENGTH + 20)).putInt(0x4000);
+      buffer.putInt(HOP_LIMIT << 24 | PacketHeaders.TCP << 16).putLong(0).putInt(0);
+      putTcpFields(buffer, record);
+    } else {
       buffer.putInt(payloadLength << 16).putInt(0).putLong(0);
     }
   }
@@ -64,9 +64,12 @@ putTcpFields(buffer, record);
     buffer.putInt(record.tcpSequence).putInt(0);
     buffer.putInt(getTcpLength(record) << 26 | record.tcpFlags << 16 | window).putInt(0);
     if (record.sampleDetails != 0) {
-buffer.putInt(TIMESTAMP_OPTION_PREFIX).putInt(SampleDetails.getTimestamp(record.sampleDetails)).putInt(0);
-}
-if (hasSackOption(record)) {
+      buffer
+          .putInt(TIMESTAMP_OPTION_PREFIX)
+          .putInt(SampleDetails.getTimestamp(record.sampleDetails))
+          .putInt(0);
+    }
+    if (hasSackOption(record)) {
       int leftEdge =
           (record.sampleDetails & SampleDetails.SACK) != 0 ? SEGMENT_BYTES : -SEGMENT_BYTES;
       buffer.putInt(SACK_OPTION_PREFIX).putInt(leftEdge).putInt(leftEdge + SEGMENT_BYTES);
@@ -75,14 +78,16 @@ if (hasSackOption(record)) {
 
   private static int getTransportLength(FlowRecord record) {
     return getTcpLength(record) + (isTunnelled(record) ? TUNNEL_LENGTH : 0);
-}
+  }
 
-private static boolean isTunnelled(FlowRecord record) {
-return (record.sampleDetails & SampleDetails.TUNNELLED) != 0;
-}
+  private static boolean isTunnelled(FlowRecord record) {
+    return (record.sampleDetails & SampleDetails.TUNNELLED) != 0;
+  }
 
-private static int getTcpLength(FlowRecord record) {
-return TRANSPORT_HEADER_LENGTH + (record.sampleDetails != 0 ? TIMESTAMP_OPTION_LENGTH : 0) + (hasSackOption(record) ? SACK_OPTION_LENGTH : 0);
+  private static int getTcpLength(FlowRecord record) {
+    return TRANSPORT_HEADER_LENGTH
+        + (record.sampleDetails != 0 ? TIMESTAMP_OPTION_LENGTH : 0)
+        + (hasSackOption(record) ? SACK_OPTION_LENGTH : 0);
   }
 
   private static boolean hasSackOption(FlowRecord record) {

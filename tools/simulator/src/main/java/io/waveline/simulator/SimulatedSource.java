@@ -196,7 +196,7 @@ final class SimulatedSource implements DatagramSource {
     record.classOfService = slice.classOfService;
 
     record.tcpSequence = slice.tcpSequence;
-record.sampleDetails = slice.sampleDetails;
+    record.sampleDetails = slice.sampleDetails;
     if (spec.everyHop() || spec.bothRackSwitches()) {
       simulation.getForwarding().traceRoute(route, slice.endUs);
       int switchCount = route.getLinkCount() - 1;
@@ -220,7 +220,8 @@ record.sampleDetails = slice.sampleDetails;
       record.ingressIfindex = network.getReportedIfindex(ingressLink ^ 1);
       record.egressIfindex = network.getReportedIfindex(egressLink);
     }
-    record.tcpFlags = (route.protocol == Route.TCP || slice.sampleDetails != 0) ? slice.tcpFlags : 0;
+    record.tcpFlags =
+        (route.protocol == Route.TCP || slice.sampleDetails != 0) ? slice.tcpFlags : 0;
     record.octets =
         slice.octets + (spec.protocol() == ExportProtocol.SFLOW5 ? ETHERNET_OVERHEAD_BYTES : 0);
     record.packets = slice.packets;
@@ -251,6 +252,7 @@ record.sampleDetails = slice.sampleDetails;
         spec.protocol() == ExportProtocol.IPFIX ? resolutionUs : FlowRecord.MILLISECONDS,
         report,
         samplingInterval,
-        spec.interfaces(), spec.packetHeaders() ? Set.of(ExportFormat.Option.PACKET_SECTIONS) : Set.of());
+        spec.interfaces(),
+        spec.packetHeaders() ? Set.of(ExportFormat.Option.PACKET_SECTIONS) : Set.of());
   }
 }

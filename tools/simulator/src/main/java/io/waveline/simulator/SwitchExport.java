@@ -23,7 +23,7 @@ final class SwitchExport {
 
   ExportFormat adaptFormat(ExportFormat format) {
     Set<Option> options = EnumSet.noneOf(Option.class);
-options.addAll(format.options());
+    options.addAll(format.options());
     ExportProtocol protocol = format.protocol();
     ExportFormat.Sampling sampling = format.sampling();
     int resolutionUs = format.timeResolutionUs();

@@ -1,18 +1,19 @@
 package io.waveline.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.flow.SampleDetails;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.waveline.flow.SampleDetails;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PacketSamplingTest {
   /** The transfers of the real-TCP lab. */
-  private static final String SCENARIO = """
+  private static final String SCENARIO =
+      """
       duration_s: 5
       fabric: {host_gbps: 10}
       routing: {changes_per_minute: 0}
@@ -31,25 +32,39 @@ class PacketSamplingTest {
     Simulation simulation = Simulations.create(1, SCENARIO + "events: []");
     double[] firstHopOctets = new double[1];
     Map<Long, Integer> recordCountsByFlow = new HashMap<>();
-    Simulations.observeAll(simulation, (flow, slice, _, _, _) -> {
-      firstHopOctets[0] += slice.selectSwitch(0) ? 512.0 * (double) slice.octets : 0;
-      recordCountsByFlow.merge(flow.id, 1, Integer::sum);
-    });
+    Simulations.observeAll(
+        simulation,
+        (flow, slice, _, _, _) -> {
+          firstHopOctets[0] += slice.selectSwitch(0) ? 512.0 * (double) slice.octets : 0;
+          recordCountsByFlow.merge(flow.id, 1, Integer::sum);
+        });
     double payloadBytes = 0.005 * 1.25e9 * 5 * simulation.getNetwork().hostCount;
     assertThat(firstHopOctets[0] / payloadBytes).isBetween(1.02, 1.12);
-    assertThat(recordCountsByFlow.values().stream().mapToInt(Integer::intValue).average().orElseThrow()).isBetween(1.02, 1.3);
+    assertThat(
+            recordCountsByFlow.values().stream()
+                .mapToInt(Integer::intValue)
+                .average()
+                .orElseThrow())
+        .isBetween(1.02, 1.3);
   }
 
   @ParameterizedTest
   @CsvSource({"0.01, 0.063", "0.05, 0.19"})
   void sackShareIsThatOfLinux(double lossRate, double labShare) {
-    Simulation simulation = Simulations.create(1, SCENARIO + "events: [{type: loss, repeat: 96, start_s: -10, direction: down, loss_rate: %s, target: {tier: host}}]".formatted(lossRate));
+    Simulation simulation =
+        Simulations.create(
+            1,
+            SCENARIO
+                + "events: [{type: loss, repeat: 96, start_s: -10, direction: down, loss_rate: %s, target: {tier: host}}]"
+                    .formatted(lossRate));
     DoubleSummaryStatistics sacks = new DoubleSummaryStatistics();
-    Simulations.observeAll(simulation, (_, slice, record, _, _) -> {
-      if (slice.octets <= 64 && (record.tcpFlags & Capture.SYN) == 0) {
-        sacks.accept((record.sampleDetails & SampleDetails.SACK) == 0 ? 0 : 1);
-      }
-    });
+    Simulations.observeAll(
+        simulation,
+        (_, slice, record, _, _) -> {
+          if (slice.octets <= 64 && (record.tcpFlags & Capture.SYN) == 0) {
+            sacks.accept((record.sampleDetails & SampleDetails.SACK) == 0 ? 0 : 1);
+          }
+        });
     assertThat(sacks.getAverage() / labShare).isBetween(0.75, 1.1);
   }
 }

@@ -1,6 +1,5 @@
 package io.waveline.evaluation.reference;
 
-import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowRecord;
 import io.waveline.simulator.RecordObserver;
 import io.waveline.simulator.Simulation;

@@ -27,7 +27,8 @@ public record ExportSpec(
     boolean everyHop,
     boolean bothRackSwitches,
     boolean bothDirections,
-    boolean packetHeaders, boolean portCounters,
+    boolean packetHeaders,
+    boolean portCounters,
     double maxDelayS,
     double clockErrorMs,
     int templateIntervalS,
@@ -45,9 +46,13 @@ public record ExportSpec(
     if (protocol == ExportProtocol.SFLOW5 && samplingMode != SamplingMode.PACKET) {
       throw new IllegalArgumentException("protocol sflow5 needs sampling_mode packet");
     }
-    if (packetHeaders && (protocol != ExportProtocol.IPFIX || samplingMode != SamplingMode.PACKET || !bothDirections)) {
-throw new IllegalArgumentException("packet_headers needs protocol ipfix, sampling_mode packet and both_directions");
-}
+    if (packetHeaders
+        && (protocol != ExportProtocol.IPFIX
+            || samplingMode != SamplingMode.PACKET
+            || !bothDirections)) {
+      throw new IllegalArgumentException(
+          "packet_headers needs protocol ipfix, sampling_mode packet and both_directions");
+    }
     requireRange("sampling_interval", samplingInterval, 0, 1 << 24);
     requireRange("records_per_host_second", recordsPerHostSecond, 0.001, 10_000);
     requireRange("active_timeout_s", activeTimeoutS, 1, 600);
@@ -67,11 +72,11 @@ throw new IllegalArgumentException("packet_headers needs protocol ipfix, samplin
   }
 
   /** Returns whether each record is the header of one packet, which no flow cache delays. */
-public boolean exportsEachSample() {
-return packetHeaders || protocol == ExportProtocol.SFLOW5;
-}
+  public boolean exportsEachSample() {
+    return packetHeaders || protocol == ExportProtocol.SFLOW5;
+  }
 
-/** Returns the active timeout of the switches with {@link ExportVariant#LONG_TIMEOUT}, if any. */
+  /** Returns the active timeout of the switches with {@link ExportVariant#LONG_TIMEOUT}, if any. */
   public int computeMaxActiveTimeoutS() {
     return variants.containsKey(ExportVariant.LONG_TIMEOUT.getLabel())
         ? Math.max(LONG_TIMEOUT_S, activeTimeoutS)

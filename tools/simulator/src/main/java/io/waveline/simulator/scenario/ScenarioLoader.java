@@ -24,7 +24,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads a scenario file, merges it over its parent and the defaults, and draws its parameters. */
 public final class ScenarioLoader {
   public static final List<String> BUILT_IN_NAMES =
-      List.of("tiny", "demo", "small", "medium", "wavecrest", "random", "cloud", "redundant", "sampled");
+      List.of(
+          "tiny",
+          "demo",
+          "small",
+          "medium",
+          "wavecrest",
+          "random",
+          "cloud",
+          "redundant",
+          "sampled");
 
   private static final int FORMAT_VERSION = 1;
   private final long seed;

@@ -1,7 +1,5 @@
 package io.waveline.simulator.traffic;
 
-import io.waveline.flow.SampleDetails;
-
 import static io.waveline.simulator.traffic.Headers.ACK;
 import static io.waveline.simulator.traffic.Headers.FIN;
 import static io.waveline.simulator.traffic.Headers.PSH;
@@ -14,6 +12,7 @@ import static io.waveline.simulator.traffic.Headers.TUNNEL_BYTES;
 import static io.waveline.simulator.traffic.Headers.UDP_HEADER_BYTES;
 import static io.waveline.simulator.traffic.Progress.NOT_BLOCKED;
 
+import io.waveline.flow.SampleDetails;
 import io.waveline.simulator.network.Route;
 import io.waveline.simulator.scenario.SeededRandom;
 import io.waveline.simulator.scenario.TrafficSpec.Transport;
@@ -30,11 +29,14 @@ final class ConnectionMeter {
   /** A receiver acknowledges every packet, not every second one, for a window after a loss. */
   private static final int MAX_EXTRA_ACKS_PER_LOSS = 16;
 
-/** At a loss rate p, this over the fourth root of p segments follow a gap until its repair, and at most the second share of a transfer. Fitted to Linux (journal/decisions/sampled-headers.md). */
-private static final double GAP_LENGTH_FACTOR = 2.1;
+  /**
+   * At a loss rate p, this over the fourth root of p segments follow a gap until its repair, and at
+   * most the second share of a transfer. Fitted to Linux (journal/decisions/sampled-headers.md).
+   */
+  private static final double GAP_LENGTH_FACTOR = 2.1;
 
-private static final double MAX_GAP_SHARE = 0.4;
-private static final int SACK_OPTION_BYTES = 12;
+  private static final double MAX_GAP_SHARE = 0.4;
+  private static final int SACK_OPTION_BYTES = 12;
 
   /**
    * The part of the background loss that is in queues between switches; the rest is at the
@@ -61,7 +63,7 @@ private static final int SACK_OPTION_BYTES = 12;
             ? Route.MAX_LINK_COUNT - 1
             : 1;
     data = new SwitchCounts(switchCount, sampling.switchCount() > 0);
-acks = new SwitchCounts(switchCount, sampling.switchCount() > 0);
+    acks = new SwitchCounts(switchCount, sampling.switchCount() > 0);
   }
 
   /** Adds the packets that {@code flow} has sent since its slice began. */
@@ -184,7 +186,7 @@ acks = new SwitchCounts(switchCount, sampling.switchCount() > 0);
       lostAckCount = drawDrops(events.ackLosses, fraction, ackCount - 1, ackDrops);
     }
     ackCount = Math.min(segmentCount, ackCount + MAX_EXTRA_ACKS_PER_LOSS * resentCount);
-long gapCount = resentCount;
+    long gapCount = resentCount;
     for (long remaining = Math.round(events.timeoutCount); remaining > 0; remaining--) {
       resentCount++;
       ackCount += drawTimeoutDrop(events, fraction) ? 1 : 0;
@@ -217,11 +219,15 @@ long gapCount = resentCount;
         events.lastTransferUs,
         NOT_BLOCKED);
     if (sampling.switchCount() > 0) {
-describeControlPackets(flow, hasSyn, hasFin);
-acks.describePackets(hasRequest ? 1 : 0, headerBytes + getRequestBytes(flow), ACK | PSH, 0);
-acks.describePackets(Math.min(ackCount, drawSackCount(flow, segmentCount, gapCount)), headerBytes + SACK_OPTION_BYTES, ACK, SampleDetails.SACK);
-}
-if (resentCount + lostAckCount > 0) {
+      describeControlPackets(flow, hasSyn, hasFin);
+      acks.describePackets(hasRequest ? 1 : 0, headerBytes + getRequestBytes(flow), ACK | PSH, 0);
+      acks.describePackets(
+          Math.min(ackCount, drawSackCount(flow, segmentCount, gapCount)),
+          headerBytes + SACK_OPTION_BYTES,
+          ACK,
+          SampleDetails.SACK);
+    }
+    if (resentCount + lostAckCount > 0) {
       applyDrops(data, dataDrops, headerBytes + segmentBytes);
       applyDrops(acks, ackDrops, headerBytes);
     }
@@ -231,32 +237,35 @@ if (resentCount + lostAckCount > 0) {
   }
 
   private void describeControlPackets(Flow flow, boolean hasSyn, boolean hasFin) {
-long headerBytes = getHeaderBytes(flow);
-SwitchCounts client = flow.isResponse ? acks : data;
-SwitchCounts server = flow.isResponse ? data : acks;
-if (hasSyn) {
-client.describePackets(1, headerBytes + SYN_OPTION_BYTES, SYN, 0);
-server.describePackets(1, headerBytes + SYN_OPTION_BYTES, SYN | ACK, 0);
-client.describePackets(1, headerBytes, ACK, 0);
-}
-if (hasFin) {
-client.describePackets(1, headerBytes, FIN | ACK, 0);
-server.describePackets(1, headerBytes, FIN | ACK, 0);
-client.describePackets(1, headerBytes, ACK, 0);
-}
-}
+    long headerBytes = getHeaderBytes(flow);
+    SwitchCounts client = flow.isResponse ? acks : data;
+    SwitchCounts server = flow.isResponse ? data : acks;
+    if (hasSyn) {
+      client.describePackets(1, headerBytes + SYN_OPTION_BYTES, SYN, 0);
+      server.describePackets(1, headerBytes + SYN_OPTION_BYTES, SYN | ACK, 0);
+      client.describePackets(1, headerBytes, ACK, 0);
+    }
+    if (hasFin) {
+      client.describePackets(1, headerBytes, FIN | ACK, 0);
+      server.describePackets(1, headerBytes, FIN | ACK, 0);
+      client.describePackets(1, headerBytes, ACK, 0);
+    }
+  }
 
-/** Each segment between a gap and its repair gets an ACK with a SACK block. Gaps can overlap. */
-private long drawSackCount(Flow flow, long segmentCount, long gapCount) {
-if (gapCount == 0) {
-return 0;
-}
-double gapLength = GAP_LENGTH_FACTOR / Math.sqrt(Math.sqrt(flow.progress.lossRate + backgroundLossRate));
-double gapShare = Math.min(MAX_GAP_SHARE, gapLength / (double) segmentCount);
-return (long) ((double) segmentCount * (1 - Math.pow(1 - gapShare, (double) gapCount)) + random.nextDouble());
-}
+  /** Each segment between a gap and its repair gets an ACK with a SACK block. Gaps can overlap. */
+  private long drawSackCount(Flow flow, long segmentCount, long gapCount) {
+    if (gapCount == 0) {
+      return 0;
+    }
+    double gapLength =
+        GAP_LENGTH_FACTOR / Math.sqrt(Math.sqrt(flow.progress.lossRate + backgroundLossRate));
+    double gapShare = Math.min(MAX_GAP_SHARE, gapLength / (double) segmentCount);
+    return (long)
+        ((double) segmentCount * (1 - Math.pow(1 - gapShare, (double) gapCount))
+            + random.nextDouble());
+  }
 
-/**
+  /**
    * Adds to {@code drops} what each link loses of {@code packetCount} packets, and returns the sum.
    */
   private long drawDrops(double[] losses, double fraction, long packetCount, long[] drops) {

@@ -101,10 +101,10 @@ public final class Flow {
   /** Under packet sampling, the progress at which the next sampled packet is sent. */
   double nextSampleFraction;
 
-/** For a {@link PacketSampler}: the packets before the next sample, and the seed of its draws. */
-long skipCount;
+  /** For a {@link PacketSampler}: the packets before the next sample, and the seed of its draws. */
+  long skipCount;
 
-long samplingSeed;
+  long samplingSeed;
 
   /** The bytes that a persistent connection sent before this slice. */
   long sequenceOffset;

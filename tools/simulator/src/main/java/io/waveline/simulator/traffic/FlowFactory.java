@@ -135,15 +135,15 @@ final class FlowFactory {
     flow.isNewConnection = false;
     flow.isPersistent = true;
     flow.isPooled = true;
-if (sampling.switchCount() > 0) {
-startSampling(flow, 1, random);
-}
-}
+    if (sampling.switchCount() > 0) {
+      startSampling(flow, 1, random);
+    }
+  }
 
-private void startSampling(Flow flow, double selectionProbability, SeededRandom random) {
-flow.skipCount = sampling.drawSkipCount(selectionProbability, random);
-flow.samplingSeed = random.nextLong();
-}
+  private void startSampling(Flow flow, double selectionProbability, SeededRandom random) {
+    flow.skipCount = sampling.drawSkipCount(selectionProbability, random);
+    flow.samplingSeed = random.nextLong();
+  }
 
   /** Starts one flow of {@code workload}. */
   void startWorkloadFlow(Flow flow, Workload workload, long startUs, SeededRandom random) {
@@ -184,9 +184,9 @@ flow.samplingSeed = random.nextLong();
   void startBlock(Flow flow, double bytes, long startUs, SeededRandom random) {
     startFlow(flow, bytes, startUs, startUs + (long) MAX_TRANSFER_US, random);
     flow.isPersistent = false;
-if (sampling.switchCount() > 0) {
-startSampling(flow, sampling.getSelectionProbability(bytes, false), random);
-} else if (sampling.isPerPacket()) {
+    if (sampling.switchCount() > 0) {
+      startSampling(flow, sampling.getSelectionProbability(bytes, false), random);
+    } else if (sampling.isPerPacket()) {
       // The flow exists because at least one packet is sampled: a truncated exponential.
       double meanCount = sampling.countPackets(bytes, flow.isAckOnly) / sampling.interval();
       flow.nextSampleFraction =
@@ -199,9 +199,9 @@ startSampling(flow, sampling.getSelectionProbability(bytes, false), random);
     startFlow(flow, Math.ceil(rate * (double) (endUs - startUs)), startUs, endUs, random);
     flow.isPersistent = true;
     flow.applicationUs = (double) (endUs - startUs) * getSlowdownFactor(flow);
-if (sampling.switchCount() > 0) {
-startSampling(flow, 1, random);
-} else if (sampling.isPerPacket()) {
+    if (sampling.switchCount() > 0) {
+      startSampling(flow, 1, random);
+    } else if (sampling.isPerPacket()) {
       flow.nextSampleFraction =
           random.nextExponential()
               * sampling.interval()

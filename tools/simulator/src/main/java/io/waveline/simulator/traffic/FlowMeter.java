@@ -16,7 +16,7 @@ final class FlowMeter {
 
   private final TcpModel tcp;
   private final ConnectionMeter connection;
-private final PacketSampler sampler;
+  private final PacketSampler sampler;
   private final boolean exportsBothDirections;
   private final Sampling sampling;
   private final long activeTimeoutUs;
@@ -41,7 +41,7 @@ private final PacketSampler sampler;
     this.exportsEachSample = exportsEachSample;
     this.sink = sink;
     sampling = traffic.getSampling();
-sampler = new PacketSampler(sampling, exportsEachSample, slice, tcp, this::publishSlice);
+    sampler = new PacketSampler(sampling, exportsEachSample, slice, tcp, this::publishSlice);
     headerBytes = TCP_HEADER_BYTES + (traffic.network.spec.ipv6() ? 40 : 20);
     classesOfService =
         traffic.spec.services().stream().mapToInt(service -> service.classOfService()).toArray();
@@ -49,9 +49,9 @@ sampler = new PacketSampler(sampling, exportsEachSample, slice, tcp, this::publi
 
   /** Emits the slices that end by {@code untilUs}, and returns whether the flow has ended. */
   boolean runFlow(Flow flow, long untilUs) {
-if (isUnsampledSlice(flow)) {
-return true;
-}
+    if (isUnsampledSlice(flow)) {
+      return true;
+    }
     Progress progress = flow.progress;
     while (true) {
       long sliceEndUs = flow.sliceStartUs + activeTimeoutUs;
@@ -80,26 +80,31 @@ return true;
    * together.
    */
   void runRequest(Flow flow) {
-if (isUnsampledSlice(flow)) {
-return;
-}
+    if (isUnsampledSlice(flow)) {
+      return;
+    }
     tcp.advanceFlow(flow, flow.progress, flow.deadlineUs, TcpModel.NO_CAUSE);
     countConnection(flow);
   }
 
   private boolean isUnsampledSlice(Flow flow) {
-return flow.isPersistent && sampling.switchCount() > 0 && (double) flow.skipCount >= sampling.countMaxTrials(flow.bytes);
-}
+    return flow.isPersistent
+        && sampling.switchCount() > 0
+        && (double) flow.skipCount >= sampling.countMaxTrials(flow.bytes);
+  }
 
-/** Emits the packets that have been counted since the last call. */
+  /** Emits the packets that have been counted since the last call. */
   void emitConnection(Flow flow) {
-    if (sampling.switchCount() > 0 && connection.data.groups.isEmpty() && connection.acks.groups.isEmpty()) {
-clearCauses();
-return;
-}
-boolean isAckOnly = flow.isAckOnly;
+    if (sampling.switchCount() > 0
+        && connection.data.groups.isEmpty()
+        && connection.acks.groups.isEmpty()) {
+      clearCauses();
+      return;
+    }
+    boolean isAckOnly = flow.isAckOnly;
     // Packet sampling selected the flow by its size, but a failed connection has about one packet.
-    if (!sampling.isPerPacket() || exportsBothDirections
+    if (!sampling.isPerPacket()
+        || exportsBothDirections
         || flow.timeoutDraw
                 * (flow.isPersistent ? 1 : sampling.getSelectionProbability(flow.bytes, isAckOnly))
             < sampling.getSelectionProbability(1, false)) {
@@ -121,10 +126,10 @@ boolean isAckOnly = flow.isAckOnly;
   }
 
   private void emitDirection(Flow flow) {
-if (sampling.switchCount() > 0) {
-sampler.emitSamples(flow, flow.isAckOnly ? connection.acks : connection.data);
-return;
-}
+    if (sampling.switchCount() > 0) {
+      sampler.emitSamples(flow, flow.isAckOnly ? connection.acks : connection.data);
+      return;
+    }
     slice.switchCounts = flow.isAckOnly ? connection.acks : connection.data;
     if (slice.selectSwitch(0)) {
       if (sampling.isPerPacket()) {

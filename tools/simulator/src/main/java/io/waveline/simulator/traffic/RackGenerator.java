@@ -1,6 +1,5 @@
 package io.waveline.simulator.traffic;
 
-import io.waveline.flow.ExportProtocol;
 import io.waveline.simulator.network.Forwarding;
 import io.waveline.simulator.network.RackRange;
 import io.waveline.simulator.scenario.Scenario;

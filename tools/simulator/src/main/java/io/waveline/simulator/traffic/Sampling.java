@@ -19,7 +19,10 @@ public record Sampling(boolean isPerPacket, int interval, int mssBytes, int swit
     return Math.ceil(bytes / (isAckOnly ? 2 * mssBytes : mssBytes));
   }
 
-  /** Returns the probability that a transfer of {@code bytes} is generated. No other one appears in any record. */
+  /**
+   * Returns the probability that a transfer of {@code bytes} is generated. No other one appears in
+   * any record.
+   */
   public double getSelectionProbability(double bytes, boolean isAckOnly) {
     if (switchCount > 0) {
       return -StrictMath.expm1(countMaxTrials(bytes) * getLogSkipProbability());
@@ -30,18 +33,24 @@ public record Sampling(boolean isPerPacket, int interval, int mssBytes, int swit
   }
 
   /** Returns an upper bound on the packets of a transfer, summed over the sampling switches. */
-double countMaxTrials(double bytes) {
-return switchCount * Math.ceil(MAX_PACKETS_PER_SEGMENT * countPackets(bytes, false) + MAX_CONTROL_PACKET_COUNT);
-}
+  double countMaxTrials(double bytes) {
+    return switchCount
+        * Math.ceil(
+            MAX_PACKETS_PER_SEGMENT * countPackets(bytes, false) + MAX_CONTROL_PACKET_COUNT);
+  }
 
-/** Draws the number of packets between two samples. */
+  /** Draws the number of packets between two samples. */
   long drawSkipCount(SeededRandom random) {
     return drawSkipCount(1, random);
   }
 
-  /** Draws the packets before the first sample of a flow that was generated with {@code selectionProbability}. */
+  /**
+   * Draws the packets before the first sample of a flow that was generated with {@code
+   * selectionProbability}.
+   */
   long drawSkipCount(double selectionProbability, SeededRandom random) {
-    return (long) (Math.log(1 - selectionProbability * random.nextDouble()) / getLogSkipProbability());
+    return (long)
+        (Math.log(1 - selectionProbability * random.nextDouble()) / getLogSkipProbability());
   }
 
   private double getLogSkipProbability() {

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a switch counted of one flow within one active timeout, in true time. Reused. */
 public final class Slice {
-static final int ALL_HOPS = -1;
+  static final int ALL_HOPS = -1;
 
   /** The faults that cut this slice's throughput to half or less of what it would have been. */
   public final IntList hurtingFaults = new IntArrayList();
@@ -26,7 +26,7 @@ static final int ALL_HOPS = -1;
   public long packets;
   public int tcpFlags;
   public int tcpSequence;
-public int sampleDetails;
+  public int sampleDetails;
   public int classOfService;
 
   /** How many switches, from the first on, saw the packets; fewer than all behind a blackhole. */
@@ -41,16 +41,16 @@ public int sampleDetails;
   /** Null if all switches that the packets reach count the same. */
   @Nullable SwitchCounts switchCounts;
 
-/** The only switch that has sampled these packets, or {@link #ALL_HOPS}. */
-int samplingHop = ALL_HOPS;
+  /** The only switch that has sampled these packets, or {@link #ALL_HOPS}. */
+  int samplingHop = ALL_HOPS;
 
   /**
    * Sets the counts to those of the route's switch {@code hop}; returns whether it saw a packet.
    */
   public boolean selectSwitch(int hop) {
-if (samplingHop != ALL_HOPS) {
-return hop == samplingHop;
-}
+    if (samplingHop != ALL_HOPS) {
+      return hop == samplingHop;
+    }
     return switchCounts == null ? hop < reachedSwitchCount : switchCounts.copyCounts(hop, this);
   }
 }

@@ -15,14 +15,14 @@ final class SwitchCounts {
   private final int[] tcpFlags;
 
   /** What was sent; empty unless {@code keepsGroups}. */
-final List<PacketGroup> groups = new ArrayList<>();
+  final List<PacketGroup> groups = new ArrayList<>();
 
-private final boolean keepsGroups;
-private final long[] dropCounts;
+  private final boolean keepsGroups;
+  private final long[] dropCounts;
 
-SwitchCounts(int switchCount, boolean keepsGroups) {
-this.keepsGroups = keepsGroups;
-dropCounts = new long[switchCount];
+  SwitchCounts(int switchCount, boolean keepsGroups) {
+    this.keepsGroups = keepsGroups;
+    dropCounts = new long[switchCount];
     packets = new long[switchCount];
     octets = new long[switchCount];
     startsUs = new long[switchCount];
@@ -32,11 +32,11 @@ dropCounts = new long[switchCount];
   }
 
   void clear() {
-groups.clear();
+    groups.clear();
     for (int hop = 0; hop < packets.length; hop++) {
       packets[hop] = 0;
       octets[hop] = 0;
-dropCounts[hop] = 0;
+      dropCounts[hop] = 0;
       tcpFlags[hop] = 0;
       startsUs[hop] = Long.MAX_VALUE;
       endsUs[hop] = Long.MIN_VALUE;
@@ -46,9 +46,9 @@ dropCounts[hop] = 0;
   /** Adds packets that get as far as link {@code blockedHop}. */
   void addPackets(
       long packetCount, long octetCount, int flags, long fromUs, long toUs, int blockedHop) {
-if (keepsGroups) {
-groups.add(new PacketGroup(packetCount, octetCount, flags, 0, fromUs, toUs, blockedHop));
-}
+    if (keepsGroups) {
+      groups.add(new PacketGroup(packetCount, octetCount, flags, 0, fromUs, toUs, blockedHop));
+    }
     for (int hop = 0; hop < Math.min(blockedHop, packets.length); hop++) {
       packets[hop] += packetCount;
       octets[hop] += octetCount;
@@ -58,34 +58,55 @@ groups.add(new PacketGroup(packetCount, octetCount, flags, 0, fromUs, toUs, bloc
     }
   }
 
-  /** States the headers of some packets of the latest {@link #addPackets}. The others lose the flags besides ACK. */
-void describePackets(long packetCount, long packetBytes, int flags, int details) {
-if (!keepsGroups || packetCount == 0) {
-return;
-}
-PacketGroup all = groups.removeLast();
-groups.add(new PacketGroup(packetCount, packetCount * packetBytes, flags, details, (flags & Headers.FIN) != 0 ? all.toUs() : all.fromUs(), (flags & Headers.SYN) != 0 ? all.fromUs() : all.toUs(), all.blockedHop()));
-groups.add(new PacketGroup(all.packetCount() - packetCount, all.octetCount() - packetCount * packetBytes, (all.tcpFlags() & ~flags) | Headers.ACK, 0, all.fromUs(), all.toUs(), all.blockedHop()));
-}
+  /**
+   * States the headers of some packets of the latest {@link #addPackets}. The others lose the flags
+   * besides ACK.
+   */
+  void describePackets(long packetCount, long packetBytes, int flags, int details) {
+    if (!keepsGroups || packetCount == 0) {
+      return;
+    }
+    PacketGroup all = groups.removeLast();
+    groups.add(
+        new PacketGroup(
+            packetCount,
+            packetCount * packetBytes,
+            flags,
+            details,
+            (flags & Headers.FIN) != 0 ? all.toUs() : all.fromUs(),
+            (flags & Headers.SYN) != 0 ? all.fromUs() : all.toUs(),
+            all.blockedHop()));
+    groups.add(
+        new PacketGroup(
+            all.packetCount() - packetCount,
+            all.octetCount() - packetCount * packetBytes,
+            (all.tcpFlags() & ~flags) | Headers.ACK,
+            0,
+            all.fromUs(),
+            all.toUs(),
+            all.blockedHop()));
+  }
 
-long countSentPackets() {
-long count = 0;
-for (PacketGroup group : groups) {
-count += group.packetCount();
-}
-return count;
-}
+  long countSentPackets() {
+    long count = 0;
+    for (PacketGroup group : groups) {
+      count += group.packetCount();
+    }
+    return count;
+  }
 
-/** Returns the share of the packets of {@code group} that reach switch {@code hop}. */
-double getArrivalShare(PacketGroup group, int hop) {
-return hop >= group.blockedHop() ? 0 : (double) packets[hop] / (double) (packets[hop] + dropCounts[hop]);
-}
+  /** Returns the share of the packets of {@code group} that reach switch {@code hop}. */
+  double getArrivalShare(PacketGroup group, int hop) {
+    return hop >= group.blockedHop()
+        ? 0
+        : (double) packets[hop] / (double) (packets[hop] + dropCounts[hop]);
+  }
 
-/** Removes packets that link {@code lossyHop} dropped from the switches behind it. */
+  /** Removes packets that link {@code lossyHop} dropped from the switches behind it. */
   void dropPackets(long packetCount, long packetBytes, int lossyHop) {
     for (int hop = lossyHop; hop < packets.length; hop++) {
       packets[hop] -= packetCount;
-dropCounts[hop] += packetCount;
+      dropCounts[hop] += packetCount;
       octets[hop] -= packetCount * packetBytes;
     }
   }

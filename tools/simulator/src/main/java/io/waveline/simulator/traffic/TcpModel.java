@@ -82,12 +82,12 @@ final class TcpModel {
   }
 
   /** Returns the switches on the route of the flow's exported direction. */
-int countSwitches(Flow flow, long timeUs) {
-forwarding.get().traceRoute(flow.orientRoute(route, !flow.isAckOnly), timeUs);
-return route.getLinkCount() - 1;
-}
+  int countSwitches(Flow flow, long timeUs) {
+    forwarding.get().traceRoute(flow.orientRoute(route, !flow.isAckOnly), timeUs);
+    return route.getLinkCount() - 1;
+  }
 
-double getHealthyTransferUs(Flow flow) {
+  double getHealthyTransferUs(Flow flow) {
     return getTransferUs(flow, flow.roundTripUs, flow.rate);
   }
 

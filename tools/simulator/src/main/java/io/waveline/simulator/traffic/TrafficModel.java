@@ -1,9 +1,8 @@
 package io.waveline.simulator.traffic;
 
-import io.waveline.simulator.network.Route;
-
 import io.waveline.fabric.SamplingMode;
 import io.waveline.simulator.network.ClosNetwork;
+import io.waveline.simulator.network.Route;
 import io.waveline.simulator.scenario.Effect;
 import io.waveline.simulator.scenario.ExportSpec;
 import io.waveline.simulator.scenario.Scenario;
@@ -78,8 +77,14 @@ public final class TrafficModel {
       interval = Math.clamp(Math.round(hostFlowRate / sampledRate), 1, 1 << 24);
       hostFlowRate = interval * sampledRate;
     }
-    int switchCount = export.everyHop() ? Route.MAX_LINK_COUNT - 1 : export.bothRackSwitches() ? 2 : 1;
-sampling = new Sampling(isPerPacket, interval, spec.mssBytes(), isPerPacket && export.bothDirections() ? switchCount : 0);
+    int switchCount =
+        export.everyHop() ? Route.MAX_LINK_COUNT - 1 : export.bothRackSwitches() ? 2 : 1;
+    sampling =
+        new Sampling(
+            isPerPacket,
+            interval,
+            spec.mssBytes(),
+            isPerPacket && export.bothDirections() ? switchCount : 0);
     totalFlowRate = hostFlowRate * network.hostCount;
     populations = createPopulations(1, 1, Long.MIN_VALUE, Long.MAX_VALUE);
     loads = new LinkLoads(network, spec, populations);
