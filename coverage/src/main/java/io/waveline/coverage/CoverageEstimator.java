@@ -11,6 +11,7 @@ import io.waveline.window.checkpoint.Checkpoint;
 import io.waveline.window.checkpoint.Section;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,12 @@ public final class CoverageEstimator {
   private final Map<Source, ActivityModel> models = new LinkedHashMap<>();
   private final IdleRacks idleRacks = new IdleRacks();
   private final CounterLoss counterLoss = new CounterLoss();
+
+  /** The models in their order, with one observation for each. */
+  private record Sources(
+      List<ActivityModel> models,
+      List<ExporterObservation> observations,
+      Map<IpAddress, List<PeerGroup.Peer>> byAddress) {}
 
   /** Creates the state before the first window. */
   public CoverageEstimator() {}
@@ -86,15 +93,15 @@ public final class CoverageEstimator {
       WindowContext context, List<StreamTally> tallies, RemoteRecords remoteRecords) {
     long windowSecond = context.startMs() / 1000;
     models.keySet().removeIf(source -> isRetired(source.address(), context));
-    List<ExporterObservation> observations =
-        alignWithModels(observeStreams(tallies, context.topology(), windowSecond));
-    List<ActivityModel> exporters = List.copyOf(models.values());
+    Sources sources = observeSources(tallies, context.topology(), windowSecond);
+    List<ActivityModel> exporters = sources.models;
+    List<ExporterObservation> observations = sources.observations;
+    Map<IpAddress, List<PeerGroup.Peer>> sourcesByAddress = sources.byAddress;
     TransitSearch transit = new TransitSearch(context.routing());
     for (int index = 0; index < exporters.size(); index++) {
+      checkContinuity(exporters.get(index), observations.get(index));
       locateSource(exporters.get(index), observations.get(index), context, transit);
     }
-    Map<IpAddress, List<PeerGroup.Peer>> sourcesByAddress =
-        IdleRacks.groupSources(exporters, observations);
     idleRacks.updateModels(context.topology(), windowSecond, sourcesByAddress, remoteRecords);
     correctForLoss(observations);
     counterLoss.addTrailingLoss(observations);
@@ -192,27 +199,57 @@ public final class CoverageEstimator {
   }
 
   /** Also adds the models of new sources, and removes those of moved ones. */
-  private Map<Source, ExporterObservation> observeStreams(
-      List<StreamTally> tallies, Topology topology, long windowSecond) {
+  private Sources observeSources(List<StreamTally> tallies, Topology topology, long windowSecond) {
+    Map<Source, ExporterObservation> observations = observeStreams(tallies);
+    Sources sources = alignWithModels(observations);
+    List<Source> moved = MovedTraffic.findMovedSources(topology, sources.byAddress, windowSecond);
+    moved.forEach(models::remove);
+    return moved.isEmpty() ? sources : alignWithModels(observations);
+  }
+
+  /** Returns the streams of the few exporters that have several. */
+  private Map<IpAddress, List<StreamModel>> groupSiblingStreams() {
+    Map<IpAddress, List<StreamModel>> streamsByAddress = new HashMap<>();
+    Set<IpAddress> addresses = HashSet.newHashSet(streams.size());
+    for (StreamModel stream : streams) {
+      if (!addresses.add(stream.key.exporter())) {
+        streamsByAddress.putIfAbsent(stream.key.exporter(), new ArrayList<>());
+      }
+    }
+    if (!streamsByAddress.isEmpty()) {
+      for (StreamModel stream : streams) {
+        List<StreamModel> siblings = streamsByAddress.get(stream.key.exporter());
+        if (siblings != null) {
+          siblings.add(stream);
+        }
+      }
+    }
+    return streamsByAddress;
+  }
+
+  private Map<Source, ExporterObservation> observeStreams(List<StreamTally> tallies) {
     List<Delivery> deliveries = matchTallies(tallies);
-    Map<IpAddress, List<StreamModel>> streamsByAddress =
-        streams.stream().collect(Collectors.groupingBy(stream -> stream.key.exporter()));
+    Map<IpAddress, List<StreamModel>> streamsByAddress = groupSiblingStreams();
     Set<IpAddress> dividedAddresses =
         models.keySet().stream()
             .filter(source -> source.index() > 0)
             .map(Source::address)
             .collect(Collectors.toSet());
     deliveries.stream()
+        .filter(
+            delivery ->
+                streamsByAddress.containsKey(delivery.tally().key.exporter())
+                    || dividedAddresses.contains(delivery.tally().key.exporter()))
         .collect(Collectors.groupingBy(delivery -> delivery.tally().key.exporter()))
         .forEach(
             (address, own) -> {
-              List<StreamModel> ownStreams = streamsByAddress.getOrDefault(address, List.of());
+              List<StreamModel> ownStreams =
+                  streamsByAddress.getOrDefault(address, List.of(own.getFirst().stream()));
               if (ownStreams.stream().filter(StreamModel::isEstablished).count() > 1
                   || dividedAddresses.contains(address)) {
                 new SourceAssignment(ownStreams, own, models).assignSources();
               }
             });
-
     Map<Source, ExporterObservation> observations = HashMap.newHashMap(models.size());
     for (Delivery delivery : deliveries) {
       StreamModel stream = delivery.stream();
@@ -239,8 +276,6 @@ public final class CoverageEstimator {
         .filter(source -> !models.containsKey(source))
         .sorted()
         .forEachOrdered(source -> models.put(source, new ActivityModel(source)));
-    MovedTraffic.findMovedSources(topology, models.values(), observations, windowSecond)
-        .forEach(models::remove);
     return observations;
   }
 
@@ -277,20 +312,22 @@ public final class CoverageEstimator {
         : context.topology().getDevice(device).samplingMode() == SamplingMode.NONE;
   }
 
-  /** Returns one observation for each model, in their order. */
-  private List<ExporterObservation> alignWithModels(Map<Source, ExporterObservation> bySource) {
-    List<ExporterObservation> observations = new ArrayList<>();
-    for (ActivityModel model : models.values()) {
-      ExporterObservation observation =
-          Objects.requireNonNullElseGet(bySource.get(model.source), ExporterObservation::new);
-      model.checkEarlierLoss(observation);
-      if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
-        // A silent exporter that returns with new sequence numbers has rebooted.
-        observation.addUnboundedOutage();
-      }
-      observations.add(observation);
+  private Sources alignWithModels(Map<Source, ExporterObservation> bySource) {
+    List<ActivityModel> exporters = List.copyOf(models.values());
+    List<ExporterObservation> observations = new ArrayList<>(exporters.size());
+    for (ActivityModel model : exporters) {
+      observations.add(
+          Objects.requireNonNullElseGet(bySource.get(model.source), ExporterObservation::new));
     }
-    return observations;
+    return new Sources(exporters, observations, IdleRacks.groupSources(exporters, observations));
+  }
+
+  private static void checkContinuity(ActivityModel model, ExporterObservation observation) {
+    model.checkEarlierLoss(observation);
+    if (observation.messageCount > 0 && !observation.isContinuous && model.isSilent()) {
+      // A silent exporter that returns with new sequence numbers has rebooted.
+      observation.addUnboundedOutage();
+    }
   }
 
   /** An established stream is kept, because its next sequence number can prove an idle period. */

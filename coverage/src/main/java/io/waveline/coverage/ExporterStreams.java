@@ -26,11 +26,12 @@ final class ExporterStreams {
    * @param onJoined receives each source whose stream has turned out to be part of another one
    */
   List<Delivery> matchTallies(List<StreamTally> tallies, Consumer<Source> onJoined) {
+    if (tallies.size() == 1 && models.size() == 1 && findModel(tallies.getFirst()) != null) {
+      return List.of(new Delivery(models.getFirst(), tallies.getFirst()));
+    }
     List<StreamModel> previousModels = List.copyOf(models);
     List<Delivery> deliveries = new ArrayList<>(1);
-    boolean isUnchanged =
-        tallies.size() == 1 && models.size() == 1 && findModel(tallies.getFirst()) != null;
-    for (StreamTally tally : isUnchanged ? tallies : joinStreams(tallies)) {
+    for (StreamTally tally : joinStreams(tallies)) {
       StreamModel model = findModel(tally);
       if (model == null) {
         model = createModel(tally);

@@ -118,7 +118,12 @@ final class IdleRacks {
   }
 
   private static boolean hasRecords(List<Peer> sources) {
-    return sources.stream().anyMatch(source -> source.observation().messageCount > 0);
+    for (Peer source : sources) {
+      if (source.observation().messageCount > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isLongSilent(List<Peer> sources) {

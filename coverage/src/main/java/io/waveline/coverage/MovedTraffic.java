@@ -3,14 +3,15 @@ package io.waveline.coverage;
 import static io.waveline.coverage.ActivityModel.CYCLE_SECONDS;
 import static io.waveline.coverage.ActivityModel.WINDOW_SECONDS;
 
+import io.waveline.common.IpAddress;
+import io.waveline.coverage.PeerGroup.Peer;
 import io.waveline.fabric.Topology;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the sources whose flows have moved to another source of their exporter, as in a failover.
@@ -23,34 +24,27 @@ final class MovedTraffic {
 
   private MovedTraffic() {}
 
-  /** Also advances the balances of {@code models} by the window. */
+  /** Also advances the balances of the models by the window. */
   static List<Source> findMovedSources(
-      Topology topology,
-      Collection<ActivityModel> models,
-      Map<Source, ExporterObservation> observations,
-      long windowSecond) {
-    return models.stream()
-        .collect(Collectors.groupingBy(model -> model.source.address()))
-        .values()
-        .stream()
-        .collect(
-            Collectors.groupingBy(
-                siblings ->
-                    VolumeForecast.getGroupKey(
-                        topology, topology.findSwitch(siblings.getFirst().source.address()))))
-        .values()
-        .stream()
-        .flatMap(peers -> findMovedPeers(peers, observations, windowSecond).stream())
-        .toList();
+      Topology topology, Map<IpAddress, List<Peer>> exporters, long windowSecond) {
+    Int2ObjectMap<List<List<Peer>>> groups = new Int2ObjectOpenHashMap<>();
+    exporters.forEach(
+        (address, siblings) ->
+            groups
+                .computeIfAbsent(
+                    VolumeForecast.getGroupKey(topology, topology.findSwitch(address)),
+                    (int _) -> new ArrayList<>())
+                .add(siblings));
+    List<Source> moved = new ArrayList<>();
+    groups.values().forEach(peers -> addMovedPeers(peers, windowSecond, moved));
+    return moved;
   }
 
-  private static List<Source> findMovedPeers(
-      List<List<ActivityModel>> exporters,
-      Map<Source, ExporterObservation> observations,
-      long windowSecond) {
+  private static void addMovedPeers(
+      List<List<Peer>> exporters, long windowSecond, List<Source> moved) {
     double[] changes =
         exporters.stream()
-            .mapToDouble(siblings -> measureChange(siblings, observations, windowSecond))
+            .mapToDouble(siblings -> measureChange(siblings, windowSecond))
             .filter(change -> change > 0)
             .toArray();
     // A fall of the others' records may be their loss, so only a rise counts.
@@ -58,23 +52,19 @@ final class MovedTraffic {
         changes.length < PeerGroup.MIN_PEER_COUNT
             ? 1
             : Math.max(1, HiddenLoss.findMedian(Arrays.stream(changes)));
-    return exporters.stream()
-        .flatMap(siblings -> findMovedSiblings(siblings, observations, change).stream())
-        .toList();
+    exporters.forEach(siblings -> moved.addAll(findMovedSiblings(siblings, change)));
   }
 
   /**
    * Returns an exporter's records over its usual ones, or 0 if a source has stopped or they are
    * few.
    */
-  private static double measureChange(
-      List<ActivityModel> siblings,
-      Map<Source, ExporterObservation> observations,
-      long windowSecond) {
+  private static double measureChange(List<Peer> siblings, long windowSecond) {
     double usualRecords = 0;
     double emittedRecords = 0;
-    for (ActivityModel model : siblings) {
-      double records = countEmittedRecords(observations.get(model.source));
+    for (Peer sibling : siblings) {
+      ActivityModel model = sibling.model();
+      double records = countEmittedRecords(sibling.observation());
       if (model.isIdle() ? records > 0 : records == 0 || model.isSilent()) {
         return 0;
       }
@@ -84,26 +74,25 @@ final class MovedTraffic {
     return usualRecords < MIN_REFERENCE_RECORDS ? 0 : emittedRecords / usualRecords;
   }
 
-  private static double countEmittedRecords(@Nullable ExporterObservation observation) {
-    return observation == null ? 0 : (double) observation.recordCount + observation.missingRecords;
+  private static double countEmittedRecords(ExporterObservation observation) {
+    return (double) observation.recordCount + observation.missingRecords;
   }
 
-  private static List<Source> findMovedSiblings(
-      List<ActivityModel> siblings, Map<Source, ExporterObservation> observations, double change) {
+  private static List<Source> findMovedSiblings(List<Peer> siblings, double change) {
     double usualRecords = 0;
     double emittedRecords = 0;
-    for (ActivityModel model : siblings) {
-      usualRecords += model.isSilent() ? 0 : model.getRecordsPerCycle();
-      emittedRecords += countEmittedRecords(observations.get(model.source));
+    for (Peer sibling : siblings) {
+      usualRecords += sibling.model().isSilent() ? 0 : sibling.model().getRecordsPerCycle();
+      emittedRecords += countEmittedRecords(sibling.observation());
     }
     // The usual volumes follow the change after each window, and the balances must keep their unit.
     double growth = 1 + ActivityModel.VOLUME_WEIGHT * (change - 1);
     List<Source> stopped = new ArrayList<>();
     double stoppedRecords = 0;
     double balance = 0;
-    for (ActivityModel model : siblings) {
-      ExporterObservation observation = observations.get(model.source);
-      if (observation != null && observation.messageCount > 0) {
+    for (Peer sibling : siblings) {
+      ActivityModel model = sibling.model();
+      if (sibling.observation().messageCount > 0) {
         // The usual total lacks a source that has only now returned.
         model.exporterBalance =
             model.isSilent() || model.isIdle() ? Float.MAX_VALUE : (float) (growth * usualRecords);

@@ -3,6 +3,7 @@ package io.waveline.coverage;
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
 import io.waveline.coverage.PeerGroup.Peer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -29,14 +30,23 @@ final class RackSurge {
   /** Must follow the forecast of {@code sources}, and precede their learning. */
   void advanceWindow(List<Peer> sources, RemoteVolumes volumes, SurgeResponse response) {
     RemoteVolumes.Volume volume = volumes.getVolume(sources.getFirst().observation().device);
-    List<Peer> active = sources.stream().filter(source -> !source.model().isIdle()).toList();
+    List<Peer> active = new ArrayList<>(sources.size());
+    boolean isUnobserved = true;
+    boolean hasKnownVolume = true;
+    for (Peer source : sources) {
+      if (!source.model().isIdle()) {
+        active.add(source);
+        isUnobserved &= source.model().isUnobserved(source.observation());
+        hasKnownVolume &= source.observation().hasKnownVolume();
+      }
+    }
     if (active.isEmpty()) {
       return;
     }
-    if (active.stream().allMatch(source -> source.model().isUnobserved(source.observation()))) {
+    if (isUnobserved) {
       double factor = computeFactor(active, volume, volumes.getTotalCount());
       active.forEach(source -> source.observation().surgeFactor = factor);
-    } else if (active.stream().allMatch(source -> source.observation().hasKnownVolume())) {
+    } else if (hasKnownVolume) {
       double weight = ownRecords == 0 ? 1 : ActivityModel.VOLUME_WEIGHT;
       double records = sumRecords(active, source -> source.observation().getVolume());
       ownRecords += (float) (weight * (records - ownRecords));

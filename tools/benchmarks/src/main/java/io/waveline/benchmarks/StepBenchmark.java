@@ -1,5 +1,6 @@
 package io.waveline.benchmarks;
 
+import io.waveline.benchmarks.LocalizerBenchmark.RecordedWindow;
 import io.waveline.common.BinaryWriter;
 import io.waveline.common.Windows;
 import io.waveline.detector.step.Localizer;
@@ -19,7 +20,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import io.waveline.benchmarks.LocalizerBenchmark.RecordedWindow;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,23 +61,27 @@ public final class StepBenchmark {
           history.apply(routes.readThrough(settings.getRoutingToMs(startMs)));
           RecordedWindow window = new RecordedWindow(startMs, new ArrayList<>());
           if (arguments.length > 1) {
- recording.add(window);
-}
+            recording.add(window);
+          }
           checkpoint =
               runStep(
                   WindowContext.create(startMs, topology, topology, history, settings),
                   checkpoint,
-                  batches.pollFirstEntry().getValue().toByteArray(), window.answers());
+                  batches.pollFirstEntry().getValue().toByteArray(),
+                  window.answers());
           System.gc();
         }
       }
     }
     if (arguments.length > 1) {
-      Files.write(Path.of(arguments[1]), new BinaryWriter().writeList(recording, RecordedWindow::writeTo).toByteArray());
+      Files.write(
+          Path.of(arguments[1]),
+          new BinaryWriter().writeList(recording, RecordedWindow::writeTo).toByteArray());
     }
   }
 
-  private static byte[] runStep(WindowContext context, byte[] checkpoint, byte[] batch, List<byte[]> answers) {
+  private static byte[] runStep(
+      WindowContext context, byte[] checkpoint, byte[] batch, List<byte[]> answers) {
     long startNs = getCpuTimeNs();
     LongArrayList roundTimesNs = new LongArrayList();
     WindowWorker worker = new WindowWorker(context, List.of(batch));
