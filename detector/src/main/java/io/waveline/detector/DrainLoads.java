@@ -3,11 +3,10 @@ package io.waveline.detector;
 import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.observation.PathlessLoad;
+import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
 import java.util.BitSet;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 
 /**
  * The whole load of the links between switches: that of the traced records, and the {@link
@@ -41,10 +40,7 @@ final class DrainLoads {
     outsideLoad =
         new PathlessLoad(
             routing, outside.estimateBytes(topology, false), outside.estimateBytes(topology, true));
-    IntStream.range(0, topology.getSwitchCount())
-        .boxed()
-        .sorted(Comparator.comparingInt(topology::getTier))
-        .forEachOrdered(this::propagateUpward);
+    FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
   }
 
   /** The counted load is extrapolated to the records that were lost below the link. */

@@ -57,12 +57,11 @@ final class OutsideLoad {
 
   void addWindow(CounterMap statistics, Topology topology, boolean isComplete) {
     statistics.forEachCounter(
-        (key, bytes) -> {
-          if (Statistic.OUTSIDE_LOAD_BYTES.isKindOf(key)) {
-            int cell = (int) key / METERING_POINT_COUNT;
-            float[] row = getRow(latest, topology.getDeviceName(cell / KIND_COUNT));
-            row[cell % KIND_COUNT] = Math.max(row[cell % KIND_COUNT], (float) bytes);
-          }
+        Statistic.OUTSIDE_LOAD_BYTES,
+        (index, bytes) -> {
+          int cell = index / METERING_POINT_COUNT;
+          float[] row = getRow(latest, topology.getDeviceName(cell / KIND_COUNT));
+          row[cell % KIND_COUNT] = Math.max(row[cell % KIND_COUNT], (float) bytes);
         });
     means.keySet().removeIf(name -> topology.findDevice(name) == Topology.NONE);
     if (isComplete) {

@@ -87,15 +87,15 @@ public final class ExportProfile {
 
     contradictions.values().forEach(ExportProfile::applyDecay);
     statistics.forEachCounter(
-        (key, count) -> {
-          if (Statistic.FLOW_SKETCH.isKindOf(key)) {
-            sums[SKETCH_RECORDS] += (float) count;
-            sums[SKETCH_FLOWS]++;
-
-          } else if (Statistic.CONTRADICTED.isKindOf(key)) {
-            contradictions.computeIfAbsent((int) key, _ -> new float[2])[0] += (float) count;
-          }
+        Statistic.FLOW_SKETCH,
+        (_, count) -> {
+          sums[SKETCH_RECORDS] += (float) count;
+          sums[SKETCH_FLOWS]++;
         });
+    statistics.forEachCounter(
+        Statistic.CONTRADICTED,
+        (device, count) ->
+            contradictions.computeIfAbsent(device, _ -> new float[2])[0] += (float) count);
     contradictions.forEach(
         (device, counts) -> counts[1] += (float) statistics.get(Statistic.CHECKED.getKey(device)));
     contradictions.values().removeIf(counts -> counts[0] < 0.5);

@@ -44,8 +44,11 @@ final class ExporterModel {
   /** The {@link #mismatchCount} after one flow was seen in both directions. */
   private static final int CONFIRMED_MISMATCH_COUNT = -30;
 
+  /** The row of a switch without records. It is never modified. */
+  static final long[] NO_COUNTS = new long[ExporterCounts.COLUMN_COUNT];
+
   /** The counts of the latest window, which are not in the checkpoint. */
-  long[] counts = new long[ExporterCounts.COLUMN_COUNT];
+  long[] counts = NO_COUNTS;
 
   /** Decayed sums of the first columns of {@link ExporterCounts}. */
   final float[] sums = new float[ExporterCounts.SUM_COUNT];

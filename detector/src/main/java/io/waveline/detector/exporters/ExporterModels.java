@@ -13,11 +13,11 @@ import io.waveline.window.verdict.Diagnostics.LongTimeout;
 import io.waveline.window.verdict.InputProblem;
 import io.waveline.window.verdict.InputProblem.Kind;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 
 /** The {@link ExporterModel} of each switch that exports, as a part of the checkpoint. */
@@ -43,7 +43,7 @@ public final class ExporterModels {
           new RecordCheck(
               Kind.FLOW_TIMES, ExporterCounts.MISDATED_RECORDS, ExporterModel.MAX_INVALID_SHARE));
 
-  private final TreeMap<Integer, ExporterModel> models = new TreeMap<>();
+  private ExporterTable models = new ExporterTable();
   private final UnknownLoads unknownLoads = new UnknownLoads();
 
   public static ExporterModels readFrom(BinaryReader reader, int version) {
@@ -58,18 +58,21 @@ public final class ExporterModels {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeList(
-        models.entrySet(),
-        (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
+    writer.writeVarLong(models.size());
+    models.forEach((device, model) -> model.writeTo(writer.writeVarLong(device)));
     unknownLoads.writeTo(writer);
   }
 
   /** Renumbers the switches, and forgets those that {@code mapping} gives a negative index. */
   public void renumberSwitches(IntUnaryOperator mapping) {
-    TreeMap<Integer, ExporterModel> previous = new TreeMap<>(models);
-    models.clear();
-    previous.forEach((device, model) -> models.put(mapping.applyAsInt(device), model));
-    models.headMap(0).clear();
+    ExporterTable previous = models;
+    models = new ExporterTable();
+    previous.forEach(
+        (device, model) -> {
+          if (mapping.applyAsInt(device) >= 0) {
+            models.put(mapping.applyAsInt(device), model);
+          }
+        });
     unknownLoads.renumberSwitches(mapping);
     // Ports may have other indexes too.
     models.values().forEach(model -> model.meteredSenders.clearSenders());
@@ -81,31 +84,28 @@ public final class ExporterModels {
   }
 
   public void learnWindow(CounterMap statistics, WindowContext context) {
-    Int2ObjectMap<long[]> rows = new Int2ObjectOpenHashMap<>();
+    long[][] rows = new long[context.topology().getSwitchCount()][];
     statistics.forEachCounter(
-        (key, count) -> {
-          if (Statistic.EXPORTER.isKindOf(key)) {
-            long[] row =
-                rows.computeIfAbsent(
-                    (int) key / ExporterCounts.COLUMN_COUNT,
-                    (int _) -> new long[ExporterCounts.COLUMN_COUNT]);
-            row[(int) key % ExporterCounts.COLUMN_COUNT] = count;
+        Statistic.EXPORTER,
+        (index, count) -> {
+          int device = index / ExporterCounts.COLUMN_COUNT;
+          if (rows[device] == null) {
+            rows[device] = new long[ExporterCounts.COLUMN_COUNT];
           }
+          rows[device][index % ExporterCounts.COLUMN_COUNT] = count;
         });
-
     FabricLayout layout = FabricLayout.of(context.topology());
-    rows.keySet().forEach((int device) -> models.computeIfAbsent(device, _ -> new ExporterModel()));
-    models
-        .keySet()
-        .removeIf(device -> !layout.isExporting(device) && !rows.containsKey((int) device));
-    long[] emptyRow = new long[ExporterCounts.COLUMN_COUNT];
-    models.forEach(
-        (device, model) -> {
-          long[] row = rows.getOrDefault((int) device, emptyRow);
-          model.learnWindow(row, context.getEndMs() / 1000);
-          model.meteredSenders.learnWindow(
-              device, row[ExporterCounts.REDUNDANT_SAMPLES] > 0, statistics, context);
-        });
+    for (int device = 0; device < rows.length; device++) {
+      if (rows[device] != null || (layout.isExporting(device) && models.get(device) != null)) {
+        long[] row = Objects.requireNonNullElse(rows[device], ExporterModel.NO_COUNTS);
+        ExporterModel model = models.getOrCreate(device);
+        model.learnWindow(row, context.getEndMs() / 1000);
+        model.meteredSenders.learnWindow(
+            device, row[ExporterCounts.REDUNDANT_SAMPLES] > 0, statistics, context);
+      } else {
+        models.put(device, null);
+      }
+    }
     IntervalCheck.updateFactors(models, layout);
   }
 
@@ -193,12 +193,15 @@ public final class ExporterModels {
 
   /** Returns the switches whose slices exceed the required active timeout, longest first. */
   public List<LongTimeout> listLongTimeouts(Topology topology) {
-    return models.entrySet().stream()
-        .filter(entry -> entry.getValue().getOverlongSeconds() > 0)
-        .map(
-            entry ->
-                new LongTimeout(
-                    topology.getDeviceName(entry.getKey()), entry.getValue().getOverlongSeconds()))
+    List<LongTimeout> timeouts = new ArrayList<>();
+    models.forEach(
+        (device, model) -> {
+          if (model.getOverlongSeconds() > 0) {
+            timeouts.add(
+                new LongTimeout(topology.getDeviceName(device), model.getOverlongSeconds()));
+          }
+        });
+    return timeouts.stream()
         .sorted(Comparator.comparingInt(timeout -> -timeout.longestRecordSeconds()))
         .toList();
   }

@@ -5,7 +5,6 @@ import io.waveline.detector.rounds.ExporterCounts;
 import io.waveline.detector.scoring.FabricLayout;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 
@@ -62,7 +61,7 @@ final class IntervalCheck {
   private IntervalCheck() {}
 
   /** Sets {@link ExporterModel#intervalFactor} of the switches with outbound records. */
-  static void updateFactors(Map<Integer, ExporterModel> models, FabricLayout layout) {
+  static void updateFactors(ExporterTable models, FabricLayout layout) {
     List<Rack> racks = new ArrayList<>();
     models.forEach(
         (device, model) -> {

@@ -17,14 +17,22 @@ final class MeteredSenders {
   /** A sender is remembered for one to two periods, which is several required active timeouts. */
   private static final long PERIOD_MS = 30_000;
 
-  private BitSet currentSenders = new BitSet();
-  private BitSet previousSenders = new BitSet();
+  /** Nearly every switch shares this set. Sets are replaced, and never modified. */
+  private static final BitSet NO_SENDERS = new BitSet(0);
+
+  private BitSet currentSenders = NO_SENDERS;
+  private BitSet previousSenders = NO_SENDERS;
 
   MeteredSenders() {}
 
   MeteredSenders(BinaryReader reader) {
-    currentSenders = BitSet.valueOf(reader.readBytes());
-    previousSenders = BitSet.valueOf(reader.readBytes());
+    currentSenders = readSenders(reader);
+    previousSenders = readSenders(reader);
+  }
+
+  private static BitSet readSenders(BinaryReader reader) {
+    byte[] bytes = reader.readBytes();
+    return bytes.length == 0 ? NO_SENDERS : BitSet.valueOf(bytes);
   }
 
   void writeTo(BinaryWriter writer) {
@@ -35,11 +43,13 @@ final class MeteredSenders {
       int exporter, boolean hasRedundantSamples, CounterMap statistics, WindowContext context) {
     if (context.startMs() % PERIOD_MS == 0) {
       previousSenders = currentSenders;
-      currentSenders = new BitSet();
+      currentSenders = NO_SENDERS;
     }
-    for (int index = 0;
-        hasRedundantSamples && index <= context.topology().getPortCount(exporter);
-        index++) {
+    if (!hasRedundantSamples) {
+      return;
+    }
+    currentSenders = (BitSet) currentSenders.clone();
+    for (int index = 0; index <= context.topology().getPortCount(exporter); index++) {
       int sender = ExporterCorrection.getSender(context.topology(), exporter, index);
       if ((index == 0 || context.topology().isHost(sender))
           && statistics.get(Statistic.METERED_SAMPLES.getKey(sender)) > 0) {
@@ -56,7 +66,7 @@ final class MeteredSenders {
   }
 
   void clearSenders() {
-    currentSenders.clear();
-    previousSenders.clear();
+    currentSenders = NO_SENDERS;
+    previousSenders = NO_SENDERS;
   }
 }

@@ -9,7 +9,6 @@ import io.waveline.fabric.Topology;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Map;
 
 /**
  * The time from the start of a long flow to the export of its first slice, by link. A link has the
@@ -47,10 +46,7 @@ public final class SliceLatencies {
   private final int downwardLatencyMs;
 
   SliceLatencies(
-      Topology topology,
-      Map<Integer, ExporterModel> models,
-      BitSet constantSequenceSwitches,
-      double coverage) {
+      Topology topology, ExporterTable models, BitSet constantSequenceSwitches, double coverage) {
     this.topology = topology;
     int fabricTimeoutSeconds = estimateFabricTimeoutSeconds(models);
     IntArrayList delaysMs = new IntArrayList();
@@ -130,7 +126,7 @@ public final class SliceLatencies {
   }
 
   /** Returns the upper quartile of the exporters' active timeouts. */
-  static int estimateFabricTimeoutSeconds(Map<Integer, ExporterModel> models) {
+  static int estimateFabricTimeoutSeconds(ExporterTable models) {
     IntArrayList timeouts = new IntArrayList();
     int longCount = 0;
     for (ExporterModel model : models.values()) {

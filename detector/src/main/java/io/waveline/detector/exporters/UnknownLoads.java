@@ -34,10 +34,10 @@ final class UnknownLoads {
     remainingWindows.replaceAll((_, count) -> count - 1);
     remainingWindows.values().removeIf(count -> count == 0);
     statistics.forEachCounter(
-        (key, bytes) -> {
-          if (Statistic.UNKNOWN_LOAD_BYTES.isKindOf(key)
-              && layout.isSignificantLoad(UnknownLoad.getDevice((int) key), (double) bytes)) {
-            remainingWindows.put((int) key, RETENTION_WINDOWS);
+        Statistic.UNKNOWN_LOAD_BYTES,
+        (index, bytes) -> {
+          if (layout.isSignificantLoad(UnknownLoad.getDevice(index), (double) bytes)) {
+            remainingWindows.put(index, RETENTION_WINDOWS);
           }
         });
   }

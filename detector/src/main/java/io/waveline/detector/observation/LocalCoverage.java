@@ -3,7 +3,6 @@ package io.waveline.detector.observation;
 import io.waveline.coverage.WindowCoverage;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
-import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /**
@@ -34,10 +33,7 @@ public final class LocalCoverage {
     isComplete = coverage.isComplete();
     isLossless = coverage.report().missingRecordCount() == 0;
     if (!isLossless) {
-      IntStream.range(0, counted.length)
-          .boxed()
-          .sorted(Comparator.comparingInt(topology::getTier))
-          .forEachOrdered(this::sumSubtree);
+      layout.listSwitchesByTier().forEachOrdered(this::sumSubtree);
     }
   }
 

@@ -1,9 +1,8 @@
 package io.waveline.detector.observation;
 
+import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
-import java.util.Comparator;
-import java.util.stream.IntStream;
 
 /** Load without a known path. It is assumed to cross every tier, evenly divided. */
 public final class PathlessLoad {
@@ -18,10 +17,7 @@ public final class PathlessLoad {
     this.routing = routing;
     topology = routing.getTopology();
     subtreeBytes = new double[][] {sentBytes, receivedBytes};
-    IntStream.range(0, topology.getSwitchCount())
-        .boxed()
-        .sorted(Comparator.comparingInt(topology::getTier))
-        .forEachOrdered(this::propagateUpward);
+    FabricLayout.of(topology).listSwitchesByTier().forEachOrdered(this::propagateUpward);
   }
 
   /** Returns the share of {@code directedLink}, which must connect two switches. */

@@ -2,6 +2,7 @@ package io.waveline.detector.rounds;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
+import it.unimi.dsi.fastutil.ints.IntLongBiConsumer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.util.Arrays;
@@ -65,6 +66,15 @@ public final class CounterMap {
     sortKeys();
     for (int index = 0; index < size; index++) {
       visitor.accept(keys[index], counts[index]);
+    }
+  }
+
+  /** Visits the indexes and counts of one kind of statistic, in ascending order of key. */
+  public void forEachCounter(Statistic kind, IntLongBiConsumer visitor) {
+    for (int index = findCeilingIndex(kind.getKey());
+        index < size && kind.isKindOf(keys[index]);
+        index++) {
+      visitor.accept((int) keys[index], counts[index]);
     }
   }
 

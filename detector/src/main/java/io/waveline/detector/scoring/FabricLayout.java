@@ -31,6 +31,7 @@ public final class FabricLayout {
   private final long[] hostProfiles;
 
   private final int[] pods;
+  private final int[] switchesByTier;
   private final int[] upperSwitches;
   private final boolean hasUpperExporters;
   private final boolean isAllSamplingVerified;
@@ -60,13 +61,13 @@ public final class FabricLayout {
               | (topology.getDevice(device).isCountersVerified() ? COUNTERS_VERIFIED : 0);
       minSpeedsGbps[device + 1] = findMinSpeedGbps(topology, device);
     }
-    upperSwitches =
+    switchesByTier =
         IntStream.range(0, pods.length)
-            .filter(device -> topology.getTier(device) > 1)
             .boxed()
             .sorted(Comparator.comparingInt(topology::getTier))
             .mapToInt(Integer::intValue)
             .toArray();
+    upperSwitches = listSwitchesByTier().filter(device -> topology.getTier(device) > 1).toArray();
     hasUpperExporters = Arrays.stream(upperSwitches).anyMatch(this::isExporting);
     isAllSamplingVerified =
         IntStream.range(0, pods.length)
@@ -158,6 +159,11 @@ public final class FabricLayout {
   /** Returns {@code statedInterval}, or the inventory's interval if it is 0. */
   public int resolveSamplingInterval(int device, int statedInterval) {
     return statedInterval != 0 ? statedInterval : getSamplingInterval(device);
+  }
+
+  /** Returns all switches, lowest tier first. */
+  public IntStream listSwitchesByTier() {
+    return Arrays.stream(switchesByTier);
   }
 
   /** Returns the switches without hosts, lowest tier first. Callers do not modify the array. */

@@ -14,8 +14,6 @@ import io.waveline.fabric.TopologyBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +64,7 @@ class IntervalCheckTest {
     }
   }
 
-  private final Map<Integer, ExporterModel> models = new TreeMap<>();
+  private final ExporterTable models = new ExporterTable();
   private boolean isSamplingVerified;
 
   @ParameterizedTest
