@@ -3,6 +3,8 @@ package io.waveline.detector;
 import io.waveline.detector.scoring.LinkSpeeds;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -42,7 +44,12 @@ public final class DrainSafety {
       IntToDoubleFunction baseline,
       IntPredicate isCongested,
       IntPredicate isKnown) {
-    double getTotalGbps(Topology topology, int... group) {
+    double getTotalGbps(Topology topology, int directedLink) {
+      return Math.max(latest.applyAsDouble(directedLink), baseline.applyAsDouble(directedLink))
+          * LinkSpeeds.getSpeedGbps(topology, directedLink >> 1);
+    }
+
+    double getTotalGbps(Topology topology, int[] group) {
       return Math.max(
           sumRatesGbps(topology, latest, group), sumRatesGbps(topology, baseline, group));
     }
@@ -345,8 +352,11 @@ public final class DrainSafety {
 
   static double sumRatesGbps(Topology topology, IntToDoubleFunction utilization, int[] group) {
     double sum = 0;
-    for (int member : Arrays.stream(group).distinct().toArray()) {
-      sum += utilization.applyAsDouble(member) * LinkSpeeds.getSpeedGbps(topology, member >> 1);
+    IntSet countedMembers = new IntOpenHashSet(group.length);
+    for (int member : group) {
+      if (countedMembers.add(member)) {
+        sum += utilization.applyAsDouble(member) * LinkSpeeds.getSpeedGbps(topology, member >> 1);
+      }
     }
     return sum;
   }

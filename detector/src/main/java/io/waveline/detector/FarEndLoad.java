@@ -78,7 +78,10 @@ final class FarEndLoad {
         if (utilization > maxUtilization) {
           return Optional.of(new Overload(link, utilization));
         }
-        addedGbpsBySwitch.merge(topology.getSourceDevice(2 * link), addedGbps, Double::sum);
+        int lowerSwitch = topology.getSourceDevice(2 * link);
+        if (topology.getTier(lowerSwitch) > 1) {
+          addedGbpsBySwitch.merge(lowerSwitch, addedGbps, Double::sum);
+        }
       }
     }
     return Optional.empty();

@@ -64,7 +64,7 @@ class IntervalCheckTest {
     }
   }
 
-  private final ExporterTable models = new ExporterTable();
+  private ExporterTable models = new ExporterTable();
   private boolean isSamplingVerified;
 
   @ParameterizedTest
@@ -77,7 +77,7 @@ class IntervalCheckTest {
     }
     for (Rack first : racks) {
       for (Rack other : racks) {
-        models.clear();
+        models = new ExporterTable();
         assertThat(computeFactors(firstCount, first, other))
             .as("%s beside %s", first, other)
             .containsOnly(1f);
@@ -216,8 +216,7 @@ class IntervalCheckTest {
     Topology topology = createTopology(racks);
     List<ExporterModel> rackModels = new ArrayList<>();
     for (int index = 0; index < RACK_COUNT; index++) {
-      ExporterModel model =
-          models.computeIfAbsent(topology.findDevice("rack" + index), _ -> new ExporterModel());
+      ExporterModel model = models.getOrCreate(topology.findDevice("rack" + index));
       model.learnWindow(racks.get(index).createCounts(), 0);
       rackModels.add(model);
     }
