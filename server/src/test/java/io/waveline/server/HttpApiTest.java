@@ -248,7 +248,7 @@ class HttpApiTest {
                 .matcher(Files.readString(rulesFile))
                 .results()
                 .map(match -> match.group()))
-        .filteredOn(name -> !name.matches("waveline_(delivery|relay)_.*"))
+        .filteredOn(name -> !name.matches("waveline_(delivery|relay|[a-z]+_connector)_.*"))
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name + " "));
 

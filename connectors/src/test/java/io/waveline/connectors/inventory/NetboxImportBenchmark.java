@@ -1,13 +1,18 @@
 package io.waveline.connectors.inventory;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
+
 import io.waveline.common.IpAddress;
-import java.util.List;
-import tools.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
-/** Times two imports of 26,000 switches, 200,000 hosts and 310,000 links from {@link FakeNetbox} into a directory. */
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Times two imports of 26,000 switches, 200,000 hosts and 310,000 links from {@link FakeNetbox}
+ * into a directory.
+ */
 final class NetboxImportBenchmark {
   private NetboxImportBenchmark() {}
 
@@ -17,7 +22,10 @@ final class NetboxImportBenchmark {
       netbox.maxPageSize = 1000;
       addFabric(netbox);
       Files.writeString(directory.resolve("token"), "nbt_key.secret");
-      Path config = Files.writeString(directory.resolve("inventory.yaml"), "netbox: {url: '" + netbox.getUrl() + "', token_file: token, host_roles: [server]}");
+      Path config =
+          Files.writeString(
+              directory.resolve("inventory.yaml"),
+              "netbox: {url: '" + netbox.getUrl() + "', token_file: token, host_roles: [server]}");
       for (int run = 0; run < 2; run++) {
         long startNs = System.nanoTime();
         try (InventorySync sync = new InventorySync(config, directory)) {
@@ -29,16 +37,24 @@ final class NetboxImportBenchmark {
   }
 
   private static void addFabric(FakeNetbox netbox) {
-    List<ObjectNode> switches = IntStream.range(0, 26_000).mapToObj(index -> netbox.addDevice("switch" + index, "switch")).toList();
+    List<ObjectNode> switches =
+        IntStream.range(0, 26_000)
+            .mapToObj(index -> netbox.addDevice("switch" + index, "switch"))
+            .toList();
     SplittableRandom random = new SplittableRandom(1);
     for (int link = 1; link <= 310_000; link++) {
       boolean isHostLink = link <= 200_000;
-      ObjectNode device = isHostLink ? netbox.addDevice("host" + link, "server") : switches.get(random.nextInt(20_000, 26_000));
+      ObjectNode device =
+          isHostLink
+              ? netbox.addDevice("host" + link, "server")
+              : switches.get(random.nextInt(20_000, 26_000));
       ObjectNode port = netbox.addInterface(device, "Ethernet" + link, "100gbase-dr", link);
       if (isHostLink) {
         netbox.addAddress(port, IpAddress.ofIpv4(10 << 24 | link) + "/8");
       }
-      FakeNetbox.connectInterfaces(port, netbox.addInterface(switches.get(link % 20_000), "Ethernet" + link, "100gbase-dr", link));
+      FakeNetbox.connectInterfaces(
+          port,
+          netbox.addInterface(switches.get(link % 20_000), "Ethernet" + link, "100gbase-dr", link));
     }
   }
 }

@@ -305,6 +305,14 @@ paths:
                   sequence: {type: integer, description: Rises with each committed request; 0 without a writer.}
                   watermark_ms: {type: integer, description: Absent before the first watermark.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/topology/content:
+    get:
+      summary: The newest topology, in an internal encoding. `waveline topology export` turns it into CSV files.
+      responses:
+        "200":
+          description: The compressed topology.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/topology:
     get:
       summary: The topology of the next window, and any scheduled after it.

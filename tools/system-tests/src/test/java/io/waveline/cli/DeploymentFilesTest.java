@@ -105,6 +105,21 @@ class DeploymentFilesTest {
         .allMatch(manual::contains);
   }
 
+  @Test
+  void connectorsDefineTheMetricsOfTheirAlertRules() throws Exception {
+    String rules = Files.readString(ROOT.resolve("deploy/prometheus/waveline.rules.yaml"));
+    String defined =
+        runProgram(
+            "grep", "-rho", "\"waveline_[a-z_]*\"", ROOT.resolve("connectors/src/main").toString());
+
+    assertThat(
+            Pattern.compile("(waveline_[a-z]+_connector_\\w+?)(_total)?\\b")
+                .matcher(rules)
+                .results())
+        .isNotEmpty()
+        .allMatch(match -> defined.contains('"' + match.group(1) + '"'));
+  }
+
   private static String runProgram(String... command) throws Exception {
     assumeTrue(
         System.getenv("CI") != null
