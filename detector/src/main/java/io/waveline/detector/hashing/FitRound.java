@@ -11,16 +11,20 @@ import io.waveline.fabric.hashing.GroupModel;
 import io.waveline.fabric.hashing.HashFunction;
 import io.waveline.fabric.hashing.LinearHash;
 import io.waveline.fabric.hashing.SlotSelector;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,8 +57,12 @@ final class FitRound {
   private final WorkMeter work = new WorkMeter();
   private final Map<HashFunction, Integer> useCounts = new LinkedHashMap<>();
   private final List<HashFunction> sharedFunctions;
+  private final Set<HashFunction> bucketFunctions = new HashSet<>();
   private long slotCount;
   private long searchUnits;
+
+  /** The groups whose table has absorbed none of a full set of misses. */
+  private final LongSet stalledGroups = new LongOpenHashSet();
 
   /** The work that failed searches may still take. */
   private long creditUnits;
@@ -105,8 +113,11 @@ final class FitRound {
     if (received.isEmpty()) {
       return false;
     }
-    GroupLabels misses =
-        group.misses == null ? received.get() : group.misses.mergeLabels(received.get());
+    GroupLabels misses = received.get();
+    if (group.misses != null && Arrays.equals(group.misses.weights(), misses.weights())) {
+      misses.labels().addAll(group.misses.labels());
+      misses.removeRepetitions();
+    }
     GroupModel model = group.model;
     if (model != null
         && Arrays.stream(model.ranks()).allMatch(rank -> rank < misses.weights().length)) {
@@ -118,7 +129,11 @@ final class FitRound {
                   model.predictRank(label.input()) == label.rank()
                       || !model.selector().canHash(label.input()));
       group.model = MemberTables.updateTable(model, misses.labels(), misses.weights());
+      if (misses.isFull() && Arrays.equals(model.ranks(), group.model.ranks())) {
+        stalledGroups.add(group.groupKey);
+      }
     }
+    misses.truncateLabels();
     group.misses = misses.labels().isEmpty() ? null : misses;
     return true;
   }
@@ -150,13 +165,17 @@ final class FitRound {
     Optional<GroupModel> fitted =
         fitter
             .fitKnownHashes(selectors, functions)
-            .or(() -> fitter.fitUsedMembers(selectors, functions));
+            .or(() -> fitter.fitUsedMembers(selectors, functions))
+            .or(
+                () ->
+                    fitter.fitBuckets(
+                        functions.stream().filter(bucketFunctions::contains).toList()));
     if (fitted.isEmpty()) {
       if (labels.size() < misses.getCapacity()
           || (creditUnits > 0 && searchUnits >= MAX_WINDOW_SEARCH_UNITS)) {
         return;
       }
-      fitted = creditUnits > 0 ? searchHashes(fitter, group.failureCount) : fitted;
+      fitted = creditUnits > 0 ? searchHashes(fitter, selectors, group.failureCount) : fitted;
     }
     fitted
         .filter(this::hasCapacityFor)
@@ -174,7 +193,7 @@ final class FitRound {
             .filter(found -> Arrays.equals(found.weights(), misses.weights()))
             .map(GroupLabels::labels)
             .orElse(List.of());
-    boolean isFillingBuckets = model.ranks().length > model.memberCount();
+    boolean isFillingBuckets = model.hasBucketTable() && !stalledGroups.contains(groupKey);
     List<Label> unexplained =
         misses.labels().stream()
             .filter(
@@ -193,7 +212,8 @@ final class FitRound {
     return mixed.labels();
   }
 
-  private Optional<GroupModel> searchHashes(HashFitter fitter, int failureCount) {
+  private Optional<GroupModel> searchHashes(
+      HashFitter fitter, List<SlotSelector> siblings, int failureCount) {
     int[] statedSeeds =
         IntStream.range(0, topology.getSwitchCount())
             .map(device -> topology.getDevice(device).ecmpSeed())
@@ -201,8 +221,14 @@ final class FitRound {
             .toArray();
     long startUnits = work.getUnitCount();
     Optional<GroupModel> fitted =
-        fitter.searchHashes(
-            Math.min(MAX_CATALOG_UNITS, FIRST_CATALOG_UNITS << failureCount), statedSeeds);
+        siblings.stream()
+            .findFirst()
+            .flatMap(fitter::searchSeeds)
+            .or(
+                () ->
+                    fitter.searchHashes(
+                        Math.min(MAX_CATALOG_UNITS, FIRST_CATALOG_UNITS << failureCount),
+                        statedSeeds));
     searchUnits += work.getUnitCount() - startUnits;
     creditUnits -= fitted.isEmpty() ? work.getUnitCount() - startUnits : 0;
     return fitted;
@@ -225,6 +251,9 @@ final class FitRound {
   private void countModel(GroupModel model) {
     useCounts.merge(model.selector().function(), 1, Integer::sum);
     slotCount += model.ranks().length;
+    if (model.hasBucketTable()) {
+      bucketFunctions.add(model.selector().function());
+    }
   }
 
   private static Stream<GroupModel> listModels(Collection<GroupState> states) {

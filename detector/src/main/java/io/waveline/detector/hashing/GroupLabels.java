@@ -74,10 +74,15 @@ record GroupLabels(int[] weights, List<Label> labels) {
 
   /** Keeps one label for each of the first flows in {@link #LABEL_ORDER}, up to the capacity. */
   void truncateLabels() {
+    removeRepetitions();
+    labels.subList(Math.min(getCapacity(), labels.size()), labels.size()).clear();
+  }
+
+  /** Sorts the labels, and keeps one for each flow. */
+  void removeRepetitions() {
     labels.sort(LABEL_ORDER);
     LongSet flowHashes = new LongOpenHashSet(labels.size());
-    labels.removeIf(
-        label -> flowHashes.size() == getCapacity() || !flowHashes.add(hashFlow(label)));
+    labels.removeIf(label -> !flowHashes.add(hashFlow(label)));
   }
 
   private static long hashFlow(Label label) {

@@ -49,7 +49,8 @@ public final class HashFitter {
     }
     for (int index = 0; index < functions.size() && !ModelFit.isPerfect(best); index++) {
       best =
-          ModelFit.selectBetter(best, fitFunction(functions.get(index), computeIndexBits(index)));
+          ModelFit.selectBetter(
+              best, createFitter(functions.get(index), computeIndexBits(index)).fitSelector());
     }
     return Optional.ofNullable(best).map(ModelFit::model);
   }
@@ -85,6 +86,27 @@ public final class HashFitter {
                     Arrays.stream(model.ranks())
                         .map(rank -> rank == GroupModel.UNKNOWN ? rank : usedRanks.getInt(rank))
                         .toArray()));
+  }
+
+  /** Fits a bucket table to one of {@code functions}, which other switches use with one. */
+  public Optional<GroupModel> fitBuckets(List<LinearHash> functions) {
+    ModelFit best = null;
+    for (int index = 0; index < functions.size(); index++) {
+      best =
+          ModelFit.selectBetter(
+              best, createFitter(functions.get(index), computeIndexBits(index)).fitBuckets());
+    }
+    return Optional.ofNullable(best).map(ModelFit::model);
+  }
+
+  /** Fits a group whose weights all exceed 1, from the selector of another group of its switch. */
+  public Optional<GroupModel> searchSeeds(SlotSelector sibling) {
+    return samples.leastWeight > 1
+            && sibling.function() instanceof LinearHash function
+            && function.getCheckMask() == 0
+        ? Optional.ofNullable(createFitter(function, 1).enumerateSeeds(sibling.window()))
+            .map(ModelFit::model)
+        : Optional.empty();
   }
 
   /**
@@ -132,6 +154,7 @@ public final class HashFitter {
     List<KeyLayout> layouts = LayoutCatalog.getLayouts(samples.isIpv4());
     Map<Boolean, CatalogScreen> screens = new HashMap<>();
     ModelFit best = null;
+    ModelFit bestBuckets = null;
     int endIndex = layouts.size();
     for (int index = 0;
         index < endIndex
@@ -146,19 +169,21 @@ public final class HashFitter {
       for (Checksum checksum :
           screen.screenChecksums(layout, partial == null && index < BUCKET_LAYOUT_COUNT)) {
         work.addUnits(30_000);
-        best =
-            ModelFit.selectBetter(
-                best, fitFunction(layout.createFunction(checksum), CATALOG_COST_BITS));
+        SelectorFitter fitter = createFitter(layout.createFunction(checksum), CATALOG_COST_BITS);
+        best = ModelFit.selectBetter(best, fitter.fitSelector());
+        if (best == null && partial == null) {
+          bestBuckets = ModelFit.selectBetter(bestBuckets, fitter.fitBuckets());
+        }
       }
-      if (best != null) {
+      if (best != null || bestBuckets != null) {
         endIndex = Math.min(endIndex, 2 * index + BUCKET_LAYOUT_COUNT);
       }
     }
-    return best;
+    return best == null ? bestBuckets : best;
   }
 
-  private @Nullable ModelFit fitFunction(LinearHash function, double costBits) {
-    return new SelectorFitter(getTables(function.usesIngress()), function, costBits).fitSelector();
+  private SelectorFitter createFitter(LinearHash function, double costBits) {
+    return new SelectorFitter(getTables(function.usesIngress()), function, costBits);
   }
 
   private TableFitter getTables(boolean usesIngress) {

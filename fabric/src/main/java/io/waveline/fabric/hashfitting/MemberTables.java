@@ -49,8 +49,7 @@ public final class MemberTables {
           }
           if (ranks[slot] == GroupModel.UNKNOWN) {
             ranks[slot] = median;
-          } else if (model.selector().reduction() == Reduction.BUCKETS
-              && ranks.length > weights.length) {
+          } else if (model.hasBucketTable()) {
             ranks[slot] = GroupModel.UNKNOWN;
           }
         });

@@ -27,6 +27,7 @@ final class SelectorFitter {
   private static final int THRESHOLD_SEED_WIDTH = 16;
 
   private static final int BEAM_WIDTH = 4;
+  private static final int MAX_ENUMERATED_WIDTH = 16;
 
   private final TableFitter tables;
   private final TrainingSet samples;
@@ -71,7 +72,7 @@ final class SelectorFitter {
         fit = fitThresholds(agreeingBits);
       }
     }
-    return fit == null && samples.size() >= MIN_BUCKET_LABEL_COUNT ? fitBuckets() : fit;
+    return fit;
   }
 
   /** The seed cancels the check bits that most labels have. */
@@ -102,7 +103,41 @@ final class SelectorFitter {
     return best;
   }
 
-  private @Nullable ModelFit fitBuckets() {
+  /**
+   * Enumerates the seeds of a remainder of up to 16 bits that begin where {@code hint} does. {@link
+   * ModuloSolver} needs a member with one slot, which weights such as 3 and 4 do not have.
+   */
+  @Nullable ModelFit enumerateSeeds(BitWindow hint) {
+    for (int width = Math.min(function.getWidth(), MAX_ENUMERATED_WIDTH);
+        1 << width > samples.getMemberCount();
+        width--) {
+      for (BitWindow window :
+          List.of(
+              new BitWindow(hint.isReversed(), hint.shift(), width),
+              new BitWindow(
+                  !hint.isReversed(),
+                  Math.floorMod(-hint.shift() - hint.width(), Integer.SIZE),
+                  width))) {
+        for (int value = 0; value < 1 << width; value += 2) {
+          ModelFit fit =
+              tables.fitLinearTable(
+                  new SlotSelector(function, window.depositValue(value), window, Reduction.MODULO),
+                  hashes,
+                  costBits + width);
+          if (fit != null) {
+            return fit;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A bucket table also imitates the reductions of related functions, so callers try it last. */
+  @Nullable ModelFit fitBuckets() {
+    if (samples.size() < MIN_BUCKET_LABEL_COUNT) {
+      return null;
+    }
     ModelFit best = null;
     int maxWidth = Math.min(function.getWidth(), TableFitter.MAX_BUCKET_WIDTH);
     for (int width = Integer.SIZE - Integer.numberOfLeadingZeros(samples.getMemberCount());

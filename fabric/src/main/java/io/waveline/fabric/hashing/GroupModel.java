@@ -31,6 +31,10 @@ public record GroupModel(SlotSelector selector, int memberCount, int[] ranks) {
             memberCount);
   }
 
+  public boolean hasBucketTable() {
+    return ranks.length > memberCount;
+  }
+
   public boolean hasUnknownSlot() {
     return IntArrayList.wrap(ranks).contains(UNKNOWN);
   }

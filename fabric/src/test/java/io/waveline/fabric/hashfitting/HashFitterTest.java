@@ -11,6 +11,7 @@ import io.waveline.fabric.forwarding.LinuxMultipath;
 import io.waveline.fabric.hashing.GroupModel;
 import io.waveline.fabric.hashing.KeyOrder;
 import io.waveline.fabric.hashing.LinearHash;
+import io.waveline.fabric.hashing.SlotSelector;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -137,6 +138,32 @@ final class HashFitterTest {
             new int[] {2, 2, 2, 0, 0},
             input -> (int) ((computeCrc32(input, 5) * 5) >>> 32)),
         0.98);
+  }
+
+  @Test
+  void learnsWeightsAboveOneAndAMemberThatIsDownFromAnotherGroup() {
+    ToIntFunction<HashInput> hash = input -> (int) (computeCrc32(input, 5) >> 9) & 0xffff;
+    SlotSelector sibling =
+        searchModel(createGroup(4, input -> hash.applyAsInt(input) % 4)).orElseThrow().selector();
+    Group weighted =
+        new Group(
+            new int[] {3, 0, 0, 4, 0, 0, 0},
+            new int[] {3, 0, 3, 3, 0, 0, 3},
+            input -> hash.applyAsInt(input) % 7);
+    Group reduced =
+        new Group(new int[] {1, 1, 1, 1}, new int[] {3, 0, 2}, input -> hash.applyAsInt(input) % 3);
+
+    assertThat(
+            testModel(
+                createFitter(weighted, LABEL_COUNT).searchSeeds(sibling).orElseThrow(), weighted))
+        .isEqualTo(new Outcome(1, 0));
+    assertThat(
+            testModel(
+                createFitter(reduced, 64)
+                    .fitUsedMembers(List.of(), List.of((LinearHash) sibling.function()))
+                    .orElseThrow(),
+                reduced))
+        .isEqualTo(new Outcome(1, 0));
   }
 
   @Test
