@@ -16,8 +16,7 @@ import java.util.function.Predicate;
 /**
  * Route updates in any order, and the assertion that none is missing up to the watermark. The
  * encoding is a version byte, the watermark, and the columns as one length-prefixed Zstandard frame
- * (empty when there are no updates). The digest of an unnumbered request follows, which earlier
- * releases ignore.
+ * (empty when there are no updates). The digest of an unnumbered request follows.
  */
 public final class RouteBatch {
   /** Version 1 lacks the stated times, and version 2 the marks. */
@@ -79,8 +78,9 @@ public final class RouteBatch {
     if (version >= 3) {
       columns.readKinds(body);
     }
-    return new RouteBatch(
-        columns, watermarkMs, reader.getRemaining() > 0 ? reader.readLong() : NO_REQUEST_DIGEST);
+    // In version 2, the name of the feed may follow instead.
+    boolean hasDigest = version >= 3 && reader.getRemaining() > 0;
+    return new RouteBatch(columns, watermarkMs, hasDigest ? reader.readLong() : NO_REQUEST_DIGEST);
   }
 
   public byte[] encode() {
