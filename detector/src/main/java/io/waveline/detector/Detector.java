@@ -98,7 +98,7 @@ public final class Detector {
   private @Nullable CountedWindow counted;
   private @Nullable Detection detection;
 
-  private record ScreenedCounts(LinkCounts counts, List<CandidateFilter.Hit> hits) {}
+  private record FilteredCounts(LinkCounts counts, List<CandidateFilter.Hit> hits) {}
 
   private record ExporterEstimates(Capacities capacities, SliceLatencies sliceLatencies) {}
 
@@ -187,7 +187,7 @@ public final class Detector {
           countQuery = createCountQuery();
           yield countQuery.encode();
         }
-        counted = screenLinks(statistics, summaries, coverage);
+        counted = filterLinks(statistics, summaries, coverage);
         yield counted.encodeQuery(hashes.verifyModels(statistics));
       }
       case EVIDENCE -> {
@@ -253,21 +253,21 @@ public final class Detector {
         hashes.createQuery(state.traffic().getRecordCount()));
   }
 
-  private CountedWindow screenLinks(
+  private CountedWindow filterLinks(
       CounterMap statistics, List<BinaryReader> summaries, WindowCoverage coverage) {
     GroupHistograms histograms = CountSummary.readHistograms(summaries);
     LocalCoverage localCoverage = new LocalCoverage(context.topology(), coverage);
     return parallelism.combineResults(
-        () -> screenCounts(summaries, localCoverage),
+        () -> filterCounts(summaries, localCoverage),
         () -> {
           state.peers().measureShifts(histograms);
           return learnExporters(statistics, coverage);
         },
-        (screened, exporters) -> {
+        (filtered, exporters) -> {
           Observation observation =
               new Observation(
                   context,
-                  screened.counts,
+                  filtered.counts,
                   model,
                   state.baselines(),
                   state.peers(),
@@ -280,7 +280,7 @@ public final class Detector {
                   exporters.sliceLatencies,
                   isWarmingUp(),
                   parallelism);
-          List<CandidateFilter.Hit> hits = new ArrayList<>(screened.hits);
+          List<CandidateFilter.Hit> hits = new ArrayList<>(filtered.hits);
           hits.addAll(state.watchlist().switches.listHits(observation));
           return new CountedWindow(
               observation,
@@ -292,14 +292,14 @@ public final class Detector {
         });
   }
 
-  private ScreenedCounts screenCounts(List<BinaryReader> summaries, LocalCoverage coverage) {
+  private FilteredCounts filterCounts(List<BinaryReader> summaries, LocalCoverage coverage) {
     Topology topology = context.topology();
     LinkCounts counts = new LinkCounts(topology, summaries, countQuery.traceSample().stride());
     model.adaptToWindow(
         counts, link -> isComplete || coverage.getPodCoverage(link) >= MIN_POD_COVERAGE);
-    return new ScreenedCounts(
+    return new FilteredCounts(
         counts,
-        CandidateFilter.screenLinks(topology, counts, model, state.baselines(), parallelism));
+        CandidateFilter.filterLinks(topology, counts, model, state.baselines(), parallelism));
   }
 
   private ExporterEstimates learnExporters(CounterMap statistics, WindowCoverage coverage) {

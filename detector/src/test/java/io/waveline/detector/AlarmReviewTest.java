@@ -38,7 +38,7 @@ class AlarmReviewTest {
   }
 
   @Test
-  void keepsTheAlarmWhileTheFaultHurtsOtherPorts() {
+  void keepsTheAlarmWhileTheFaultAffectsOtherPorts() {
     fabric.runWindows(50, SLOW_SERVICE.andThen(AlarmReviewTest::blockSomeFlows));
 
     assertThat(fabric.listAlarmChanges()).containsExactly("host20 raised");

@@ -26,18 +26,22 @@ class AlarmTimingTest {
 
   @ParameterizedTest
   @MethodSource("listHarmsThatNoQueueCauses")
-  void alarmsInTheFirstWindowIfNoQueueCouldCauseTheHarm(String link, Consumer<Flow> harm) {
-    assertThat(fabric.runWindows(1, harm).listAlarmChanges()).containsExactly(link + " raised");
+  void alarmsInTheFirstWindowIfNoQueueCouldCauseTheImpairment(
+      String link, Consumer<Flow> impairment) {
+    assertThat(fabric.runWindows(1, impairment).listAlarmChanges())
+        .containsExactly(link + " raised");
   }
 
   @ParameterizedTest
   @MethodSource("listHarmsThatAQueueCauses")
-  void waitsOneActiveTimeoutIfAQueueCouldCauseTheHarm(String link, Consumer<Flow> harm) {
-    assertThat(fabric.runWindows(ACTIVE_TIMEOUT_WINDOWS, harm).listAlarmChanges()).isEmpty();
-    assertThat(fabric.runWindows(2, harm).listAlarmChanges()).containsExactly(link + " raised");
+  void waitsOneActiveTimeoutIfAQueueCouldCauseTheImpairment(
+      String link, Consumer<Flow> impairment) {
+    assertThat(fabric.runWindows(ACTIVE_TIMEOUT_WINDOWS, impairment).listAlarmChanges()).isEmpty();
+    assertThat(fabric.runWindows(2, impairment).listAlarmChanges())
+        .containsExactly(link + " raised");
   }
 
-  static Stream<Arguments> listHarmsThatNoQueueCauses() {
+  static Stream<Arguments> listImpairmentsThatNoQueueCauses() {
     return Stream.of(
         createCase("blocking", HOST_LINK, flow -> flow.isStalled = flow.crosses(HOST_LINK)),
         createCase("blocking", UPLINK, flow -> flow.isStalled = flow.crosses(UPLINK)),
@@ -48,7 +52,7 @@ class AlarmTimingTest {
             slowFlows(flow -> flow.sendsDataOver(UPLINK))));
   }
 
-  static Stream<Arguments> listHarmsThatAQueueCauses() {
+  static Stream<Arguments> listImpairmentsThatAQueueCauses() {
     return Stream.of(
         createCase("delay", HOST_LINK, delayFlows(flow -> flow.crosses(HOST_LINK))),
         createCase(
@@ -57,7 +61,8 @@ class AlarmTimingTest {
             slowFlows(flow -> flow.source / HOSTS_PER_RACK == RACK && flow.sendsDataOver(UPLINK))));
   }
 
-  private static Arguments createCase(String harmName, String link, Consumer<Flow> harm) {
-    return Arguments.argumentSet(harmName + " on " + link, link, harm);
+  private static Arguments createCase(
+      String impairmentName, String link, Consumer<Flow> impairment) {
+    return Arguments.argumentSet(impairmentName + " on " + link, link, impairment);
   }
 }

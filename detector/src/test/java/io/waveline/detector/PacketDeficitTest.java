@@ -137,7 +137,7 @@ class PacketDeficitTest {
     spinesExport = hasSpineRecords;
     List<PacketLoss> losses = findLosses(dropOnLink(lossyLink));
     assertThat(losses).map(PacketLoss::directedLink).containsExactly(lossyLink);
-    assertThat(losses.getFirst().rivalLinks()).isEmpty();
+    assertThat(losses.getFirst().alternativeLinks()).isEmpty();
     assertThat(losses.getFirst().lossRate()).isBetween(0.3 / PACKET_COUNT, 0.7 / PACKET_COUNT);
   }
 
@@ -154,7 +154,8 @@ class PacketDeficitTest {
   void singlesOutNoLinkOfAnUnknownPath() {
     spinesExport = false;
     fabric.statedHash = EcmpHash.OPAQUE;
-    assertThat(findLosses(dropOnLink(lossyLink))).noneMatch(loss -> loss.rivalLinks().isEmpty());
+    assertThat(findLosses(dropOnLink(lossyLink)))
+        .noneMatch(loss -> loss.alternativeLinks().isEmpty());
   }
 
   @Test

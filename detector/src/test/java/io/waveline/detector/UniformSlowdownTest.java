@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A host link whose harm fits no model of TCP is named, unless some ports stay fast. */
+/** A host link whose impairment fits no model of TCP is named, unless some ports stay fast. */
 class UniformSlowdownTest {
   private static final int HOST = 20;
   private static final String ADVISORY = "HOST_OR_LINK [host20]";

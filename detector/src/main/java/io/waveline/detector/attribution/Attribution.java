@@ -104,39 +104,39 @@ public record Attribution(
    * A host can stop once, when it reboots or migrates, so a fault of its link must show outside its
    * longest interruption.
    */
-  public static Attribution attributeCause(AttributionInput suspect, FlowSelection flows) {
-    if (!suspect.isHostLink()) {
-      Attribution attribution = attributeBesideCongestion(suspect, flows);
-      return SurgeFlows.selectOtherFlows(suspect, attribution.fault)
+  public static Attribution attributeCause(AttributionInput input, FlowSelection flows) {
+    if (!input.isHostLink()) {
+      Attribution attribution = attributeBesideCongestion(input, flows);
+      return SurgeFlows.selectOtherFlows(input, attribution.fault)
           .filter(_ -> attribution.isLinkFault())
-          .map(others -> compareCauses(suspect, others))
+          .map(others -> compareCauses(input, others))
           .orElse(attribution);
     }
     Optional<Interruption> interruption = Interruption.findLongest(flows.listFlows());
     Attribution attribution =
         attributeBesideFailedAttempts(
-            suspect,
+            input,
             interruption
                 .map(longest -> flows.filterFlows(flow -> !longest.explainsFlow(flow)))
                 .orElse(flows));
     if (interruption.isPresent() && attribution.fault.getSymptom() == Symptom.UNKNOWN) {
-      attribution = attribution.reevaluateCongestion(suspect, flows);
+      attribution = attribution.reevaluateCongestion(input, flows);
     }
     return interruption.filter(Interruption::isOngoing).isPresent() && !attribution.isLinkFault()
-        ? compareCauses(suspect, flows, new SilentHost())
+        ? compareCauses(input, flows, new SilentHost())
         : new Attribution(
             attribution.fault,
             attribution.alternatives,
-            SlowdownExtent.findExtent(suspect, attribution));
+            SlowdownExtent.findExtent(input, attribution));
   }
 
   /**
    * Healthy flows refute no queue, so only the flows of an interruption show whether load caused
    * it. Congestion would discard them, and with them the first outage of a flapping link.
    */
-  private Attribution reevaluateCongestion(AttributionInput suspect, FlowSelection allFlows) {
+  private Attribution reevaluateCongestion(AttributionInput input, FlowSelection allFlows) {
     if (findFirst(Attribution::isCongestion).isEmpty()
-        || compareCause(new Congestion(), suspect, LinkFault.fitFlows(allFlows))
+        || compareCause(new Congestion(), input, LinkFault.fitFlows(allFlows))
             .filter(Alternative::isRuledOut)
             .isEmpty()) {
       return this;
@@ -149,10 +149,9 @@ public record Attribution(
     return alternative.comparison.category() == Category.CONGESTION;
   }
 
-  static Optional<Alternative> compareCause(
-      Cause cause, AttributionInput suspect, LinkFault fault) {
+  static Optional<Alternative> compareCause(Cause cause, AttributionInput input, LinkFault fault) {
     return cause
-        .compareWithFault(suspect, fault)
+        .compareWithFault(input, fault)
         .map(comparison -> new Alternative(cause, comparison));
   }
 
@@ -161,8 +160,8 @@ public record Attribution(
    * with them. If they are no blackhole, the link is therefore tried again on the answered flows.
    */
   private static Attribution attributeBesideFailedAttempts(
-      AttributionInput suspect, FlowSelection flows) {
-    Attribution attribution = attributeBesideService(suspect, flows);
+      AttributionInput input, FlowSelection flows) {
+    Attribution attribution = attributeBesideService(input, flows);
     if (attribution.isLinkFault()
         || !attribution.isImpairmentCertain()
         || !attribution.fault.blocksFlows()) {
@@ -171,7 +170,7 @@ public record Attribution(
     return Optional.of(flows.filterFlows(flow -> !flow.hasTrait(LinkFlow.UNANSWERED)))
         .filter(answered -> answered.indexes().length < flows.indexes().length)
         .filter(FlowSelection::hasExcessOutliers)
-        .map(answered -> compareCauses(suspect, answered))
+        .map(answered -> compareCauses(input, answered))
         .filter(other -> other.isLinkFault() && !other.fault.blocksFlows())
         .orElse(attribution);
   }
@@ -180,8 +179,8 @@ public record Attribution(
    * A fault can coincide with a slow service, whose flows then fit no mechanism of a link. If a
    * service is the best explanation, the link is therefore tried again without that service.
    */
-  private static Attribution attributeBesideService(AttributionInput suspect, FlowSelection flows) {
-    Attribution attribution = compareCauses(suspect, flows);
+  private static Attribution attributeBesideService(AttributionInput input, FlowSelection flows) {
+    Attribution attribution = compareCauses(input, flows);
     return attribution
         .findPossible(Category.SERVICE)
         .filter(service -> service.comparison.evidence() < 0)
@@ -189,31 +188,31 @@ public record Attribution(
             service ->
                 flows.filterFlows(flow -> flow.servicePort() != service.comparison.subject()))
         .filter(FlowSelection::hasExcessOutliers)
-        .map(others -> compareCauses(suspect, others))
+        .map(others -> compareCauses(input, others))
         .filter(Attribution::isLinkFault)
         .orElse(attribution);
   }
 
   /** A queue has one direction, so a full core link is tried again on the flows that avoid it. */
   private static Attribution attributeBesideCongestion(
-      AttributionInput suspect, FlowSelection flows) {
-    Attribution attribution = attributeBesideService(suspect, flows);
+      AttributionInput input, FlowSelection flows) {
+    Attribution attribution = attributeBesideService(input, flows);
     return attribution
         .findPossible(Category.CONGESTION)
-        .map(_ -> OppositeQueue.selectAvoidingFlows(suspect, attribution.fault))
+        .map(_ -> OppositeQueue.selectAvoidingFlows(input, attribution.fault))
         .filter(FlowSelection::hasExcessOutliers)
-        .map(others -> compareCauses(suspect, others, new OppositeQueue()))
+        .map(others -> compareCauses(input, others, new OppositeQueue()))
         .filter(Attribution::isLinkFault)
         .orElse(attribution);
   }
 
   private static Attribution compareCauses(
-      AttributionInput suspect, FlowSelection flows, Cause... furtherCauses) {
+      AttributionInput input, FlowSelection flows, Cause... furtherCauses) {
     LinkFault fault = LinkFault.fitFlows(flows);
     return new Attribution(
         fault,
         Stream.concat(CAUSES.stream(), Stream.of(furtherCauses))
-            .flatMap(cause -> compareCause(cause, suspect, fault).stream())
+            .flatMap(cause -> compareCause(cause, input, fault).stream())
             .sorted(Comparator.comparingDouble(Alternative::computeLogOdds))
             .toList(),
         Optional.empty());
@@ -232,7 +231,7 @@ public record Attribution(
     Cause cause = findLeadingAlternative().cause;
     return (cause instanceof SlowHost || cause instanceof SlowServices)
         && fault.isEvident()
-        && fault.hurtsMostFlows()
+        && fault.affectsMostFlows()
         && !fault.blocksFlows();
   }
 
@@ -326,8 +325,8 @@ public record Attribution(
                             + (other.cause instanceof SlowHost && resemblesFactor()
                                 ? 0
                                 : tolerance))
-        && fault.fit().harm().getValue(Parameter.MS_PER_MEGABYTE)
-                + fault.fit().harm().getValue(Parameter.DELAY_MS)
+        && fault.fit().impairment().getValue(Parameter.MS_PER_MEGABYTE)
+                + fault.fit().impairment().getValue(Parameter.DELAY_MS)
             > 0
         && !isWaitingForLoad()
         && findFirst(
@@ -339,9 +338,9 @@ public record Attribution(
 
   /** A constant delay and a ceiling in both directions are rare, and can fit any factor. */
   private boolean resemblesFactor() {
-    Impairment harm = fault.fit().harm();
-    return harm.scope() == Scope.BOTH_DIRECTIONS
-        && harm.getValue(Parameter.VARYING_DELAY) == 0
+    Impairment impairment = fault.fit().impairment();
+    return impairment.scope() == Scope.BOTH_DIRECTIONS
+        && impairment.getValue(Parameter.VARYING_DELAY) == 0
         && !fault.flows().isPacketSampled();
   }
 

@@ -19,12 +19,12 @@ import java.util.stream.Stream;
 
 /** Tests whether a link's fault has ended although another cause keeps its flows slow. */
 public final class RepairEvidence {
-  /** A fault that blocks flows or is intermittent may hurt only this share of them over time. */
+  /** A fault that blocks flows or is intermittent may affect only this share of them over time. */
   private static final double MIN_ACTIVE_SHARE = 0.1;
 
-  private static final double MAX_HARM_EVIDENCE = -FastLog.log(Cause.MIN_ODDS);
+  private static final double MAX_IMPAIRMENT_EVIDENCE = -FastLog.log(Cause.MIN_ODDS);
 
-  /** A harm that a slow host hides can be opposed by this many nats of model error. */
+  /** An impairment that a slow host hides can be opposed by this many nats of model error. */
   private static final double MODEL_ERROR_PER_FLOW = 0.03;
 
   /** Slow start sends this many octets in three round trips. */
@@ -46,19 +46,23 @@ public final class RepairEvidence {
     REPAIRED
   }
 
-  public static Review reviewFlows(AttributionInput suspect, FlowSelection flows, Impairment harm) {
-    if (isRepaired(suspect, flows, harm)) {
+  public static Review reviewFlows(
+      AttributionInput input, FlowSelection flows, Impairment impairment) {
+    if (isRepaired(input, flows, impairment)) {
       return Review.REPAIRED;
     }
-    return (isHiddenByOutages(suspect, flows, harm) || isHiddenByCongestion(suspect, flows, harm))
+    return (isHiddenByOutages(input, flows, impairment)
+            || isHiddenByCongestion(input, flows, impairment))
         ? Review.HIDDEN
         : Review.PRESENT;
   }
 
   /** A host that pauses and a link that has begun to flap leave the flows between them healthy. */
   private static boolean isHiddenByOutages(
-      AttributionInput suspect, FlowSelection flows, Impairment harm) {
-    if (!suspect.isHostLink() || harm.isIntermittent() || harm.getValue(Parameter.BLOCKING) > 0) {
+      AttributionInput input, FlowSelection flows, Impairment impairment) {
+    if (!input.isHostLink()
+        || impairment.isIntermittent()
+        || impairment.getValue(Parameter.BLOCKING) > 0) {
       return false;
     }
     FlowSelection others = flows;
@@ -70,22 +74,22 @@ public final class RepairEvidence {
       others = others.filterFlows(flow -> !outage.get().explainsFlow(flow));
     }
     return others.indexes().length < flows.indexes().length
-        && computeHarmEvidence(others, harm) <= MAX_HARM_EVIDENCE
+        && computeImpairmentEvidence(others, impairment) <= MAX_IMPAIRMENT_EVIDENCE
         && !showsFault(others);
   }
 
   /**
-   * The flows are too fast for {@code harm}, and what still slows them is confined to a direction
-   * with a surge of flows, or fits congestion better than a milder fault.
+   * The flows are too fast for {@code impairment}, and what still slows them is confined to a
+   * direction with a surge of flows, or fits congestion better than a milder fault.
    */
   private static boolean isHiddenByCongestion(
-      AttributionInput suspect, FlowSelection flows, Impairment harm) {
-    boolean isUpLoaded = suspect.load().directions().get(0).hasArrivalSurge();
-    boolean isDownLoaded = suspect.load().directions().get(1).hasArrivalSurge();
-    if (computeHarmEvidence(flows, harm) > MAX_HARM_EVIDENCE) {
+      AttributionInput input, FlowSelection flows, Impairment impairment) {
+    boolean isUpLoaded = input.load().directions().get(0).hasArrivalSurge();
+    boolean isDownLoaded = input.load().directions().get(1).hasArrivalSurge();
+    if (computeImpairmentEvidence(flows, impairment) > MAX_IMPAIRMENT_EVIDENCE) {
       return false;
     }
-    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    Attribution attribution = Attribution.attributeCause(input, flows);
     if (attribution.isLinkFault() || attribution.fault().blocksFlows()) {
       return false;
     }
@@ -99,85 +103,88 @@ public final class RepairEvidence {
             && !showsFault(flows.filterFlows((isUpLoaded ? Scope.DOWN : Scope.UP)::reachesData)));
   }
 
-  /** Returns whether flows that would have shown {@code harm} show no fault at all. */
+  /** Returns whether flows that would have shown {@code impairment} show no fault at all. */
   private static boolean isRepaired(
-      AttributionInput suspect, FlowSelection flows, Impairment harm) {
-    return (suspect.isHostLink() && isRepairedBesideSlowHost(flows, harm))
-        || isRepairedBesideService(suspect, flows, harm)
-        || isRepairedBesideCongestion(suspect, flows, harm);
+      AttributionInput input, FlowSelection flows, Impairment impairment) {
+    return (input.isHostLink() && isRepairedBesideSlowHost(flows, impairment))
+        || isRepairedBesideService(input, flows, impairment)
+        || isRepairedBesideCongestion(input, flows, impairment);
   }
 
   /**
-   * A queue only adds to a fault's harm, so flows that are faster than {@code harm} allows refute
-   * it. A fault of one direction can have been fitted as one of both, so each must refute it.
+   * A queue only adds to a fault's impairment, so flows that are faster than {@code impairment}
+   * allows refute it. A fault of one direction can have been fitted as one of both, so each must
+   * refute it.
    */
   private static boolean isRepairedBesideCongestion(
-      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+      AttributionInput input, FlowSelection flows, Impairment impairment) {
     List<Scope> scopes =
-        harm.scope() == Scope.BOTH_DIRECTIONS
+        impairment.scope() == Scope.BOTH_DIRECTIONS
             ? List.of(Scope.UP, Scope.DOWN)
-            : List.of(harm.scope());
+            : List.of(impairment.scope());
     if (!scopes.stream()
-        .allMatch(scope -> refutesAnySize(flows.filterFlows(scope::reachesData), harm))) {
+        .allMatch(scope -> refutesAnySize(flows.filterFlows(scope::reachesData), impairment))) {
       return false;
     }
-    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    Attribution attribution = Attribution.attributeCause(input, flows);
     return !attribution.isLinkFault()
         && !attribution.fault().blocksFlows()
         && attribution.findLeadingAlternative().comparison().category() == Category.CONGESTION;
   }
 
-  /** The fault may have become milder since its harm was fitted. */
-  private static boolean refutesAnySize(FlowSelection flows, Impairment harm) {
-    return Stream.iterate(harm, RepairEvidence::halveHarm)
+  /** The fault may have become milder since its impairment was fitted. */
+  private static boolean refutesAnySize(FlowSelection flows, Impairment impairment) {
+    return Stream.iterate(impairment, RepairEvidence::halveImpairment)
         .limit(TESTED_SIZE_COUNT)
         .distinct()
-        .allMatch(size -> refutesHarm(flows, size));
+        .allMatch(size -> refutesImpairment(flows, size));
   }
 
-  private static Impairment halveHarm(Impairment harm) {
-    Impairment halved = harm;
+  private static Impairment halveImpairment(Impairment impairment) {
+    Impairment halved = impairment;
     for (Parameter parameter :
         List.of(Parameter.DELAY_MS, Parameter.MS_PER_MEGABYTE, Parameter.TIMEOUT_RATE)) {
-      if (harm.getValue(parameter) > 0) {
-        halved = halved.withValue(parameter, harm.getValue(parameter) / 2);
+      if (impairment.getValue(parameter) > 0) {
+        halved = halved.withValue(parameter, impairment.getValue(parameter) / 2);
       }
     }
     return halved;
   }
 
   /** A queue's ceiling spares the small flows, and a factor approximates its delay on those. */
-  private static boolean refutesHarm(FlowSelection flows, Impairment harm) {
+  private static boolean refutesImpairment(FlowSelection flows, Impairment impairment) {
     FlowSelection small =
         flows
             .filterFlows(flow -> flow.dataOctets() <= MAX_SMALL_FLOW_OCTETS)
             .rescoreFlows(_ -> 0, _ -> 1);
-    return computeHarmEvidence(flows, harm) <= MAX_HARM_EVIDENCE
-        || refutesHarm(small, ServiceFactors.fitFlows(small).factors(), harm);
+    return computeImpairmentEvidence(flows, impairment) <= MAX_IMPAIRMENT_EVIDENCE
+        || refutesImpairment(small, ServiceFactors.fitFlows(small).factors(), impairment);
   }
 
-  private static boolean refutesHarm(FlowSelection flows, ServiceFactors factors, Impairment harm) {
-    return computeJointEvidence(flows, factors, harm)
-        <= MAX_HARM_EVIDENCE - MODEL_ERROR_PER_FLOW * flows.indexes().length;
+  private static boolean refutesImpairment(
+      FlowSelection flows, ServiceFactors factors, Impairment impairment) {
+    return computeJointEvidence(flows, factors, impairment)
+        <= MAX_IMPAIRMENT_EVIDENCE - MODEL_ERROR_PER_FLOW * flows.indexes().length;
   }
 
   /** The cheaper tests come first. */
-  private static boolean isRepairedBesideSlowHost(FlowSelection sampled, Impairment harm) {
+  private static boolean isRepairedBesideSlowHost(FlowSelection sampled, Impairment impairment) {
     FlowSelection flows = sampled.rescoreFlows(_ -> 0, _ -> 1);
     ServiceFactors.Estimate slowdown = ServiceFactors.fitFlows(flows);
 
-    return slowdown.logPosterior() > Math.max(0, flows.computeSteadyEvidence(harm))
-        && refutesHarm(flows, slowdown.factors(), harm)
+    return slowdown.logPosterior() > Math.max(0, flows.computeSteadyEvidence(impairment))
+        && refutesImpairment(flows, slowdown.factors(), impairment)
         && !showsFault(flows.rescoreFlows(_ -> 0, slowdown.factors()::getFactor))
         && slowdown.logPosterior() > LinkFault.fitFlows(flows).fit().computeLogPosterior();
   }
 
   /**
-   * Returns the evidence for {@code harm} beside a slow host, against the host alone. The fitted
-   * {@code factors} include the harm if it lasts, so each service may have any smaller one.
+   * Returns the evidence for {@code impairment} beside a slow host, against the host alone. The
+   * fitted {@code factors} include the impairment if it lasts, so each service may have any smaller
+   * one.
    */
   private static double computeJointEvidence(
-      FlowSelection flows, ServiceFactors factors, Impairment harm) {
+      FlowSelection flows, ServiceFactors factors, Impairment impairment) {
     double evidence = 0;
     for (FlowSelection service : ServiceFactors.groupByClass(flows).values()) {
       double maxHostLikelihood = Double.NEGATIVE_INFINITY;
@@ -187,29 +194,34 @@ public final class RepairEvidence {
         double logLikelihood = corrected.model().computeHealthyLogLikelihood();
         maxHostLikelihood = Math.max(maxHostLikelihood, logLikelihood);
         maxJointLikelihood =
-            Math.max(maxJointLikelihood, logLikelihood + computeHarmEvidence(corrected, harm));
+            Math.max(
+                maxJointLikelihood,
+                logLikelihood + computeImpairmentEvidence(corrected, impairment));
       }
       evidence += maxJointLikelihood - maxHostLikelihood;
     }
     return evidence;
   }
 
-  /** An attribution tries thousands of harms, so it runs only if some port could be the service. */
+  /**
+   * An attribution tries thousands of impairments, so it runs only if some port could be the
+   * service.
+   */
   private static boolean isRepairedBesideService(
-      AttributionInput suspect, FlowSelection flows, Impairment harm) {
+      AttributionInput input, FlowSelection flows, Impairment impairment) {
     double maxPortEvidence =
         flows.listFlows().stream()
             .mapToInt(LinkFlow::servicePort)
             .distinct()
             .mapToDouble(
                 port ->
-                    computeHarmEvidence(
-                        flows.filterFlows(flow -> flow.servicePort() == port), harm))
+                    computeImpairmentEvidence(
+                        flows.filterFlows(flow -> flow.servicePort() == port), impairment))
             .reduce(0, Math::max);
-    if (computeHarmEvidence(flows, harm) - maxPortEvidence > MAX_HARM_EVIDENCE) {
+    if (computeImpairmentEvidence(flows, impairment) - maxPortEvidence > MAX_IMPAIRMENT_EVIDENCE) {
       return false;
     }
-    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    Attribution attribution = Attribution.attributeCause(input, flows);
     if (attribution.isLinkFault()) {
       return false;
     }
@@ -218,16 +230,16 @@ public final class RepairEvidence {
         flows.filterFlows(flow -> flow.servicePort() != service.comparison().subject());
     return service.comparison().category() == Category.SERVICE
         && service.computeLogOdds() < 0
-        && computeHarmEvidence(others, harm) <= MAX_HARM_EVIDENCE
+        && computeImpairmentEvidence(others, impairment) <= MAX_IMPAIRMENT_EVIDENCE
         && !showsFault(others);
   }
 
-  private static double computeHarmEvidence(FlowSelection flows, Impairment harm) {
+  private static double computeImpairmentEvidence(FlowSelection flows, Impairment impairment) {
     double exposure =
-        harm.isIntermittent() || harm.getValue(Parameter.BLOCKING) > 0
-            ? Math.min(1, MIN_ACTIVE_SHARE / harm.getValue(Parameter.SHARE))
+        impairment.isIntermittent() || impairment.getValue(Parameter.BLOCKING) > 0
+            ? Math.min(1, MIN_ACTIVE_SHARE / impairment.getValue(Parameter.SHARE))
             : 1;
-    return flows.scaleExposures(_ -> exposure).computeSteadyEvidence(harm);
+    return flows.scaleExposures(_ -> exposure).computeSteadyEvidence(impairment);
   }
 
   private static boolean showsFault(FlowSelection flows) {

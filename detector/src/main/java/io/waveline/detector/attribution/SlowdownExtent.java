@@ -33,7 +33,7 @@ final class SlowdownExtent {
   /**
    * Returns one slow port or a uniform slowdown, given an {@code attribution} without an extent.
    */
-  static Optional<Alternative> findExtent(AttributionInput suspect, Attribution attribution) {
+  static Optional<Alternative> findExtent(AttributionInput input, Attribution attribution) {
     if (attribution.isLinkFault() || !attribution.isImpairmentCertain()) {
       return Optional.empty();
     }
@@ -42,13 +42,13 @@ final class SlowdownExtent {
       return Optional.empty();
     }
     Optional<Alternative> port =
-        Attribution.compareCause(new SlowPort(), suspect, attribution.fault());
+        Attribution.compareCause(new SlowPort(), input, attribution.fault());
     if (port.isPresent()
         || category == Category.HOST_CEILING
         || attribution.findFirst(other -> other.cause() instanceof CpuQuota).isPresent()) {
       return port;
     }
-    return Attribution.compareCause(new UniformSlowdown(), suspect, attribution.fault())
+    return Attribution.compareCause(new UniformSlowdown(), input, attribution.fault())
         .filter(
             uniform ->
                 hasOutages(attribution.fault())

@@ -17,14 +17,14 @@ final class SurgeFlows {
   private SurgeFlows() {}
 
   /** Returns the flows beside the main port, if a surge on that port may account for the fault. */
-  static Optional<FlowSelection> selectOtherFlows(AttributionInput suspect, LinkFault fault) {
+  static Optional<FlowSelection> selectOtherFlows(AttributionInput input, LinkFault fault) {
     Symptom symptom = fault.getSymptom();
     boolean mayBeQueue =
         symptom == Symptom.LATENCY
             || symptom == Symptom.REDUCED_RATE
-            || (symptom == Symptom.LOSS && suspect.hasSlowParallelLinks());
+            || (symptom == Symptom.LOSS && input.hasSlowParallelLinks());
     if (!mayBeQueue
-        || suspect.load().directions().stream()
+        || input.load().directions().stream()
             .noneMatch(AttributionInput.Direction::hasArrivalSurge)) {
       return Optional.empty();
     }

@@ -15,8 +15,8 @@ import java.util.List;
 /**
  * Two cumulative sums (Page's CUSUM) of Poisson log-likelihood ratios for each channel of every
  * link: one for an excess of shallow outliers and one for deep outliers. The tested excess is about
- * one standard deviation per window, so it suits sparse and dense links alike. The screen ignores
- * what else could explain an outlier; it only selects the links that inference examines.
+ * one standard deviation per window, so it suits sparse and dense links alike. The candidate filter
+ * ignores what else could explain an outlier; it only selects the links that inference examines.
  */
 public final class CandidateFilter {
   private static final float UNITS_PER_NAT = 8;
@@ -46,13 +46,13 @@ public final class CandidateFilter {
   private final List<Hit> hits = new ArrayList<>();
   private final double[] lines = new double[UNCACHED_SLOT + 2];
   private final double[] ratios = new double[BAND_COUNT];
-  private final double[] sums = new double[LinkBaselines.SCREEN_STATISTIC_COUNT];
+  private final double[] sums = new double[LinkBaselines.FILTER_STATISTIC_COUNT];
 
   private CandidateFilter(
       Topology topology, LinkCounts counts, NullModel model, LinkBaselines baselines) {
     this.counts = counts;
     this.model = model;
-    statistics = baselines.screenStatistics;
+    statistics = baselines.filterStatistics;
     entryScore = computeEntryScore(topology);
   }
 
@@ -64,7 +64,7 @@ public final class CandidateFilter {
   public record Hit(int link, double score, double previousScore) {}
 
   /** Advances the sums by one window and returns the links above the entry score. */
-  public static List<Hit> screenLinks(
+  public static List<Hit> filterLinks(
       Topology topology,
       LinkCounts counts,
       NullModel model,
@@ -75,19 +75,19 @@ public final class CandidateFilter {
             topology.getLinkCount(),
             LinkBaselines.LINKS_PER_TASK,
             (firstLink, endLink) -> {
-              CandidateFilter screen = new CandidateFilter(topology, counts, model, baselines);
+              CandidateFilter filter = new CandidateFilter(topology, counts, model, baselines);
               for (int link = firstLink; link < endLink; link++) {
-                screen.screenLink(link, topology.isHostLink(link));
+                filter.filterLink(link, topology.isHostLink(link));
               }
-              return screen.hits;
+              return filter.hits;
             })
         .stream()
         .flatMap(List::stream)
         .toList();
   }
 
-  private void screenLink(int link, boolean isHostLink) {
-    int offset = link * LinkBaselines.SCREEN_STATISTIC_COUNT;
+  private void filterLink(int link, boolean isHostLink) {
+    int offset = link * LinkBaselines.FILTER_STATISTIC_COUNT;
     long previousUnits = LittleEndian.getLong(statistics, offset);
     double total = 0;
     // Host links come first, so the sums of the ACK channels are still zero for them.
@@ -125,11 +125,11 @@ public final class CandidateFilter {
 
   /** Clears the sums of a link whose evidence inference has taken over. */
   public static void resetLink(LinkBaselines baselines, int link) {
-    int offset = link * LinkBaselines.SCREEN_STATISTIC_COUNT;
+    int offset = link * LinkBaselines.FILTER_STATISTIC_COUNT;
     Arrays.fill(
-        baselines.screenStatistics,
+        baselines.filterStatistics,
         offset,
-        offset + LinkBaselines.SCREEN_STATISTIC_COUNT,
+        offset + LinkBaselines.FILTER_STATISTIC_COUNT,
         (byte) 0);
   }
 

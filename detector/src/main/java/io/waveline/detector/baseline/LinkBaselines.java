@@ -17,11 +17,11 @@ import java.util.List;
 
 /**
  * The means per window of each directed link's data flows, as half-precision floats, and the state
- * of its screen. The ACK flows of a direction use the baseline of the opposite direction's data,
+ * of its filter. The ACK flows of a direction use the baseline of the opposite direction's data,
  * which comes from the same hosts.
  */
 public final class LinkBaselines {
-  static final int SCREEN_STATISTIC_COUNT = 2 * LinkCounts.CHANNEL_COUNT;
+  static final int FILTER_STATISTIC_COUNT = 2 * LinkCounts.CHANNEL_COUNT;
 
   /** The passes over all links are divided among threads in ranges of this length. */
   static final int LINKS_PER_TASK = 1 << 15;
@@ -54,7 +54,7 @@ public final class LinkBaselines {
   private static final int CHUNK_ROWS = 512;
 
   /** By link: the cumulative sums of {@link CandidateFilter}. */
-  final byte[] screenStatistics;
+  final byte[] filterStatistics;
 
   /** By column and directed link, so that the passes over all links are vectorized. */
   private final short[][] means;
@@ -62,7 +62,7 @@ public final class LinkBaselines {
   private final byte[] ages;
 
   public LinkBaselines(int linkCount) {
-    screenStatistics = new byte[linkCount * SCREEN_STATISTIC_COUNT];
+    filterStatistics = new byte[linkCount * FILTER_STATISTIC_COUNT];
     means = new short[COLUMN_COUNT][2 * linkCount];
     ages = new byte[linkCount];
   }
@@ -265,11 +265,11 @@ public final class LinkBaselines {
   /** Returns the number of bytes that {@link #writeTo} writes. */
   public int getEncodedSize() {
     return Integer.BYTES
-        + ages.length * (1 + SCREEN_STATISTIC_COUNT + 2 * COLUMN_COUNT * Short.BYTES);
+        + ages.length * (1 + FILTER_STATISTIC_COUNT + 2 * COLUMN_COUNT * Short.BYTES);
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeInt(ages.length).writeRaw(ages).writeRaw(screenStatistics);
+    writer.writeInt(ages.length).writeRaw(ages).writeRaw(filterStatistics);
     for (short[] column : means) {
       Codecs.writeShorts(writer, column);
     }
@@ -277,7 +277,7 @@ public final class LinkBaselines {
 
   public static LinkBaselines readFrom(BinaryReader reader) {
     LinkBaselines baselines = new LinkBaselines(reader.readInt());
-    for (byte[] target : List.of(baselines.ages, baselines.screenStatistics)) {
+    for (byte[] target : List.of(baselines.ages, baselines.filterStatistics)) {
       System.arraycopy(
           reader.getBuffer(), reader.skipBytes(target.length), target, 0, target.length);
     }

@@ -1,2 +1,2 @@
-/** What is normal for the fabric and for each link, and the sequential screen against it. */
+/** What is normal for the fabric and for each link, and the sequential filter against it. */
 package io.waveline.detector.baseline;

@@ -30,7 +30,9 @@ import java.util.stream.Stream;
 
 /** Selects the links whose baselines must not learn a window, and dismisses the weak candidates. */
 public final class BaselineFreezer {
-  /** A candidate stays until its score is this far below the entry score of the screen. */
+  /**
+   * A candidate stays until its score is this far below the entry score of the candidate filter.
+   */
   private static final double RETENTION_SLACK = 1.5;
 
   private static final double MIN_RETAINED_PRIORITY = 10;

@@ -15,7 +15,7 @@ import io.waveline.detector.scoring.LogThroughput;
 
 /**
  * Tests whether the slow flows that a host has learned are those of a link fault. Healthy hosts
- * differ and drift, so only the shape of the harm shows a fault that had no sudden onset.
+ * differ and drift, so only the shape of the impairment shows a fault that had no sudden onset.
  *
  * @param level the departure from the host's reference, or 0 for an audit against its peers
  * @param offsets those that the host would have without the fault
@@ -45,8 +45,8 @@ public record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
   }
 
   /** Judges {@code flows}, which are scored with {@link #offsets}. */
-  public Result reviewFlows(AttributionInput suspect, FlowSelection flows) {
-    boolean isOverdue = suspect.nowMs() - startMs >= TIMEOUT_MS;
+  public Result reviewFlows(AttributionInput input, FlowSelection flows) {
+    boolean isOverdue = input.nowMs() - startMs >= TIMEOUT_MS;
     if (flows.indexes().length < MIN_FLOW_COUNT && !isOverdue) {
       return Result.UNDECIDED;
     }
@@ -55,12 +55,13 @@ public record HostAudit(long startMs, int level, HostOffsets.Pair offsets) {
     }
     Attribution attribution =
         Attribution.attributeCause(
-            suspect.withoutBaseline(startMs, direction -> hasSurge(flows, direction)), flows);
+            input.withoutBaseline(startMs, direction -> hasSurge(flows, direction)), flows);
     var objections =
         attribution.alternatives().stream()
             .filter(other -> !other.isRuledOut() && !(other.cause() instanceof CountCause))
             .toList();
-    if (!hasFastReference() && NetworkStack.canExplainChronicHarm(suspect, attribution.fault())) {
+    if (!hasFastReference()
+        && NetworkStack.canExplainChronicImpairment(input, attribution.fault())) {
       return Result.NO_FAULT;
     }
     if (objections.isEmpty()) {

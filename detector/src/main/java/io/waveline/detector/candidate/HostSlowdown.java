@@ -51,11 +51,11 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
    * @param known the host's slowdown from an earlier window
    */
   public static Result attributeCause(
-      AttributionInput suspect,
+      AttributionInput input,
       FlowSelection flows,
       HostOffsets.Pair offsets,
       @Nullable HostSlowdown known) {
-    Attribution attribution = Attribution.attributeCause(suspect, flows);
+    Attribution attribution = Attribution.attributeCause(input, flows);
     // Factors only approximate a time that is added to new connections, and the rest fits a fault.
     if (attribution.isLinkFault()
         || getCategory(attribution) == Category.CONGESTION
@@ -66,7 +66,7 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
       FlowSelection rescored = replaceOffsets(flows, offsets, known.offsets);
       Estimate confirmed = known.factors.confirmFactors(rescored);
       if (confirmed.logPosterior() >= MIN_EVIDENCE) {
-        return known.attributeCorrectedFlows(suspect, rescored, confirmed, attribution);
+        return known.attributeCorrectedFlows(input, rescored, confirmed, attribution);
       }
     }
     return new Result(
@@ -89,17 +89,14 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
 
   /** New factors are taken unless a fault explains what the old ones leave better than they do. */
   private Result attributeCorrectedFlows(
-      AttributionInput suspect,
-      FlowSelection rescored,
-      Estimate confirmed,
-      Attribution uncorrected) {
+      AttributionInput input, FlowSelection rescored, Estimate confirmed, Attribution uncorrected) {
     FlowSelection corrected = rescored.rescoreFlows(_ -> 0, confirmed.factors()::getFactor);
     Estimate refitted = ServiceFactors.fitFlows(rescored);
     double gain = refitted.logPosterior() - confirmed.logPosterior();
     if (gain < MIN_EVIDENCE && !corrected.hasExcessOutliers()) {
       return new Result(uncorrected, Optional.of(this));
     }
-    Attribution attribution = Attribution.attributeCause(suspect, corrected);
+    Attribution attribution = Attribution.attributeCause(input, corrected);
     LinkFault fault = attribution.fault();
     boolean isModelError =
         fault.getSymptom() != Symptom.LOSS
@@ -122,8 +119,11 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
     return attribution.findLeadingAlternative().comparison().category();
   }
 
-  /** Returns the evidence that new factors need on the flows to which {@code rival} was fitted. */
-  private static double computeMinGain(Attribution uncorrected, LinkFault rival) {
+  /**
+   * Returns the evidence that new factors need on the flows to which {@code alternative} was
+   * fitted.
+   */
+  private static double computeMinGain(Attribution uncorrected, LinkFault alternative) {
     boolean hasHostWon =
         uncorrected.alternatives().stream()
             .anyMatch(
@@ -131,7 +131,8 @@ public record HostSlowdown(ServiceFactors factors, HostOffsets.Pair offsets) {
                     (other.cause() instanceof SlowHost || other.cause() instanceof SlowServices)
                         && other.comparison().evidence() < 0);
     return Math.max(
-        MIN_EVIDENCE, (hasHostWon ? MIN_EXPLAINED_SHARE : 1) * rival.fit().computeLogPosterior());
+        MIN_EVIDENCE,
+        (hasHostWon ? MIN_EXPLAINED_SHARE : 1) * alternative.fit().computeLogPosterior());
   }
 
   void writeTo(BinaryWriter writer) {

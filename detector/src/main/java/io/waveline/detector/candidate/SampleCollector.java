@@ -120,7 +120,7 @@ public final class SampleCollector {
       factory
           .createFlow(connection)
           .filter(flow -> flow.crossingProbability() > 0)
-          .filter(this::canShowHarm)
+          .filter(this::canShowImpairment)
           .ifPresent(flows::add);
     }
     sample.addWindow(flows, maxFlowCount);
@@ -149,7 +149,7 @@ public final class SampleCollector {
   }
 
   /** On a core link, the paces of many hosts average out. */
-  private boolean canShowHarm(LinkFlow flow) {
+  private boolean canShowImpairment(LinkFlow flow) {
     return !observation.getTopology().isHostLink(candidate.getLink())
         || !new HealthyDuration(flow, observation.peers()::findDistribution).isOftenIdle(flow);
   }

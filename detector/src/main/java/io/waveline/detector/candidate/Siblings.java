@@ -55,8 +55,10 @@ public final class Siblings {
    */
   private static final double MIN_OWN_SHARE = 0.3;
 
-  /** A sibling with another kind of harm opposes a common cause by these nats in each window. */
-  private static final float OTHER_HARM_EVIDENCE = 8;
+  /**
+   * A sibling with another kind of impairment opposes a common cause by these nats in each window.
+   */
+  private static final float OTHER_IMPAIRMENT_EVIDENCE = 8;
 
   private static final double MIN_RATE_BOUND = 0.4;
   private static final double MIN_COMPARED_GAIN = 1;
@@ -228,8 +230,8 @@ public final class Siblings {
       int link = directedLinks[index] >> 1;
       if (isCompared(candidate.getLink(), link)
           && links.contains(link)
-          && hasOtherHarm(candidate.getLink(), link)) {
-        increments[index] = OTHER_HARM_EVIDENCE;
+          && hasOtherImpairment(candidate.getLink(), link)) {
+        increments[index] = OTHER_IMPAIRMENT_EVIDENCE;
       } else if (isCompared(candidate.getLink(), link)) {
         SiblingExcess excess =
             splitExcess(evidence, link, links, shared.getOrDefault(link, noCounts), firstBand);
@@ -251,7 +253,7 @@ public final class Siblings {
                     firstBand));
   }
 
-  private boolean hasOtherHarm(int link, int sibling) {
+  private boolean hasOtherImpairment(int link, int sibling) {
     ImpairmentProfile own = profileByLink.get(link);
     ImpairmentProfile other = profileByLink.get(sibling);
     return own != null
@@ -309,7 +311,7 @@ public final class Siblings {
       return (float) ((SLOW_RATE_SHARE - HEALTHY_RATE_SHARE) * Math.max(fullExcess, -otherCount));
     }
     // The candidate was selected for its high count, so its rate is taken at a lower bound.
-    fullExcess *= Math.max(MIN_RATE_BOUND, 1 - 1 / Math.sqrt(evidence.hurtCount));
+    fullExcess *= Math.max(MIN_RATE_BOUND, 1 - 1 / Math.sqrt(evidence.affectedCount));
     double healthyCount = background + HEALTHY_RATE_SHARE * fullExcess;
     double slowCount = background + SLOW_RATE_SHARE * fullExcess;
     return (float)
@@ -391,7 +393,7 @@ public final class Siblings {
 
   /**
    * Returns, by cell, the excess of {@code link} that no other cause explains. A link that is not
-   * on the watchlist has no fit; it passed the screen, which expects the fabric's rates.
+   * on the watchlist has no fit; it passed the candidate filter, which expects the fabric's rates.
    */
   private float[] countOwnExcess(int link, float[] shared) {
     float[] counts = new float[Cells.COUNT];

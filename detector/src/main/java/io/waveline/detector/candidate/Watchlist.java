@@ -48,7 +48,7 @@ public final class Watchlist implements WatchedLinks {
   /** The host candidates that a warm-up window passes on to the next. */
   private static final int MAX_WARM_UP_HOST_COUNT = 128;
 
-  /** The most that a new candidate inherits from the screen, in nats. */
+  /** The most that a new candidate inherits from the candidate filter, in nats. */
   private static final double MAX_INHERITED_SCORE = 4;
 
   /** From this score on, the links that are tied with a candidate are on the watchlist. */
@@ -118,7 +118,8 @@ public final class Watchlist implements WatchedLinks {
   }
 
   /**
-   * Adds the screen's hits, evicts the weakest candidates beyond the bound, and queries the rest.
+   * Adds the candidate filter's hits, evicts the weakest candidates beyond the bound, and queries
+   * the rest.
    */
   public EvidenceQuery selectCandidates(List<CandidateFilter.Hit> hits, Observation observation) {
     if (observation.isWarmingUp()) {
@@ -192,7 +193,8 @@ public final class Watchlist implements WatchedLinks {
   /**
    * Until the hosts' offsets and baselines are learned, every chronically slow host is a cause, and
    * a large fabric has thousands. Their scores would take a minute to decay, while their flows are
-   * fetched in every window. The screen selects again those that are slower than their baseline.
+   * fetched in every window. The candidate filter selects again those that are slower than their
+   * baseline.
    */
   private void dismissWeakerHosts(Topology topology) {
     candidates.headMap(topology.getHostLinkCount()).values().stream()

@@ -16,7 +16,7 @@ final class LossLocator {
   /** The score from which a site is selected, in nats. */
   private static final double MIN_SCORE = 12;
 
-  /** A rival is ruled out by this many nats and this share of the selected site's score. */
+  /** An alternative is ruled out by this many nats and this share of the selected site's score. */
   private static final double MIN_MARGIN = 9;
 
   private static final double MIN_MARGIN_SHARE = 0.05;
@@ -49,7 +49,8 @@ final class LossLocator {
   }
 
   /**
-   * Takes the deficits of {@code best} from {@code others}. A site with half of them is a rival.
+   * Takes the deficits of {@code best} from {@code others}. A site with half of them is an
+   * alternative.
    */
   private static Optional<PacketLoss> explainDeficits(
       SiteEvidence best, List<SiteEvidence> others) {
@@ -62,7 +63,7 @@ final class LossLocator {
     for (Deficit deficit : best.explainDeficits()) {
       deficit.passage.crossings().forEach(crossing -> sharedCounts.putIfAbsent(crossing.site(), 0));
     }
-    List<Integer> rivalLinks = new ArrayList<>();
+    List<Integer> alternativeLinks = new ArrayList<>();
     double linkMargin = best.score;
     double widerMargin = best.score;
     double minMargin = Math.max(MIN_MARGIN / independentShare, MIN_MARGIN_SHARE * best.score);
@@ -74,7 +75,7 @@ final class LossLocator {
         } else {
           linkMargin = Math.min(linkMargin, margin);
           if (margin < minMargin) {
-            rivalLinks.add(Site.getIndex(other.site));
+            alternativeLinks.add(Site.getIndex(other.site));
           }
         }
       }
@@ -85,7 +86,7 @@ final class LossLocator {
     // A switch between links that carry the same flows is tied with them, and in their set.
     if (!Site.isLink(best.site)
         || independentShare == 0
-        || (widerMargin * independentShare < MIN_MARGIN && rivalLinks.isEmpty())
+        || (widerMargin * independentShare < MIN_MARGIN && alternativeLinks.isEmpty())
         || best.sumSinceOnset(window -> window.surplusCount)
             > MAX_SURPLUSES_PER_DEFICIT * deficits.size()) {
       return Optional.empty();
@@ -102,7 +103,7 @@ final class LossLocator {
     return Optional.of(
         new PacketLoss(
             Site.getIndex(best.site),
-            rivalLinks,
+            alternativeLinks,
             independentShare * best.score,
             linkMargin,
             counts,

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * Packets that go missing on a link between switches, through a fault or in its queue.
  *
- * @param rivalLinks the other directed links that explain the deficits about as well
+ * @param alternativeLinks the other directed links that explain the deficits about as well
  * @param evidence the log-likelihood ratio against healthy links, in nats
  * @param margin the same against the best other link
  * @param counts the compared flows since the onset, those with a deficit, and their healthy number
@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record PacketLoss(
     int directedLink,
-    List<Integer> rivalLinks,
+    List<Integer> alternativeLinks,
     double evidence,
     double margin,
     Evidence counts,

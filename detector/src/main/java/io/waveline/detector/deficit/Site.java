@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * The kinds of location at which packets can go missing. A site is encoded as a kind and an index.
- * All kinds but the first are the rivals of a link.
+ * All kinds but the first are the alternatives of a link.
  */
 enum Site {
   /** A directed link between switches. */

@@ -172,7 +172,7 @@ record Assessment(
                     fault.getSymptom(),
                     findOnsetMs(fault),
                     Topology.NONE,
-                    fault.describeHarm()
+                    fault.describeImpairment()
                         + "; a link fault is the most probable cause, but "
                         + findObjection()
                             .map(other -> "it could be " + other.cause().getName())
@@ -186,7 +186,7 @@ record Assessment(
   private boolean isSwitchFault(Attribution result) {
     Symptom symptom = result.fault().getSymptom();
     return result.isWiderFault()
-        && !((candidate.getEpisode().hasShiftedTraffic() || !result.fault().hurtsMostFlows())
+        && !((candidate.getEpisode().hasShiftedTraffic() || !result.fault().affectsMostFlows())
             && (symptom == Symptom.LATENCY || symptom == Symptom.REDUCED_RATE));
   }
 
@@ -218,7 +218,7 @@ record Assessment(
     return findObjection()
         .filter(_ -> decision.isEmpty())
         .map(other -> "could be " + other.cause().getName() + ": " + other.comparison().detail())
-        .orElseGet(attribution.get().fault()::describeHarm);
+        .orElseGet(attribution.get().fault()::describeImpairment);
   }
 
   List<LinkExplanation.Alternative> describeAlternatives() {

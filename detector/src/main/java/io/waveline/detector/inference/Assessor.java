@@ -44,19 +44,16 @@ final class Assessor {
   private static final int REVIEW_INTERVAL_WINDOWS = 6;
 
   private record SampledSuspect(
-      Candidate candidate,
-      WindowEvidence evidence,
-      AttributionInput suspect,
-      List<LinkFlow> flows) {
+      Candidate candidate, WindowEvidence evidence, AttributionInput input, List<LinkFlow> flows) {
     FitBudget.Demand createDemand() {
-      return new FitBudget.Demand(evidence.link, findProspect(), flows.size());
+      return new FitBudget.Demand(evidence.link, findPriority(), flows.size());
     }
 
-    private FitPriority findProspect() {
+    private FitPriority findPriority() {
       if (candidate.hasSwitchEvidence() && !candidate.isCongested()) {
         return FitPriority.ALARM;
       }
-      Set<CountCause> causes = CountCause.findPossibleCauses(suspect);
+      Set<CountCause> causes = CountCause.findPossibleCauses(input);
       if (causes.isEmpty()) {
         return candidate.getEpisode().getHysteresis().hasBetterFit()
             ? FitPriority.CONTESTED_ALARM
@@ -182,7 +179,7 @@ final class Assessor {
     int link = sampled.candidate.getLink();
     HostAudit audit = Objects.requireNonNull(audits.findAudit(link));
     return audit.reviewFlows(
-        sampled.suspect,
+        sampled.input,
         HostSlowdown.replaceOffsets(
             selectFlows(sampled.flows, sampled, observation),
             HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
@@ -192,13 +189,13 @@ final class Assessor {
   private static void reviewAlarm(SampledSuspect sampled, Observation observation) {
     OpenAlarm alarm = Objects.requireNonNull(sampled.candidate.getAlarm());
     FlowSelection flows = selectFlows(sampled.flows, sampled, observation);
-    Impairment harm = alarm.getHarm();
-    if (harm == null) {
-      alarm.setHarmIfAbsent(Attribution.attributeCause(sampled.suspect, flows));
+    Impairment impairment = alarm.getImpairment();
+    if (impairment == null) {
+      alarm.setImpairmentIfAbsent(Attribution.attributeCause(sampled.input, flows));
     } else {
       alarm.addReview(
           sampled.candidate.getEpisode().getCoverage() >= LocalCoverage.MIN_LINK_COVERAGE
-              ? RepairEvidence.reviewFlows(sampled.suspect, flows, harm)
+              ? RepairEvidence.reviewFlows(sampled.input, flows, impairment)
               : RepairEvidence.Review.PRESENT);
     }
   }
@@ -209,7 +206,7 @@ final class Assessor {
     return new SampledSuspect(
         candidate,
         evidence,
-        AttributionInputs.describeSuspect(evidence, queues, watchlist, observation),
+        AttributionInputs.createInput(evidence, queues, watchlist, observation),
         Objects.requireNonNull(candidate.getSample()).listFlows());
   }
 
@@ -240,14 +237,14 @@ final class Assessor {
     FlowSelection selection = selectFlows(flows, sampled, observation);
     int link = sampled.candidate.getLink();
     HostSlowdown.Result result =
-        sampled.suspect.isHostLink()
+        sampled.input.isHostLink()
             ? HostSlowdown.attributeCause(
-                sampled.suspect,
+                sampled.input,
                 selection,
                 HostOffsets.Pair.decodeOffsets(observation.hostOffsets(), link),
                 slowHosts.findSlowdown(link))
             : new HostSlowdown.Result(
-                Attribution.attributeCause(sampled.suspect, selection), Optional.empty());
+                Attribution.attributeCause(sampled.input, selection), Optional.empty());
     // The attributions of all suspects stay in memory until the end of the step.
     result.attribution().fault().flows().model().clearCache();
     return Assessment.create(

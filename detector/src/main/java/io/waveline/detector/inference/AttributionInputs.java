@@ -56,7 +56,7 @@ final class AttributionInputs {
     link = candidate.getLink();
   }
 
-  static AttributionInput describeSuspect(
+  static AttributionInput createInput(
       WindowEvidence evidence, NearbyQueues queues, Watchlist watchlist, Observation observation) {
     AttributionInputs builder =
         new AttributionInputs(watchlist.getCandidate(evidence.link), observation);

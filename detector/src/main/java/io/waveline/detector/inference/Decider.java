@@ -95,7 +95,7 @@ record Decider(
       return decided;
     }
     OpenAlarm alarm = lifecycle.raiseAlarm(assessment.evidence(), located.conclusion());
-    assessment.attribution().ifPresent(alarm::setHarmIfAbsent);
+    assessment.attribution().ifPresent(alarm::setImpairmentIfAbsent);
     updater.explainAlarm(candidate, decided.describeConclusion(), decided.describeAlternatives());
     return decided;
   }

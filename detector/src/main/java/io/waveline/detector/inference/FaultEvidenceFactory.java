@@ -103,22 +103,22 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
       Candidate candidate, long onsetMs, Attribution attribution) {
     int link = candidate.getLink();
     LinkFault fault = attribution.fault();
-    Impairment harm = fault.fit().harm();
+    Impairment impairment = fault.fit().impairment();
     Map<String, Double> margins = new TreeMap<>();
     attribution
         .alternatives()
         .forEach(other -> margins.put(other.cause().getName(), other.comparison().evidence()));
     boolean isHostLink = observation.getTopology().isHostLink(link);
-    double delayMs = harm.getValue(Parameter.DELAY_MS);
+    double delayMs = impairment.getValue(Parameter.DELAY_MS);
     return new FaultEvidence.Flows(
         fault.flows().indexes().length,
         fault.flows().isPacketSampled(),
         new FaultEvidence.Impairment(
             fault.fit().computeLogPosterior(),
-            harm.getValue(Parameter.SHARE),
+            impairment.getValue(Parameter.SHARE),
             delayMs,
-            harm.getValue(Parameter.MS_PER_MEGABYTE),
-            harm.getValue(Parameter.TIMEOUT_RATE),
+            impairment.getValue(Parameter.MS_PER_MEGABYTE),
+            impairment.getValue(Parameter.TIMEOUT_RATE),
             fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0),
         BreadthMeasurement.measureBreadth(fault, isHostLink, candidate.getLocation().cables),
         RoundTripMeasurement.measureRoundTrips(fault, onsetMs, observation.peers()),

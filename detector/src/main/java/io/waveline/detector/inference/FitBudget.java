@@ -44,7 +44,7 @@ final class FitBudget {
     SETTLED
   }
 
-  record Demand(int link, FitPriority prospect, int flowCount) {}
+  record Demand(int link, FitPriority priority, int flowCount) {}
 
   private FitBudget() {}
 
@@ -61,7 +61,7 @@ final class FitBudget {
     for (Demand demand : demands) {
       boolean isReviewed = (windowIndex + demand.link) % REVIEW_PERIOD_WINDOWS == 0;
       boolean isExempt =
-          switch (demand.prospect) {
+          switch (demand.priority) {
             case ALARM -> true;
             case CONTESTED_ALARM -> isReviewed;
             case SWITCH_ADVISORY -> ++switchLinkCount <= MAX_SWITCH_LINK_COUNT;
@@ -69,12 +69,12 @@ final class FitBudget {
           };
       if (isExempt) {
         flowCounts.put(demand.link, demand.flowCount);
-      } else if (demand.prospect == FitPriority.SETTLED
+      } else if (demand.priority == FitPriority.SETTLED
           && ++settledCount > MAX_SETTLED_COUNT
           && !isReviewed) {
         flowCounts.put(demand.link, 0);
-      } else if (demand.prospect == FitPriority.SETTLED
-          || demand.prospect == FitPriority.EXPLAINED) {
+      } else if (demand.priority == FitPriority.SETTLED
+          || demand.priority == FitPriority.EXPLAINED) {
         explained.add(demand);
       } else {
         undecided.add(demand);

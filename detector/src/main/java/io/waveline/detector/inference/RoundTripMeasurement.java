@@ -36,7 +36,7 @@ final class RoundTripMeasurement {
     double hostFactor = fault.flows().model().findMedianHostFactor();
     List<LinkFlow> undelayed =
         tested.stream().filter(flow -> isUndelayed(flow, hostFactor, peers)).toList();
-    double delayMs = fault.fit().harm().getValue(Parameter.DELAY_MS);
+    double delayMs = fault.fit().impairment().getValue(Parameter.DELAY_MS);
     return new RoundTrips(
         smallFlows.size(),
         undelayed.size(),

@@ -148,7 +148,7 @@ final class SwitchAttribution {
   private boolean isFault(PacketLoss loss) {
     return loss.evidence() >= Hypotheses.computeThreshold(topology)
         && (flowConclusion.kind() == Kind.LINK_FAULT
-            ? loss.rivalLinks().isEmpty()
+            ? loss.alternativeLinks().isEmpty()
             : loss.latestMs() - loss.onsetMs() >= MIN_LOSS_DURATION_MS && !mayBeQueue(loss));
   }
 
@@ -170,7 +170,7 @@ final class SwitchAttribution {
         || hasSymptom(Symptom.REDUCED_RATE);
   }
 
-  /** A fault that wins before any long flow is exported has a harm that no queue causes. */
+  /** A fault that wins before any long flow is exported has an impairment that no queue causes. */
   private boolean mayBeUnsampledLoad() {
     return (hasSymptom(Symptom.REDUCED_RATE) || hasSymptom(Symptom.LATENCY))
         && observation.context().getEndMs() - flowConclusion.onsetMs()
@@ -190,7 +190,7 @@ final class SwitchAttribution {
 
   private Conclusion concludeFromLoss(PacketLoss loss) {
     List<Integer> links =
-        Stream.concat(Stream.of(loss.directedLink()), loss.rivalLinks().stream())
+        Stream.concat(Stream.of(loss.directedLink()), loss.alternativeLinks().stream())
             .map(link -> link >> 1)
             .distinct()
             .toList();
@@ -278,7 +278,8 @@ final class SwitchAttribution {
   private boolean hasIntermittentQueue() {
     return assessment
         .attribution()
-        .filter(result -> result.mayBeHostQueue() && result.fault().fit().harm().isIntermittent())
+        .filter(
+            result -> result.mayBeHostQueue() && result.fault().fit().impairment().isIntermittent())
         .isPresent();
   }
 

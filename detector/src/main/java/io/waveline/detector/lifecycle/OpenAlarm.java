@@ -38,7 +38,7 @@ public final class OpenAlarm {
   private boolean isConfirmed;
 
   /** What the fault did to flows when it first won an attribution. */
-  private @Nullable Impairment harm;
+  private @Nullable Impairment impairment;
 
   /** Consecutive windows in which the link was withdrawn and no traffic met the fault. */
   private int drainedWindowCount;
@@ -68,20 +68,20 @@ public final class OpenAlarm {
     return !recovery.isRecovering() || recovery.hasRecurred();
   }
 
-  /** Keeps only the first harm, since a later fit can include the flows of another cause. */
-  public void setHarmIfAbsent(Attribution attribution) {
-    if (harm == null && attribution.isLinkFault()) {
-      harm = attribution.fault().fit().harm();
+  /** Keeps only the first impairment, since a later fit can include the flows of another cause. */
+  public void setImpairmentIfAbsent(Attribution attribution) {
+    if (impairment == null && attribution.isLinkFault()) {
+      impairment = attribution.fault().fit().impairment();
     }
   }
 
-  /** In an alarm's first minute, the sample still has the flows that showed its harm. */
+  /** In an alarm's first minute, the sample still has the flows that showed its impairment. */
   public boolean needsReview() {
-    return harm == null || recovery.hasLasted();
+    return impairment == null || recovery.hasLasted();
   }
 
-  public @Nullable Impairment getHarm() {
-    return harm;
+  public @Nullable Impairment getImpairment() {
+    return impairment;
   }
 
   public void addReview(Review review) {
@@ -191,9 +191,9 @@ public final class OpenAlarm {
   public void writeTo(BinaryWriter writer) {
     recovery.writeTo(writer);
     writer.writeVarLong(drainedWindowCount).writeVarLong(portFaults).writeVarLong(lostReviewCount);
-    writer.writeBoolean(harm != null);
-    if (harm != null) {
-      harm.writeTo(writer);
+    writer.writeBoolean(impairment != null);
+    if (impairment != null) {
+      impairment.writeTo(writer);
     }
     writer.writeVarLong(unsupportedReviewCount);
   }
@@ -204,7 +204,7 @@ public final class OpenAlarm {
     if (version > 1) {
       alarm.portFaults = reader.readVarInt();
       alarm.lostReviewCount = reader.readVarInt();
-      alarm.harm = reader.readBoolean() ? Impairment.readFrom(reader) : null;
+      alarm.impairment = reader.readBoolean() ? Impairment.readFrom(reader) : null;
     }
     alarm.unsupportedReviewCount = version > 4 ? reader.readVarInt() : alarm.lostReviewCount;
     return alarm;

@@ -5,7 +5,7 @@ import static io.waveline.detector.scoring.Severity.BAND_COUNT;
 import io.waveline.detector.scoring.Severity;
 
 /**
- * A fault hurts the flows whose ACKs cross it no more often than those whose data does. Behind an
+ * A fault affects the flows whose ACKs cross it no more often than those whose data does. Behind an
  * opaque hash, interfaces narrow only the data path, so without this bound the ACK channel of any
  * link could explain the slow flows of all its siblings.
  */

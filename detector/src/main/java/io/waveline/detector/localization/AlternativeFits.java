@@ -17,13 +17,13 @@ import java.util.stream.IntStream;
 
 /**
  * Fits, in each candidate's place, the links that could carry most of its slow flows. The
- * candidate's margin is the gain that remains when the rival is the cause, which comes from slow
- * flows that avoid the rival or from a rate that the rival's other flows do not have. The flows
- * that both links carry add nothing to it, however many they are.
+ * candidate's margin is the gain that remains when the alternative is the cause, which comes from
+ * slow flows that avoid the alternative or from a rate that the alternative's other flows do not
+ * have. The flows that both links carry add nothing to it, however many they are.
  */
 final class AlternativeFits {
   /** A link that could carry this share of a cause's slow flows is tried in its place. */
-  private static final double RIVAL_SHARE = 0.5;
+  private static final double ALTERNATIVE_SHARE = 0.5;
 
   /** A link with this share of flows between regions carries no others. */
   private static final double COVERING_SHARE = 0.9;
@@ -33,7 +33,7 @@ final class AlternativeFits {
   /** From this gain on, links behind an opaque hash are compared by their {@link JointFit}. */
   private static final double MIN_JOINT_GAIN = 10;
 
-  /** The error of a rival's rate that the difference of joint gains must exceed. */
+  /** The error of an alternative's rate that the difference of joint gains must exceed. */
   private static final double JOINT_RATE_FACTOR = 1.15;
 
   /** An unwatched link with this share of the slow flows leaves no margin. */
@@ -74,48 +74,52 @@ final class AlternativeFits {
     int comparisonCount = 0;
     for (WindowEvidence evidence : evidences) {
       if (!evidence.candidate.hasAlarm() && comparisonCount < MAX_COMPARISON_COUNT) {
-        compareRivals(evidence);
+        compareAlternatives(evidence);
         comparisonCount += evidence.comparisons.size();
         if (evidence.isSelected()) {
-          replaceByBetterRival(evidence);
+          replaceByBetterAlternative(evidence);
         }
       }
     }
   }
 
-  private void compareRivals(WindowEvidence evidence) {
+  private void compareAlternatives(WindowEvidence evidence) {
     evidence.removeRates();
     double gain = evidence.fitRates();
     evidence.comparedGain = gain;
     evidence.comparisons.clear();
     if (gain >= MIN_TESTED_GAIN) {
       evidence.assignResponsibilities();
-      double hurtCount = evidence.hurtCount;
+      double affectedCount = evidence.affectedCount;
       Int2DoubleMap shares = computeShares(evidence);
-      addUnwatchedRivals(evidence, shares, gain);
-      for (WindowEvidence rival : findRivals(evidence, shares)) {
+      addUnwatchedAlternatives(evidence, shares, gain);
+      for (WindowEvidence alternative : findAlternatives(evidence, shares)) {
         evidence.comparisons.add(
-            compareRival(evidence, gain, hurtCount, rival, shares.get(rival.link)));
+            compareAlternative(
+                evidence, gain, affectedCount, alternative, shares.get(alternative.link)));
       }
-      compareRivalPair(evidence, gain);
+      compareAlternativePair(evidence, gain);
     }
     evidence.restoreRates();
   }
 
   /**
    * Light loss on two links, in opposite directions, slows only flows between regions, which can
-   * have a link above them in common. Such a link's two best rivals are therefore fitted together.
+   * have a link above them in common. Such a link's two best alternatives are therefore fitted
+   * together.
    */
-  private void compareRivalPair(WindowEvidence evidence, double gain) {
+  private void compareAlternativePair(WindowEvidence evidence, double gain) {
     if (evidence.isOpaque()
         || observation.getTopology().isHostLink(evidence.link)
         || computeInterRegionShare(evidence) < COVERING_SHARE) {
       return;
     }
     List<WindowEvidence> pair =
-        evidence.candidate.getLocation().rankRivals().stream()
+        evidence.candidate.getLocation().rankAlternatives().stream()
             .map(comparison -> evidenceByLink.get(comparison.link()))
-            .filter(rival -> rival != null && computeInterRegionShare(rival) < COVERING_SHARE)
+            .filter(
+                alternative ->
+                    alternative != null && computeInterRegionShare(alternative) < COVERING_SHARE)
             .limit(2)
             .toList();
     if (pair.size() < 2) {
@@ -127,8 +131,8 @@ final class AlternativeFits {
         Math.min(fitBesidePair(evidence, pair), fitBesidePair(evidence, pair.reversed()));
     pair.forEach(WindowEvidence::restoreRates);
     float sharedGain = (float) (gain - remainingGain + computeMarginError(gain));
-    for (WindowEvidence rival : pair) {
-      int link = rival.link;
+    for (WindowEvidence alternative : pair) {
+      int link = alternative.link;
       Comparison single =
           evidence.comparisons.stream()
               .filter(comparison -> comparison.link() == link)
@@ -140,7 +144,9 @@ final class AlternativeFits {
     }
   }
 
-  /** Returns the gain that remains if each of {@code pair} harms the direction of its index. */
+  /**
+   * Returns the gain that remains if each of {@code pair} impairments the direction of its index.
+   */
   private double fitBesidePair(WindowEvidence evidence, List<WindowEvidence> pair) {
     applyOneWayRates(evidence, pair, 1);
     double remainingGain = evidence.fitRates();
@@ -150,14 +156,14 @@ final class AlternativeFits {
 
   private void applyOneWayRates(WindowEvidence evidence, List<WindowEvidence> pair, int sign) {
     for (int direction = 0; direction < 2; direction++) {
-      WindowEvidence rival = pair.get(direction);
-      double concentration = estimateConcentration(evidence, rival);
-      double[] rates = new double[rival.rates.length];
+      WindowEvidence alternative = pair.get(direction);
+      double concentration = estimateConcentration(evidence, alternative);
+      double[] rates = new double[alternative.rates.length];
       for (int cell = 0; cell < rates.length; cell++) {
-        boolean isHarmed = (cell / Severity.BAND_COUNT & 1) == direction;
-        rates[cell] = isHarmed ? concentration * rival.rates[cell] : 0;
+        boolean isImpaired = (cell / Severity.BAND_COUNT & 1) == direction;
+        rates[cell] = isImpaired ? concentration * alternative.rates[cell] : 0;
       }
-      rival.applyRates(rates, sign);
+      alternative.applyRates(rates, sign);
     }
   }
 
@@ -165,40 +171,50 @@ final class AlternativeFits {
     return Math.min(MIN_TESTED_GAIN, CHANCE_MARGIN_SHARE * gain) + MARGIN_ERROR * gain;
   }
 
-  /** {@code gain} and {@code hurtCount} are those of {@code evidence} given all other causes. */
-  private Comparison compareRival(
-      WindowEvidence evidence, double gain, double hurtCount, WindowEvidence rival, double share) {
+  /**
+   * {@code gain} and {@code affectedCount} are those of {@code evidence} given all other causes.
+   */
+  private Comparison compareAlternative(
+      WindowEvidence evidence,
+      double gain,
+      double affectedCount,
+      WindowEvidence alternative,
+      double share) {
     int link = evidence.link;
     if (observation.maskedLinks().get(link) && !observation.getTopology().isHostLink(link)) {
-      // The rival's counts lack the masked flows, so only the flows that avoid it give a margin.
-      return new Comparison(rival.link, (float) ((share + MARGIN_ERROR) * gain), 0);
+      // The alternative's counts lack the masked flows, so only the flows that avoid it give a
+      // margin.
+      return new Comparison(alternative.link, (float) ((share + MARGIN_ERROR) * gain), 0);
     }
-    rival.removeRates();
-    boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || rival.isOpaque());
-    double ownGain = rival.isSelected() || isJoint ? evidence.fitRates() : gain;
-    double rivalGain = rival.fitRates();
-    double concentration = estimateConcentration(evidence, rival);
+    alternative.removeRates();
+    boolean isJoint = gain >= MIN_JOINT_GAIN && (evidence.isOpaque() || alternative.isOpaque());
+    double ownGain = alternative.isSelected() || isJoint ? evidence.fitRates() : gain;
+    double alternativeGain = alternative.fitRates();
+    double concentration = estimateConcentration(evidence, alternative);
     double advantage =
         (isJoint
-                ? JointFit.computeGain(rival, observation)
+                ? JointFit.computeGain(alternative, observation)
                     - JointFit.computeGain(evidence, observation)
-                : rivalGain - ownGain)
-            + share * hurtCount * FastLog.log(concentration);
-    double[] rivalRates = Arrays.stream(rival.rates).map(rate -> concentration * rate).toArray();
-    rival.applyRates(rivalRates, 1);
+                : alternativeGain - ownGain)
+            + share * affectedCount * FastLog.log(concentration);
+    double[] alternativeRates =
+        Arrays.stream(alternative.rates).map(rate -> concentration * rate).toArray();
+    alternative.applyRates(alternativeRates, 1);
     double remainingGain = evidence.fitRates();
-    rival.applyRates(rivalRates, -1);
-    rival.restoreRates();
+    alternative.applyRates(alternativeRates, -1);
+    alternative.restoreRates();
 
-    // The rival's fitted rate ignores its normal flows, which the difference of the gains counts.
+    // The alternative's fitted rate ignores its normal flows, which the difference of the gains
+    // counts.
     double tolerance =
-        hurtCount * FastLog.log(isJoint ? JOINT_RATE_FACTOR : WindowEvidence.CAUSE_RATE_FACTOR);
-    boolean isUncertain = rival.isOpaque() && !observation.getTopology().isHostLink(evidence.link);
+        affectedCount * FastLog.log(isJoint ? JOINT_RATE_FACTOR : WindowEvidence.CAUSE_RATE_FACTOR);
+    boolean isUncertain =
+        alternative.isOpaque() && !observation.getTopology().isHostLink(evidence.link);
     double maxMargin =
         isUncertain
             ? Math.min(
                 gain,
-                OpaqueExposures.computeExclusiveGain(evidence, rival, observation)
+                OpaqueExposures.computeExclusiveGain(evidence, alternative, observation)
                     - (evidence.isOpaque() ? OPAQUE_MARGIN_ERROR * gain : 0))
             : gain;
     double margin =
@@ -214,21 +230,21 @@ final class AlternativeFits {
       margin = Math.min(margin, LocationEvidence.MARGIN - MIN_TESTED_GAIN);
     }
     return new Comparison(
-        rival.link,
+        alternative.link,
         (float) (gain - margin),
         (float) (isJoint && advantage > 0 ? Math.max(0, advantage - tolerance) : advantage));
   }
 
   /**
    * Light loss slows only the flows between regions, so a link that carries no others fits better
-   * than a faulty link below it. Returns the factor by which the rival's rate is higher among such
-   * flows.
+   * than a faulty link below it. Returns the factor by which the alternative's rate is higher among
+   * such flows.
    */
-  private double estimateConcentration(WindowEvidence evidence, WindowEvidence rival) {
+  private double estimateConcentration(WindowEvidence evidence, WindowEvidence alternative) {
     if (computeInterRegionShare(evidence) < COVERING_SHARE) {
       return 1;
     }
-    return 1 / Math.max(MIN_INTER_REGION_SHARE, computeInterRegionShare(rival));
+    return 1 / Math.max(MIN_INTER_REGION_SHARE, computeInterRegionShare(alternative));
   }
 
   /** Mild outliers are mostly healthy flows, and so a sample of the link's traffic. */
@@ -252,7 +268,7 @@ final class AlternativeFits {
    * Refitting one cause at a time cannot move the slow flows from a cause that was selected first
    * to a better one, and the order persists through the priorities. So the two are exchanged here.
    */
-  private void replaceByBetterRival(WindowEvidence evidence) {
+  private void replaceByBetterAlternative(WindowEvidence evidence) {
     LocationEvidence earlier = evidence.candidate.getLocation();
     evidence.comparisons.stream()
         .filter(
@@ -263,31 +279,31 @@ final class AlternativeFits {
         .max(Comparator.comparingDouble(Comparison::advantage))
         .map(comparison -> evidenceByLink.get(comparison.link()))
         .ifPresent(
-            rival -> {
-              exchangeCauses(evidence, rival);
-              if (!rival.candidate.hasAlarm()) {
-                compareRivals(rival);
+            alternative -> {
+              exchangeCauses(evidence, alternative);
+              if (!alternative.candidate.hasAlarm()) {
+                compareAlternatives(alternative);
               }
             });
   }
 
-  private static void exchangeCauses(WindowEvidence evidence, WindowEvidence rival) {
+  private static void exchangeCauses(WindowEvidence evidence, WindowEvidence alternative) {
     evidence.removeRates();
-    rival.removeRates();
-    rival.fitRates();
-    rival.addRates();
+    alternative.removeRates();
+    alternative.fitRates();
+    alternative.addRates();
     evidence.fitRates();
     evidence.addRates();
     float priority = evidence.candidate.getPriority();
-    if (priority > rival.candidate.getPriority()) {
-      evidence.candidate.getCauseHistory().priority = rival.candidate.getPriority();
-      rival.candidate.getCauseHistory().priority = priority;
+    if (priority > alternative.candidate.getPriority()) {
+      evidence.candidate.getCauseHistory().priority = alternative.candidate.getPriority();
+      alternative.candidate.getCauseHistory().priority = priority;
     }
   }
 
   /**
    * Returns, by link, the share of the slow flows of {@code evidence} that may cross it. Only
-   * possible rivals are listed.
+   * possible alternatives are listed.
    */
   private Int2DoubleMap computeShares(WindowEvidence evidence) {
     IntArrayList links = new IntArrayList();
@@ -314,7 +330,7 @@ final class AlternativeFits {
       }
     }
     for (int link : links.toIntArray()) {
-      if (weightSums[link] / total >= RIVAL_SHARE) {
+      if (weightSums[link] / total >= ALTERNATIVE_SHARE) {
         shares.put(link, weightSums[link] / total);
       }
       weightSums[link] = 0;
@@ -327,7 +343,8 @@ final class AlternativeFits {
    * A link that is not on the watchlist has no fit. If it may carry most of a core link's slow
    * flows, the window does not tell the two apart, and the link joins the watchlist.
    */
-  private void addUnwatchedRivals(WindowEvidence evidence, Int2DoubleMap shares, double gain) {
+  private void addUnwatchedAlternatives(
+      WindowEvidence evidence, Int2DoubleMap shares, double gain) {
     Topology topology = observation.getTopology();
     if (topology.isHostLink(evidence.link)) {
       return;
@@ -347,12 +364,12 @@ final class AlternativeFits {
         .forEach(link -> evidence.comparisons.add(new Comparison(link, (float) gain, 0)));
   }
 
-  private List<WindowEvidence> findRivals(WindowEvidence evidence, Int2DoubleMap shares) {
+  private List<WindowEvidence> findAlternatives(WindowEvidence evidence, Int2DoubleMap shares) {
     return IntStream.concat(
             shares
                 .keySet()
                 .intStream()
-                .filter(link -> link != evidence.link && shares.get(link) >= RIVAL_SHARE),
+                .filter(link -> link != evidence.link && shares.get(link) >= ALTERNATIVE_SHARE),
             evidence.candidate.getLocation().findTiedLinks().stream().mapToInt(Integer::intValue))
         .distinct()
         .filter(evidenceByLink::containsKey)

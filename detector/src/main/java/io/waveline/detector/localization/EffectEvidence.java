@@ -11,7 +11,7 @@ import io.waveline.detector.scoring.Severity;
 
 /**
  * Computes a candidate's {@link WindowEvidence#logRatios} for a mixture: the fault replaces the
- * level of a share of the flows, except where another cause has hurt them already.
+ * level of a share of the flows, except where another cause has affected them already.
  *
  * @param logRatios receives the result
  * @param isMarginal whether the selected causes are ignored
@@ -44,7 +44,7 @@ public record EffectEvidence(
     for (Member member : evidence.members) {
       if (member.weight == 1
           && !member.isRepeat
-          && member.flow.baselineRate + member.flow.getHurtProbability()
+          && member.flow.baselineRate + member.flow.getAffectedProbability()
               < WindowEvidence.NEGLIGIBLE_RATE) {
         int index = member.channel * LEVEL_COUNT + member.flow.record.level();
         plainCounts[index]++;
@@ -71,14 +71,14 @@ public record EffectEvidence(
     double nullRate = Math.min(1, levelRate + member.flow.baselineRate);
     double otherRate = isMarginal ? member.flow.baselineRate : evidence.getAddedRate(member);
     double scale = member.weight / (levelRate + otherRate);
-    double unhurtShare = isMarginal ? 1 : 1 - member.flow.getHurtProbability();
+    double unaffectedShare = isMarginal ? 1 : 1 - member.flow.getAffectedProbability();
     double weight =
         count / (double) observation.model().getDispersion(link, Severity.getBand(level));
     double limit = getEvidenceLimit(member);
     for (int effect = 0; effect < Hypotheses.EFFECT_COUNT; effect++) {
       double addedRate =
-          unhurtShare * Hypotheses.getLevelRate(effect, level)
-              - Hypotheses.getHurtShare(effect) * nullRate;
+          unaffectedShare * Hypotheses.getLevelRate(effect, level)
+              - Hypotheses.getAffectedShare(effect) * nullRate;
       logRatios[member.channel * Hypotheses.EFFECT_COUNT + effect] +=
           weight * Math.min(FastLog.log(1 + addedRate * scale), limit);
     }

@@ -13,11 +13,11 @@ import java.util.stream.Stream;
 
 /**
  * The faults that each candidate is tested for. A fault has an effect (the share of flows that it
- * hurts and their distribution over the severity levels) and a pattern (the channels in which it
+ * affects and their distribution over the severity levels) and a pattern (the channels in which it
  * does so).
  */
 public final class Hypotheses {
-  private static final double MAX_HURT_SHARE = 0.85;
+  private static final double MAX_AFFECTED_SHARE = 0.85;
 
   /**
    * One fault moves its flows to about one place in their groups, so most shapes are narrow. A
@@ -77,26 +77,26 @@ public final class Hypotheses {
     return SUSPECT_SHARE * computeThreshold(topology);
   }
 
-  /** {@code shape} is the distribution of the hurt flows over the levels from 1 on. */
+  /** {@code shape} is the distribution of the affected flows over the levels from 1 on. */
   private static final class Effect {
-    final double hurtShare;
+    final double affectedShare;
     final double[] levelRates = new double[Severity.LEVEL_COUNT];
     final double normalFlowCost;
 
-    Effect(double hurtShare, double[] shape) {
-      this.hurtShare = hurtShare;
-      Arrays.setAll(levelRates, level -> level == 0 ? 0 : hurtShare * shape[level - 1]);
-      normalFlowCost = -FastLog.log(1 - hurtShare);
+    Effect(double affectedShare, double[] shape) {
+      this.affectedShare = affectedShare;
+      Arrays.setAll(levelRates, level -> level == 0 ? 0 : affectedShare * shape[level - 1]);
+      normalFlowCost = -FastLog.log(1 - affectedShare);
     }
   }
 
-  /** Returns {@code count} effects of one shape, with hurt shares in geometric progression. */
+  /** Returns {@code count} effects of one shape, with affected shares in geometric progression. */
   private static List<Effect> createEffects(double minShare, int count, double... shape) {
     return IntStream.range(0, count)
         .mapToObj(
             index ->
                 new Effect(
-                    minShare * StrictMath.pow(MAX_HURT_SHARE / minShare, index / (count - 1.0)),
+                    minShare * StrictMath.pow(MAX_AFFECTED_SHARE / minShare, index / (count - 1.0)),
                     shape))
         .toList();
   }
@@ -106,7 +106,7 @@ public final class Hypotheses {
     return isHostLink ? 3 * EFFECT_COUNT : COUNT;
   }
 
-  /** Returns a fault that hurts most flows of one direction, which a few healthy flows refute. */
+  /** Returns a fault that affects most flows of one direction, which a few healthy flows refute. */
   public static int getWidespreadFault(int direction) {
     return (direction + 1) * EFFECT_COUNT - 1;
   }
@@ -132,8 +132,8 @@ public final class Hypotheses {
     return EFFECTS[effect].levelRates[level];
   }
 
-  public static double getHurtShare(int effect) {
-    return EFFECTS[effect].hurtShare;
+  public static double getAffectedShare(int effect) {
+    return EFFECTS[effect].affectedShare;
   }
 
   /**
@@ -145,7 +145,7 @@ public final class Hypotheses {
   }
 
   private static double computeNormalFlowCost(int effect, int band) {
-    return EFFECTS[effect].normalFlowCost * getBandRate(effect, band) / getHurtShare(effect);
+    return EFFECTS[effect].normalFlowCost * getBandRate(effect, band) / getAffectedShare(effect);
   }
 
   /** Returns the evidence against {@code effect} that a healthy flow gives on average, in nats. */

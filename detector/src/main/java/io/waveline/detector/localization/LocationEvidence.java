@@ -33,7 +33,7 @@ public final class LocationEvidence {
 
   private static final double MAX_RETURNING_SHARE = 0.7;
 
-  /** The share of their slow flows that two estimates of one harm have in the same bands. */
+  /** The share of their slow flows that two estimates of one impairment have in the same bands. */
   private static final double MIN_BAND_OVERLAP = 0.7;
 
   /** Takes the place of the comparisons with the other cables of a bundle or a host. */
@@ -52,10 +52,11 @@ public final class LocationEvidence {
   private final Map<Integer, Comparison> sums = new TreeMap<>();
 
   /**
-   * One rival link fitted in place of the candidate.
+   * One alternative link fitted in place of the candidate.
    *
-   * @param sharedGain the part of the candidate's gain that a fault on the rival could explain
-   * @param advantage the rival's gain minus the candidate's
+   * @param sharedGain the part of the candidate's gain that a fault on the alternative could
+   *     explain
+   * @param advantage the alternative's gain minus the candidate's
    */
   record Comparison(int link, float sharedGain, float advantage) {
     private Comparison addComparison(Comparison other) {
@@ -95,7 +96,9 @@ public final class LocationEvidence {
     }
     gain += (float) windowGain;
     if (sums.size() > MAX_RETAINED_COUNT) {
-      rankRivals().stream().skip(MAX_RETAINED_COUNT).forEach(rival -> sums.remove(rival.link));
+      rankAlternatives().stream()
+          .skip(MAX_RETAINED_COUNT)
+          .forEach(alternative -> sums.remove(alternative.link));
     }
   }
 
@@ -119,8 +122,8 @@ public final class LocationEvidence {
   }
 
   /**
-   * Returns whether one direction has most of this link's harm, and the opposite direction of
-   * {@code other} has had about the same harm for about as long.
+   * Returns whether one direction has most of this link's impairment, and the opposite direction of
+   * {@code other} has had about the same impairment for about as long.
    *
    * @param isReversed whether equal directions of the two links have different indexes
    */
@@ -143,8 +146,8 @@ public final class LocationEvidence {
   }
 
   /**
-   * Returns whether the other direction has no more harm than its flows get from their ACKs, at
-   * most half of which return over one link of an ECMP group.
+   * Returns whether the other direction has no more impairment than its flows get from their ACKs,
+   * at most half of which return over one link of an ECMP group.
    */
   boolean isMainDirection(int direction) {
     return sumRates(1 - direction) < MAX_RETURNING_SHARE * sumRates(direction);
@@ -193,7 +196,7 @@ public final class LocationEvidence {
     if (sums.isEmpty()) {
       return new Location(links, gain, "no other link carries most of the slow flows");
     }
-    Comparison best = rankRivals().getFirst();
+    Comparison best = rankAlternatives().getFirst();
     return new Location(
         links,
         gain - best.sharedGain,
@@ -207,23 +210,24 @@ public final class LocationEvidence {
     return sum == null ? 0 : sum.advantage;
   }
 
-  /** Returns the sums, from the rival that could explain most. */
-  List<Comparison> rankRivals() {
+  /** Returns the sums, from the alternative that could explain most. */
+  List<Comparison> rankAlternatives() {
     return sums.values().stream()
-        .sorted(Comparator.comparingDouble(rival -> -rival.sharedGain))
+        .sorted(Comparator.comparingDouble(alternative -> -alternative.sharedGain))
         .toList();
   }
 
   /** Returns the links that the evidence does not tell from the candidate. */
   public List<Integer> findTiedLinks() {
 
-    Stream<Integer> rivals =
-        rankRivals().stream()
+    Stream<Integer> alternatives =
+        rankAlternatives().stream()
             .filter(
-                rival ->
-                    gain - rival.sharedGain < (rival.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN))
+                alternative ->
+                    gain - alternative.sharedGain
+                        < (alternative.advantage < 0 ? MARGIN : SECOND_FAULT_MARGIN))
             .map(Comparison::link);
-    return Stream.concat(cables.findTiedLinks().boxed(), rivals).distinct().toList();
+    return Stream.concat(cables.findTiedLinks().boxed(), alternatives).distinct().toList();
   }
 
   private void halveSums() {

@@ -23,15 +23,15 @@ final class OpaqueExposures {
 
   /**
    * Returns the evidence in nats for the candidate that holds even if every flow that may cross the
-   * rival does so. Links with the same possible flows have none against each other. {@code rival}
-   * has been fitted in its place.
+   * alternative does so. Links with the same possible flows have none against each other. {@code
+   * alternative} has been fitted in its place.
    */
   static double computeExclusiveGain(
-      WindowEvidence evidence, WindowEvidence rival, Observation observation) {
+      WindowEvidence evidence, WindowEvidence alternative, Observation observation) {
     return !evidence.hasKnownDataPaths() && hasLostFlows(evidence.link, observation)
         ? 0
-        : computeAvoidingGain(evidence, rival.link, observation)
-            + computeCrossingGain(evidence, rival, observation);
+        : computeAvoidingGain(evidence, alternative.link, observation)
+            + computeCrossingGain(evidence, alternative, observation);
   }
 
   /** A direction that routes have left remains a possible hop of only the longest flows. */
@@ -49,67 +49,69 @@ final class OpaqueExposures {
 
   /**
    * The slow flows of a channel that may cross both links count by how far its rate exceeds what
-   * the rival can cause among them.
+   * the alternative can cause among them.
    */
   private static double computeCrossingGain(
-      WindowEvidence evidence, WindowEvidence rival, Observation observation) {
+      WindowEvidence evidence, WindowEvidence alternative, Observation observation) {
     int link = evidence.link;
-    double[] rivalRates = estimateMaxRates(rival);
+    double[] alternativeRates = estimateMaxRates(alternative);
     double gain = 0;
     for (int channel = 0; channel < CHANNEL_COUNT; channel++) {
       double ownRate = 0;
       double count = 0;
       double nullRateSum = 0;
-      double rivalRateSum = 0;
+      double alternativeRateSum = 0;
       for (Member member : evidence.members) {
         double slowCount =
             member.channel == channel ? member.responsibility * evidence.getScale(member) : 0;
         ownRate += slowCount / Math.max(1, evidence.getTestedCount(member.getCell()));
-        if (slowCount > 0 && mayCross(member, rival.link)) {
+        if (slowCount > 0 && mayCross(member, alternative.link)) {
           int band = member.flow.record.getBand();
           double weight = slowCount / observation.model().getDispersion(link, band);
           count += weight;
           nullRateSum += weight * observation.model().getBandRate(link, band);
-          rivalRateSum += weight * computeMaxRate(member, rival.link, rivalRates);
+          alternativeRateSum += weight * computeMaxRate(member, alternative.link, alternativeRates);
         }
       }
       double ownRateSum = count * Math.min(1, ownRate);
-      if (ownRateSum > rivalRateSum) {
-        gain += count * FastLog.log((ownRateSum + nullRateSum) / (rivalRateSum + nullRateSum));
+      if (ownRateSum > alternativeRateSum) {
+        gain +=
+            count * FastLog.log((ownRateSum + nullRateSum) / (alternativeRateSum + nullRateSum));
       }
     }
     return gain;
   }
 
   /**
-   * Returns, by direction, the highest share of its flows that {@code rival} can hurt. Only the
-   * flows that are known to cross it bound that share, since a hash may keep all others off it.
+   * Returns, by direction, the highest share of its flows that {@code alternative} can affect. Only
+   * the flows that are known to cross it bound that share, since a hash may keep all others off it.
    */
-  private static double[] estimateMaxRates(WindowEvidence rival) {
-    rival.assignResponsibilities();
-    double[] rates = {rival.hasKnownPaths(0) ? 0 : 1, rival.hasKnownPaths(1) ? 0 : 1};
-    for (Member member : rival.members) {
+  private static double[] estimateMaxRates(WindowEvidence alternative) {
+    alternative.assignResponsibilities();
+    double[] rates = {alternative.hasKnownPaths(0) ? 0 : 1, alternative.hasKnownPaths(1) ? 0 : 1};
+    for (Member member : alternative.members) {
       if (member.weight == 1 && member.channel < rates.length) {
         rates[member.channel] +=
             WindowEvidence.CAUSE_RATE_FACTOR
                 * member.responsibility
-                * rival.getScale(member)
+                * alternative.getScale(member)
                 / Math.max(
                     1,
-                    rival.getCertainShare(member.channel) * rival.getTestedCount(member.getCell()));
+                    alternative.getCertainShare(member.channel)
+                        * alternative.getTestedCount(member.getCell()));
       }
     }
     return rates;
   }
 
   private static double computeAvoidingGain(
-      WindowEvidence evidence, int rivalLink, Observation observation) {
+      WindowEvidence evidence, int alternativeLink, Observation observation) {
     int link = evidence.link;
     double[] counts = new double[CHANNEL_COUNT * BAND_COUNT];
     double[] unexplainedCounts = new double[counts.length];
     double[] squaredCounts = new double[counts.length];
     for (Member member : evidence.members) {
-      if (member.weight > 0 && !mayCross(member, rivalLink)) {
+      if (member.weight > 0 && !mayCross(member, alternativeLink)) {
         double count = member.weight * evidence.getScale(member);
         counts[member.getCell()] += count;
         squaredCounts[member.getCell()] += count * member.weight;
@@ -152,7 +154,7 @@ final class OpaqueExposures {
   }
 
   /**
-   * Returns the highest probability that {@code link}, with {@code rates} by direction, hurts the
+   * Returns the highest probability that {@code link}, with {@code rates} by direction, affects the
    * member. The first hash of the opposite path is independent of the member's own path, and so
    * sends half of such flows over one link at most.
    */

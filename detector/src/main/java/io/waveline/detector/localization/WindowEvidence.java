@@ -34,7 +34,7 @@ public final class WindowEvidence {
   public static final double NEGLIGIBLE_RATE = 1e-12;
 
   /**
-   * Another cause's fitted rate is inflated by this factor, because it does not hurt all flows
+   * Another cause's fitted rate is inflated by this factor, because it does not affect all flows
    * alike.
    */
   public static final double CAUSE_RATE_FACTOR = 1.3;
@@ -87,7 +87,7 @@ public final class WindowEvidence {
   public double conditionalEvidence;
 
   /** The outliers that the link explains in the latest fit, after division by the dispersion. */
-  public double hurtCount;
+  public double affectedCount;
 
   /**
    * By cell: the share of the link's excess in this and the adjacent bands that is in this band.
@@ -133,8 +133,8 @@ public final class WindowEvidence {
       return record.withWeights(weights).getCrossingProbability(link, channel);
     }
 
-    /** Returns the probability that the selected causes hurt a flow on these paths. */
-    public double getHurtProbability() {
+    /** Returns the probability that the selected causes affected a flow on these paths. */
+    public double getAffectedProbability() {
       return causeRates == null ? 0 : Math.clamp(sumBands(causeRates, 0, 0, BAND_COUNT - 1), 0, 1);
     }
   }
@@ -538,7 +538,7 @@ public final class WindowEvidence {
    */
   private double sumBestPattern(double[] logSums) {
     double[] gains = new double[CHANNEL_COUNT];
-    double[] hurtCounts = new double[CHANNEL_COUNT];
+    double[] affectedCounts = new double[CHANNEL_COUNT];
     for (int cell = 0; cell < logSums.length; cell++) {
       if (rates[cell] > 0) {
         double dispersion = observation.model().getDispersion(link, cell % BAND_COUNT);
@@ -548,14 +548,14 @@ public final class WindowEvidence {
                 - count
                 - 1 / Math.max(1e-6, fractions[cell % BAND_COUNT]);
         gains[cell / BAND_COUNT] += Math.max(0, gain);
-        hurtCounts[cell / BAND_COUNT] += gain > 0 ? count : 0;
+        affectedCounts[cell / BAND_COUNT] += gain > 0 ? count : 0;
       }
     }
     double bestGain = -1;
     for (int[] pair : CHANNEL_PAIRS) {
       if (gains[pair[0]] + gains[pair[1]] > bestGain) {
         bestGain = gains[pair[0]] + gains[pair[1]];
-        hurtCount = hurtCounts[pair[0]] + hurtCounts[pair[1]];
+        affectedCount = affectedCounts[pair[0]] + affectedCounts[pair[1]];
       }
     }
     return bestGain;

@@ -102,7 +102,9 @@ final class SampledLossAttribution {
       }
     }
     return createLocation(
-        loss, loss.rivalLinks(), "the flows that lose packets cross all of these links alike");
+        loss,
+        loss.alternativeLinks(),
+        "the flows that lose packets cross all of these links alike");
   }
 
   /**

@@ -14,10 +14,10 @@ final class LossAssessor {
   /** A link is told from another by this evidence, in nats. */
   private static final double MIN_MARGIN = 7;
 
-  /** A rival's greater exposure counts against it only beyond this factor. */
+  /** An alternative's greater exposure counts against it only beyond this factor. */
   private static final double EXPOSURE_TOLERANCE = 1.25;
 
-  /** A link that can have a lower share of the cause's flows is no rival. */
+  /** A link that can have a lower share of the cause's flows is no alternative. */
   private static final double MIN_SHARED_FLOWS = 0.5;
 
   /**
@@ -74,14 +74,14 @@ final class LossAssessor {
   }
 
   private SampledLoss createLoss(long lowLoadStartMs) {
-    List<Integer> rivals = new ArrayList<>();
+    List<Integer> alternatives = new ArrayList<>();
     double margin = Double.POSITIVE_INFINITY;
     for (int link : sharedWeights.keySet().intStream().sorted().toArray()) {
       if (link != cause.directedLink() && sharedWeights.get(link) >= MIN_SHARED_FLOWS * weight) {
         double linkMargin = computeMargin(link);
         margin = Math.min(margin, linkMargin);
         if (linkMargin < MIN_MARGIN) {
-          rivals.add(link);
+          alternatives.add(link);
         }
       }
     }
@@ -89,7 +89,7 @@ final class LossAssessor {
     int quietCount = logRatios.length - 1 - cause.lastWindow();
     return new SampledLoss(
         cause.directedLink(),
-        rivals,
+        alternatives,
         margin,
         sumEvidence(Long.MIN_VALUE),
         sumEvidence(lowLoadStartMs),
@@ -104,13 +104,14 @@ final class LossAssessor {
             && quietCount * cause.sackShare() * exposure < MAX_MISSING_FLOW_COUNT);
   }
 
-  private double computeMargin(int rivalLink) {
-    double rivalExposure = explainer.getExposure(rivalLink);
-    LossCause rival =
+  private double computeMargin(int alternativeLink) {
+    double alternativeExposure = explainer.getExposure(alternativeLink);
+    LossCause alternative =
         explainer.fitShare(
-            new LossCause(rivalLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0),
-            Math.clamp(exposure, rivalExposure / EXPOSURE_TOLERANCE, rivalExposure));
-    return removeScale(cause.logRatio() - rival.logRatio());
+            new LossCause(
+                alternativeLink, cause.firstWindow(), cause.lastWindow(), cause.sackShare(), 0),
+            Math.clamp(exposure, alternativeExposure / EXPOSURE_TOLERANCE, alternativeExposure));
+    return removeScale(cause.logRatio() - alternative.logRatio());
   }
 
   private double sumEvidence(long fromMs) {

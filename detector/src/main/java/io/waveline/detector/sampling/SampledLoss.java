@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * Lasting loss that the SACK blocks of sampled ACKs show. Evidence is in nats.
  *
- * @param rivalLinks the other directed links that the flows do not tell from {@code directedLink}
+ * @param alternativeLinks the other directed links that the flows do not tell from {@code
+ *     directedLink}
  * @param margin the evidence against the best other link
  * @param evidence against a healthy link, without the window that has the most, which may be one
  *     burst
@@ -19,7 +20,7 @@ import java.util.List;
  */
 public record SampledLoss(
     int directedLink,
-    List<Integer> rivalLinks,
+    List<Integer> alternativeLinks,
     double margin,
     double evidence,
     double lowLoadEvidence,

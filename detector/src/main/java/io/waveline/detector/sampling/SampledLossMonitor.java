@@ -150,7 +150,8 @@ public final class SampledLossMonitor {
     Set<Integer> lossyLinks =
         losses.stream()
             .flatMap(
-                loss -> Stream.concat(Stream.of(loss.directedLink()), loss.rivalLinks().stream()))
+                loss ->
+                    Stream.concat(Stream.of(loss.directedLink()), loss.alternativeLinks().stream()))
             .collect(Collectors.toSet());
     namedFaults.replaceAll(
         (link, fault) ->
@@ -205,7 +206,7 @@ public final class SampledLossMonitor {
       // Samples reach the collector up to a window after their time.
       SampledLoss loss =
           LossAssessor.assessCause(explainer, cause, lowLoadStartMs + Windows.LENGTH_MS);
-      if (loss.rivalLinks().stream().anyMatch(mayBeFull::test)) {
+      if (loss.alternativeLinks().stream().anyMatch(mayBeFull::test)) {
         lowLoadStartMs = endMs;
         loss = LossAssessor.assessCause(explainer, cause, endMs);
       }

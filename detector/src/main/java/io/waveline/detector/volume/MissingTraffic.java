@@ -26,22 +26,22 @@ import java.util.stream.IntStream;
  * records disappear instead of becoming outliers. See {@link VolumeDrop} for the evidence.
  */
 public final class MissingTraffic implements FaultSource {
-  /** Collapses that begin within this time at one device have one cause. */
+  /** Drops that begin within this time at one device have one cause. */
   private static final long MAX_ONSET_DIFFERENCE_MS = 10_000;
 
-  /** More links that collapse together are those of a switch, and not one path. */
+  /** More links that drop together are those of a switch, and not one path. */
   private static final int MAX_SERIES_LENGTH = 4;
 
-  /** Bounds the work of a window in which the links of whole switches collapse. */
+  /** Bounds the work of a window in which the links of whole switches drop. */
   private static final int MAX_PROBED_LINK_COUNT = 16;
 
   private static final int MAX_RECHECKED_LINK_COUNT = 8;
 
-  /** The links that an older collapse began with may have left the set for reasons of their own. */
+  /** The links that an older drop began with may have left the set for reasons of their own. */
   private static final long MAX_AGE_MS = 45_000;
 
   /** By directed link. */
-  private final TreeMap<Integer, VolumeDrop> collapses = new TreeMap<>();
+  private final TreeMap<Integer, VolumeDrop> drops = new TreeMap<>();
 
   /** By link, for the present window. */
   private final Map<Integer, Conclusion> conclusions = new TreeMap<>();
@@ -53,15 +53,15 @@ public final class MissingTraffic implements FaultSource {
 
   @Override
   public IntStream listSuspectedLinks() {
-    return collapses.entrySet().stream()
+    return drops.entrySet().stream()
         .filter(entry -> entry.getValue().mayBeBlackhole())
         .mapToInt(entry -> entry.getKey() >> 1);
   }
 
-  /** Renumbers the collapses. Those of core links are forgotten unless {@code keepsPaths}. */
+  /** Renumbers the drops. Those of core links are forgotten unless {@code keepsPaths}. */
   public void changeTopology(TopologyChange change, boolean keepsPaths) {
     TopologyChange.replaceKeys(
-        collapses,
+        drops,
         link ->
             (keepsPaths || change.previous().isHostLink(link >> 1))
                 ? change.mapDirectedLink(link)
@@ -70,10 +70,10 @@ public final class MissingTraffic implements FaultSource {
 
   public void advanceWindow(Observation observation) {
 
-    collapses.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
+    drops.entrySet().removeIf(entry -> entry.getValue().hasEnded(entry.getKey(), observation));
     for (int link = 0; link < observation.getTopology().getDirectedLinkCount(); link++) {
-      if (VolumeDrop.hasCollapsed(link, observation)) {
-        collapses.computeIfAbsent(link, key -> VolumeDrop.create(key, observation));
+      if (VolumeDrop.hasDropped(link, observation)) {
+        drops.computeIfAbsent(link, key -> VolumeDrop.create(key, observation));
       }
     }
     measureRoutes(observation);
@@ -81,7 +81,7 @@ public final class MissingTraffic implements FaultSource {
       restartReturnedLinks(observation);
     }
     int probedCount = 0;
-    for (Map.Entry<Integer, VolumeDrop> entry : collapses.entrySet()) {
+    for (Map.Entry<Integer, VolumeDrop> entry : drops.entrySet()) {
       VolumeDrop next = entry.getValue().addWindow(entry.getKey(), observation);
       boolean isNew =
           next.isBlackhole()
@@ -105,17 +105,17 @@ public final class MissingTraffic implements FaultSource {
     }
 
     conclusions.clear();
-    collapses.forEach(
-        (link, collapse) -> {
-          if (collapse.isBlackhole()
-              && !collapse.isRecovering(link, observation)
-              && observation.context().startMs() - collapse.onsetMs() < MAX_AGE_MS) {
-            locateBlackhole(link, collapse, observation)
+    drops.forEach(
+        (link, drop) -> {
+          if (drop.isBlackhole()
+              && !drop.isRecovering(link, observation)
+              && observation.context().startMs() - drop.onsetMs() < MAX_AGE_MS) {
+            locateBlackhole(link, drop, observation)
                 .ifPresent(
                     links ->
                         conclusions.put(
                             link >> 1,
-                            createConclusion(link, links, collapse, observation.getTopology())));
+                            createConclusion(link, links, drop, observation.getTopology())));
           }
         });
   }
@@ -127,7 +127,7 @@ public final class MissingTraffic implements FaultSource {
 
   /** Measures the routes from before each onset while the routing view still has them. */
   private void measureRoutes(Observation observation) {
-    collapses.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
+    drops.tailMap(2 * observation.getTopology().getHostLinkCount()).entrySet().stream()
         .filter(entry -> entry.getValue().isUnmeasured())
         .limit(MAX_RECHECKED_LINK_COUNT)
         .forEach(
@@ -135,18 +135,18 @@ public final class MissingTraffic implements FaultSource {
   }
 
   /**
-   * A collapse that outlasts the drain or gap that accounted for it begins anew. Core links are
-   * probed in turns.
+   * A drop that outlasts the drain or gap that accounted for it begins anew. Core links are probed
+   * in turns.
    */
   private void restartReturnedLinks(Observation observation) {
     long startMs = observation.context().startMs();
     List<Map.Entry<Integer, VolumeDrop>> pending = new ArrayList<>();
-    for (Map.Entry<Integer, VolumeDrop> entry : collapses.entrySet()) {
-      VolumeDrop collapse = entry.getValue();
-      if (collapse.isRerouted() && observation.getTopology().isHostLink(entry.getKey() >> 1)) {
-        entry.setValue(collapse.restartAt(startMs));
-      } else if (collapse.isRerouted()
-          && collapse.usualProbeCount() > 0
+    for (Map.Entry<Integer, VolumeDrop> entry : drops.entrySet()) {
+      VolumeDrop drop = entry.getValue();
+      if (drop.isRerouted() && observation.getTopology().isHostLink(entry.getKey() >> 1)) {
+        entry.setValue(drop.restartAt(startMs));
+      } else if (drop.isRerouted()
+          && drop.usualProbeCount() > 0
           && observation.context().routing().isRouted(entry.getKey())) {
         pending.add(entry);
       }
@@ -167,17 +167,17 @@ public final class MissingTraffic implements FaultSource {
     }
   }
 
-  /** Restarts the collapse of {@code firstLink} and the connected ones with the same onset. */
+  /** Restarts the drop of {@code firstLink} and the connected ones with the same onset. */
   private void restartSeries(int firstLink, long onsetMs, Observation observation) {
     List<Integer> links = new ArrayList<>(List.of(firstLink));
     BitSet restartedLinks = new BitSet();
     while (!links.isEmpty()) {
       for (int link : listAdjacentLinks(links.removeLast(), observation.getTopology()).toArray()) {
-        VolumeDrop collapse = collapses.get(link);
-        if (collapse != null
+        VolumeDrop drop = drops.get(link);
+        if (drop != null
             && !restartedLinks.get(link)
-            && Math.abs(collapse.onsetMs() - onsetMs) <= MAX_ONSET_DIFFERENCE_MS) {
-          collapses.put(link, collapse.restartAt(observation.context().startMs()));
+            && Math.abs(drop.onsetMs() - onsetMs) <= MAX_ONSET_DIFFERENCE_MS) {
+          drops.put(link, drop.restartAt(observation.context().startMs()));
           restartedLinks.set(link);
           links.add(link);
         }
@@ -186,11 +186,11 @@ public final class MissingTraffic implements FaultSource {
   }
 
   /**
-   * Links in series with a blackhole collapse with it. So do those in series with a drained link,
-   * those of a switch or a rack that is down, and all parallel links if their destinations are.
+   * Links in series with a blackhole drop with it. So do those in series with a drained link, those
+   * of a switch or a rack that is down, and all parallel links if their destinations are.
    */
   private Optional<List<Integer>> locateBlackhole(
-      int directedLink, VolumeDrop collapse, Observation observation) {
+      int directedLink, VolumeDrop drop, Observation observation) {
     Topology topology = observation.getTopology();
     boolean isHostLink = topology.isHostLink(directedLink >> 1);
     if (!isHostLink && !VolumeDrop.hasHealthyParallelLinks(directedLink, observation)) {
@@ -199,9 +199,9 @@ public final class MissingTraffic implements FaultSource {
     List<Integer> links = new ArrayList<>(List.of(directedLink >> 1));
     for (int index = 0; index < links.size(); index++) {
       for (int adjacent : listAdjacentLinks(2 * links.get(index), topology).toArray()) {
-        VolumeDrop other = collapses.get(adjacent);
+        VolumeDrop other = drops.get(adjacent);
         if (other == null
-            || Math.abs(other.onsetMs() - collapse.onsetMs()) > MAX_ONSET_DIFFERENCE_MS
+            || Math.abs(other.onsetMs() - drop.onsetMs()) > MAX_ONSET_DIFFERENCE_MS
             || links.contains(adjacent >> 1)
             || (topology.isHostLink(adjacent >> 1) && !(isHostLink && other.mayBeBlackhole()))) {
           continue;
@@ -229,7 +229,7 @@ public final class MissingTraffic implements FaultSource {
   }
 
   private static Conclusion createConclusion(
-      int directedLink, List<Integer> links, VolumeDrop collapse, Topology topology) {
+      int directedLink, List<Integer> links, VolumeDrop drop, Topology topology) {
     boolean isHostLink = topology.isHostLink(directedLink >> 1);
     Location location =
         new Location(
@@ -239,7 +239,7 @@ public final class MissingTraffic implements FaultSource {
     return new Conclusion(
         isHostLink ? Conclusion.Kind.HOST_OR_LINK : Conclusion.Kind.LINK_FAULT,
         Symptom.BLACKHOLE,
-        collapse.onsetMs(),
+        drop.onsetMs(),
         Topology.NONE,
         "most of the link's sampled packets are missing, "
             + (isHostLink
@@ -251,19 +251,19 @@ public final class MissingTraffic implements FaultSource {
                 location,
                 true,
                 directedLink & 1,
-                collapse.summarizeEvidence())));
+                drop.summarizeEvidence())));
   }
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(
-        collapses.entrySet(),
+        drops.entrySet(),
         (entry, _) -> entry.getValue().writeTo(writer.writeVarLong(entry.getKey())));
   }
 
   public static MissingTraffic readFrom(BinaryReader reader, int version) {
     MissingTraffic traffic = new MissingTraffic();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      traffic.collapses.put(reader.readVarInt(), VolumeDrop.readFrom(reader, version));
+      traffic.drops.put(reader.readVarInt(), VolumeDrop.readFrom(reader, version));
     }
     return traffic;
   }

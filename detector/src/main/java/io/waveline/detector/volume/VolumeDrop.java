@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
  * @param usualCount the records of a window before the onset
  * @param usualProbeCount the {@link RouteProbes} that crossed the link before the onset; {@link
  *     #UNMEASURED} at first, and 0 if it cannot be known
- * @param isRerouted whether routes, or a long gap in the records, may account for the collapse
+ * @param isRerouted whether routes, or a long gap in the records, may account for the drop
  * @param selectiveWindowCount the windows in which the parallel links kept their connections, and
  *     this one lost both those whose data and those whose ACKs the hashes assign to it
  * @param attemptWindowCount the windows with a sampled connection attempt
@@ -36,10 +36,10 @@ record VolumeDrop(
     float attemptCount,
     float expectedAttemptCount) {
 
-  /** A direction has collapsed below this share of its usual records, and recovered at twice it. */
-  private static final double COLLAPSED_SHARE = 0.2;
+  /** A direction has dropped below this share of its usual records, and recovered at twice it. */
+  private static final double DROPPED_SHARE = 0.2;
 
-  /** With fewer traced records in a usual window, a collapse is too often chance. */
+  /** With fewer traced records in a usual window, a drop is too often chance. */
   private static final double MIN_USUAL_COUNT = 15;
 
   /** Under packet sampling, at least this share of the records has one packet and so no score. */
@@ -48,7 +48,7 @@ record VolumeDrop(
   /** The evidence, in nats, that the remaining records have more attempts than usual ones. */
   private static final double MIN_ATTEMPT_EVIDENCE = 10;
 
-  /** Traffic is uneven, so routes may explain a collapse if they keep less of the probes. */
+  /** Traffic is uneven, so routes may explain a drop if they keep less of the probes. */
   private static final double MIN_ROUTED_SHARE = 0.95;
 
   /** Either sign of a blackhole must show in this many windows. */
@@ -56,11 +56,11 @@ record VolumeDrop(
 
   private static final float UNMEASURED = -1;
 
-  static boolean hasCollapsed(int directedLink, Observation observation) {
+  static boolean hasDropped(int directedLink, Observation observation) {
     float usualCount = getUsualCount(directedLink, observation);
     // A link in series with one that just has enough records may have slightly fewer.
     return usualCount >= getMinUsualCount(directedLink, observation) / 2
-        && countRecords(directedLink, 0, observation) < COLLAPSED_SHARE * usualCount
+        && countRecords(directedLink, 0, observation) < DROPPED_SHARE * usualCount
         && observation.baselines().getMeanExposure(directedLink, Severity.MILD)
             <= (1 - MIN_UNSCORED_SHARE) * usualCount;
   }
@@ -83,7 +83,7 @@ record VolumeDrop(
     return usualProbeCount == UNMEASURED;
   }
 
-  /** Returns the collapse with its {@link #usualProbeCount}. */
+  /** Returns the drop with its {@link #usualProbeCount}. */
   VolumeDrop measureRoutes(int directedLink, Observation observation) {
     if (!isUnmeasured()) {
       return this;
@@ -127,12 +127,12 @@ record VolumeDrop(
         .allMatch(timeMs -> probes.countCrossings(timeMs) > MIN_ROUTED_SHARE * usualProbeCount);
   }
 
-  /** A collapse without a blackhole also ends when the baseline has learned it. */
+  /** A drop without a blackhole also ends when the baseline has learned it. */
   boolean hasEnded(int directedLink, Observation observation) {
-    return countRecords(directedLink, 0, observation) >= 2 * COLLAPSED_SHARE * usualCount
+    return countRecords(directedLink, 0, observation) >= 2 * DROPPED_SHARE * usualCount
         || (!isBlackhole()
-            && getUsualCount(directedLink, observation) < 2 * COLLAPSED_SHARE * usualCount
-            && !hasCollapsed(directedLink, observation));
+            && getUsualCount(directedLink, observation) < 2 * DROPPED_SHARE * usualCount
+            && !hasDropped(directedLink, observation));
   }
 
   VolumeDrop addWindow(int directedLink, Observation observation) {
@@ -175,7 +175,7 @@ record VolumeDrop(
   /** Links in series recover together, but may not reach {@link #hasEnded} in the same window. */
   boolean isRecovering(int directedLink, Observation observation) {
     return countRecords(directedLink, 0, observation) - countAttempts(directedLink, observation)
-        >= COLLAPSED_SHARE / 2 * usualCount;
+        >= DROPPED_SHARE / 2 * usualCount;
   }
 
   boolean mayBeBlackhole() {
@@ -197,7 +197,7 @@ record VolumeDrop(
   private boolean isSelective(int directedLink, Observation observation) {
     return !observation.getTopology().isHostLink(directedLink >> 1)
         && observation.getUtilization(directedLink)
-            < 2 * COLLAPSED_SHARE * observation.capacities().getUsualUtilization(directedLink)
+            < 2 * DROPPED_SHARE * observation.capacities().getUsualUtilization(directedLink)
         && IntStream.of(0, 2)
             .allMatch(
                 channel -> {
@@ -206,13 +206,13 @@ record VolumeDrop(
                           * Math.min(1, computeParallelShare(directedLink, channel, observation));
                   return expectedCount >= getMinUsualCount(directedLink, observation)
                       && countRecords(directedLink, channel, observation)
-                          < COLLAPSED_SHARE / 2 * expectedCount;
+                          < DROPPED_SHARE / 2 * expectedCount;
                 });
   }
 
-  /** Returns whether the parallel links of a core link have not collapsed with it. */
+  /** Returns whether the parallel links of a core link have not dropped with it. */
   static boolean hasHealthyParallelLinks(int directedLink, Observation observation) {
-    return computeParallelShare(directedLink, 0, observation) >= 2 * COLLAPSED_SHARE;
+    return computeParallelShare(directedLink, 0, observation) >= 2 * DROPPED_SHARE;
   }
 
   /** Returns the records of the parallel links over their usual ones. */

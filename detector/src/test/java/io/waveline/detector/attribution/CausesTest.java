@@ -51,7 +51,7 @@ class CausesTest {
         });
     LinkFault fault = link.attributeCause().fault();
     assertThat(fault.getSymptom()).isEqualTo(Symptom.LOSS);
-    assertThat(fault.fit().harm().getValue(Parameter.TIMEOUT_MS))
+    assertThat(fault.fit().impairment().getValue(Parameter.TIMEOUT_MS))
         .isCloseTo(35, withinPercentage(20));
   }
 
@@ -59,7 +59,7 @@ class CausesTest {
   @CsvSource({"2", "40"})
   void findsLatencyAndItsSize(double delayMs) {
     assertFault(link.impairFlows(flow -> flow.addLatency(delayMs)), Symptom.LATENCY);
-    assertThat(link.attributeCause().fault().fit().harm().getValue(Parameter.DELAY_MS))
+    assertThat(link.attributeCause().fault().fit().impairment().getValue(Parameter.DELAY_MS))
         .isCloseTo(delayMs, withinPercentage(40));
   }
 

@@ -76,7 +76,7 @@ class CoreLinkCausesTest {
   }
 
   @Test
-  void attributesAHarmThatHardlyBeatsAHealthyLinkToAnUnknownCause() {
+  void attributesAImpairmentThatHardlyBeatsAHealthyLinkToAnUnknownCause() {
     link.impairFlows(flow -> flow.drawFraction() < 0.2, flow -> flow.durationMs *= 1.5);
     assertThat(link.attributeCause().fault().fit().computeLogPosterior()).isBetween(0.0, 5.9);
     assertLeadingCause(UnknownCause.class);
@@ -90,19 +90,19 @@ class CoreLinkCausesTest {
 
   @ParameterizedTest
   @CsvSource({"true", "false"})
-  void findsLossDuringASurgeOnParallelLinksOnlyIfOtherPortsHaveIt(boolean hurtsAllPorts) {
+  void findsLossDuringASurgeOnParallelLinksOnlyIfOtherPortsHaveIt(boolean affectsAllPorts) {
     int surgePort = TestLink.PORTS[0];
     link.hasArrivalSurge = true;
     link.siblings = List.of(new SiblingGroup(Topology.NONE, "parallel links", 7, 2, 100));
     link.impairFlows(
             flow ->
                 flow.isExported =
-                    hurtsAllPorts
+                    affectsAllPorts
                         || flow.port == surgePort
                         || (flow.packets == 1 && flow.drawFraction() < 0.04))
         .impairFlows(
-            flow -> hurtsAllPorts || flow.port == surgePort, flow -> flow.losePackets(0.02));
-    assertThat(link.attributeCause().isLinkFault()).isEqualTo(hurtsAllPorts);
+            flow -> affectsAllPorts || flow.port == surgePort, flow -> flow.losePackets(0.02));
+    assertThat(link.attributeCause().isLinkFault()).isEqualTo(affectsAllPorts);
   }
 
   @ParameterizedTest

@@ -59,7 +59,7 @@ class PacketSamplingTest {
 
     assertLeadingCause(attribution, Category.HOST_CEILING);
     // The grid of ceilings has steps of 1.7.
-    assertThat(attribution.fault().fit().harm().getCeilingMsPerMegabyte())
+    assertThat(attribution.fault().fit().impairment().getCeilingMsPerMegabyte())
         .isBetween(34 / 1.7, 34 * 1.7);
   }
 
@@ -111,7 +111,7 @@ class PacketSamplingTest {
             sampleFlows(1000, durationMs),
             key -> new ThroughputDistribution(HISTOGRAMS.get(GroupKey.getSizePool(key)), 0),
             1e-4);
-    return Attribution.attributeCause(link.describeSuspect(), FlowSelection.selectAll(model));
+    return Attribution.attributeCause(link.createInput(), FlowSelection.selectAll(model));
   }
 
   private static Map<Long, float[]> learnHistograms() {

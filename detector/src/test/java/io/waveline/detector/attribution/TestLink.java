@@ -174,7 +174,7 @@ final class TestLink {
   }
 
   Attribution attributeCause() {
-    return Attribution.attributeCause(describeSuspect(), selectFlows());
+    return Attribution.attributeCause(createInput(), selectFlows());
   }
 
   void assertOnlyCause(Class<? extends Cause> expected) {
@@ -185,7 +185,7 @@ final class TestLink {
         .isInstanceOf(expected);
   }
 
-  AttributionInput describeSuspect() {
+  AttributionInput createInput() {
     return new AttributionInput(
         isHostLink,
         speedGbps,

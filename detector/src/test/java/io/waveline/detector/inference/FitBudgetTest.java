@@ -51,9 +51,9 @@ class FitBudgetTest {
         .hasSize(16 + 25);
   }
 
-  private static List<Demand> createDemands(int linkCount, FitPriority prospect) {
+  private static List<Demand> createDemands(int linkCount, FitPriority priority) {
     return IntStream.range(0, linkCount)
-        .mapToObj(link -> new Demand(link, prospect, SAMPLE_FLOW_COUNT))
+        .mapToObj(link -> new Demand(link, priority, SAMPLE_FLOW_COUNT))
         .toList();
   }
 }

@@ -58,8 +58,8 @@ public final class AddressFilter implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink() || fault.fit().harm().getValue(BLOCKING) == 0) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink() || fault.fit().impairment().getValue(BLOCKING) == 0) {
       return Optional.empty();
     }
     List<LinkFlow> flows = listExposedFlows(fault);

@@ -56,7 +56,7 @@ public interface Cause {
   double getWeeklyCount();
 
   /** Compares the cause with {@code fault}. It is empty if the suspect is outside its scope. */
-  Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault);
+  Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault);
 
   /** Returns the log of the posterior odds of a link fault, given the evidence of a comparison. */
   default double computeLogOdds(double evidence) {

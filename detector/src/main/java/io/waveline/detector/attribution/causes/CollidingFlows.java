@@ -34,22 +34,22 @@ public final class CollidingFlows implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (suspect.isHostLink()
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (input.isHostLink()
         || fault.flows().isPacketSampled()
-        || suspect.load().samplingInterval() == 1) {
+        || input.load().samplingInterval() == 1) {
       return Optional.empty();
     }
-    Impairment harm = fault.pathFit().harm();
+    Impairment impairment = fault.pathFit().impairment();
     // The rounds that heavy loss adds fit a varying delay of any size.
     boolean isKnownDelay =
-        (fault.getSymptom() != Symptom.LOSS || harm.getValue(Parameter.VARYING_DELAY) == 0)
-            && suspect
+        (fault.getSymptom() != Symptom.LOSS || impairment.getValue(Parameter.VARYING_DELAY) == 0)
+            && input
                 .load()
                 .queueDepths()
-                .isKnownDelay(harm.getValue(Parameter.DELAY_MS), suspect.speedGbps());
-    boolean fitsQueue = isKnownDelay || ShallowQueue.isPossible(suspect, fault);
-    if (!(fitsQueue || isUnsettledFit(suspect, fault)) || QueueLoss.exceedsMaxLoss(fault)) {
+                .isKnownDelay(impairment.getValue(Parameter.DELAY_MS), input.speedGbps());
+    boolean fitsQueue = isKnownDelay || ShallowQueue.isPossible(input, fault);
+    if (!(fitsQueue || isUnsettledFit(input, fault)) || QueueLoss.exceedsMaxLoss(fault)) {
       return Optional.empty();
     }
     double evidence =
@@ -64,11 +64,11 @@ public final class CollidingFlows implements Cause {
     boolean showsQueue =
         isKnownDelay
             && (fault.getSymptom() != Symptom.LOSS
-                || harm.getValue(Parameter.DELAY_MS) > SquareRootLaw.MAX_DELAY_MS);
+                || impairment.getValue(Parameter.DELAY_MS) > SquareRootLaw.MAX_DELAY_MS);
     if (!showsQueue && !isRuledOut(evidence)) {
       return Optional.of(
-          (fitsQueue && !ShallowQueue.needsMoreFlows(suspect, fault))
-              ? compareWithShallowQueue(suspect, fault)
+          (fitsQueue && !ShallowQueue.needsMoreFlows(input, fault))
+              ? compareWithShallowQueue(input, fault)
               : new Comparison(
                   UNDECIDED_EVIDENCE,
                   Category.UNSPECIFIC,
@@ -83,17 +83,20 @@ public final class CollidingFlows implements Cause {
                 : "the flows of one direction have the delay of this fabric's full queues"));
   }
 
-  /** Returns whether the sample is young, and the harm of a known queue fits it nearly as well. */
-  private static boolean isUnsettledFit(AttributionInput suspect, LinkFault fault) {
+  /**
+   * Returns whether the sample is young, and the impairment of a known queue fits it nearly as
+   * well.
+   */
+  private static boolean isUnsettledFit(AttributionInput input, LinkFault fault) {
     if (fault.blocksFlows()
         || !fault.hasPreciseDurations()
-        || !fault.isSampledAfter(suspect.nowMs() - MAX_UNSETTLED_MS)) {
+        || !fault.isSampledAfter(input.nowMs() - MAX_UNSETTLED_MS)) {
       return false;
     }
-    QueueDepths depths = suspect.load().queueDepths();
-    if (ShallowQueue.needsMoreFlows(suspect, fault)
+    QueueDepths depths = input.load().queueDepths();
+    if (ShallowQueue.needsMoreFlows(input, fault)
         && depths.isNearKnownDelay(
-            fault.pathFit().harm().getValue(Parameter.DELAY_MS), suspect.speedGbps())) {
+            fault.pathFit().impairment().getValue(Parameter.DELAY_MS), input.speedGbps())) {
       return true;
     }
     Fit queue =
@@ -104,10 +107,10 @@ public final class CollidingFlows implements Cause {
                     .withRange(Parameter.TIMEOUT_RATE, 0, QueueLoss.MAX_TIMEOUT_RATE)
                     .withRange(Parameter.VARYING_DELAY, 0, 0)
                     .withPrior(
-                        harm ->
+                        impairment ->
                             (depths.isKnownDelay(
-                                        harm.getValue(Parameter.DELAY_MS), suspect.speedGbps())
-                                    || ShallowQueue.containsHarm(suspect, harm))
+                                        impairment.getValue(Parameter.DELAY_MS), input.speedGbps())
+                                    || ShallowQueue.containsImpairment(input, impairment))
                                 ? 0
                                 : Double.NEGATIVE_INFINITY),
                 fault.pathFit(),
@@ -116,8 +119,8 @@ public final class CollidingFlows implements Cause {
         && fault.flows().compareLikelihoods(fault.pathFit(), queue) < SETTLED_EVIDENCE;
   }
 
-  private static Comparison compareWithShallowQueue(AttributionInput suspect, LinkFault fault) {
-    return ShallowQueue.isLossWithoutDelay(suspect, fault)
+  private static Comparison compareWithShallowQueue(AttributionInput input, LinkFault fault) {
+    return ShallowQueue.isLossWithoutDelay(input, fault)
         ? new Comparison(
             LOSS_EVIDENCE, Category.UNSPECIFIC, "packets are lost, and no flows show a queue")
         : new Comparison(

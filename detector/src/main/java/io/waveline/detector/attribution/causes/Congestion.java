@@ -60,15 +60,15 @@ public final class Congestion implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    List<Direction> directions = suspect.load().directions();
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    List<Direction> directions = input.load().directions();
     // Every flow crosses one of the parallel links in each direction. OppositeQueue judges the
     // flows that avoid this link's queue.
     List<Boolean> mayFillParallelLinks =
         directions.stream()
             .map(
                 direction ->
-                    direction.hasArrivalSurge() || isFullForSomeFlows(suspect, fault, direction))
+                    direction.hasArrivalSurge() || isFullForSomeFlows(input, fault, direction))
             .toList();
     Map<Long, Double> sharesBySecondAndDirection = new HashMap<>();
     ToDoubleFunction<LinkFlow> fullShare =
@@ -83,22 +83,21 @@ public final class Congestion implements Cause {
                           flow.getExposureMs() / 1000 * 2 + direction,
                           key ->
                               estimateFullShare(
-                                  suspect, directions.get((int) (key % 2)), key / 2 * 1000)));
+                                  input, directions.get((int) (key % 2)), key / 2 * 1000)));
             }
           }
           return share;
         };
     double loadShare = fault.averageOverSlowFlows(fullShare);
     boolean isIncast =
-        suspect.isHostLink()
+        input.isHostLink()
             && directions.getLast().hasArrivalSurge()
             && loadShare >= MIN_INCAST_SHARE;
     double meanShare = isIncast ? Math.max(loadShare, NOTABLE_SHARE) : loadShare;
     Direction busier =
         Collections.max(
             directions,
-            Comparator.comparingDouble(
-                direction -> estimateUtilization(suspect, fault, direction)));
+            Comparator.comparingDouble(direction -> estimateUtilization(input, fault, direction)));
     double evidence = NO_RISE_EVIDENCE * Math.max(0, 1 - meanShare / NOTABLE_SHARE);
     if (meanShare >= NOTABLE_SHARE / 4) {
       // The flows of an incast come together, so all of them meet the queue that they build.
@@ -108,7 +107,7 @@ public final class Congestion implements Cause {
               : -1;
       double recordCount = Math.min(MAX_EFFECTIVE_RECORD_COUNT, busier.riseRecordCount());
       // A link that is full most of the time was probably full when its records show a gap.
-      double harmEvidence =
+      double impairmentEvidence =
           LOAD_FACTORS.stream()
               .filter(factor -> factor * meanShare < 2)
               .mapToDouble(
@@ -137,40 +136,44 @@ public final class Congestion implements Cause {
               .min()
               .orElseThrow();
       // The other direction may be full too, of flows that are not exported yet.
-      if (fault.hasHarmOfQueue()
-          && estimateUtilization(suspect, fault, busier) >= FULL_UTILIZATION) {
-        harmEvidence = Math.min(0, harmEvidence);
+      if (fault.hasImpairmentOfQueue()
+          && estimateUtilization(input, fault, busier) >= FULL_UTILIZATION) {
+        impairmentEvidence = Math.min(0, impairmentEvidence);
       }
-      if (suspect.isHostLink() && fitsBursts(fault, meanShare, isIncast)) {
-        harmEvidence = Math.min(0, harmEvidence);
+      if (input.isHostLink() && fitsBursts(fault, meanShare, isIncast)) {
+        impairmentEvidence = Math.min(0, impairmentEvidence);
       }
       // A full link's flows also meet the queues next to it, which the model leaves out.
       evidence +=
-          Math.min(harmEvidence, harmEvidence / (1 + FULL_LINK_DISCOUNT * loadShare * loadShare));
+          Math.min(
+              impairmentEvidence,
+              impairmentEvidence / (1 + FULL_LINK_DISCOUNT * loadShare * loadShare));
     }
     return Optional.of(
         new Comparison(
             evidence,
             meanShare >= NOTABLE_SHARE ? Category.CONGESTION : Category.UNSPECIFIC,
-            describeLoad(suspect, fault, busier)));
+            describeLoad(input, fault, busier)));
   }
 
   /**
-   * Returns whether the harm hits no more flows than bursts of the load can. The sampled load of
-   * single seconds does not show which flows met a burst, and its errors would count for the fault.
+   * Returns whether the impairment hits no more flows than bursts of the load can. The sampled load
+   * of single seconds does not show which flows met a burst, and its errors would count for the
+   * fault.
    */
   private static boolean fitsBursts(LinkFault fault, double fullShare, boolean isIncast) {
-    Impairment harm = fault.fit().harm();
+    Impairment impairment = fault.fit().impairment();
     return !fault.blocksFlows()
-        && (harm.isIntermittent()
+        && (impairment.isIntermittent()
             ? isIncast
-            : fault.sparesFlows() && harm.getValue(Parameter.SHARE) <= SHARE_TOLERANCE * fullShare);
+            : fault.sparesFlows()
+                && impairment.getValue(Parameter.SHARE) <= SHARE_TOLERANCE * fullShare);
   }
 
   /** Returns the share of the time around {@code timeMs} in which the direction can be full. */
-  static double estimateFullShare(AttributionInput suspect, Direction direction, long timeMs) {
+  static double estimateFullShare(AttributionInput input, Direction direction, long timeMs) {
     double usual = Math.min(direction.usualUtilization(), FULL_UTILIZATION);
-    double utilization = estimateUtilization(suspect, direction, timeMs);
+    double utilization = estimateUtilization(input, direction, timeMs);
     return Math.clamp(
         (utilization - usual) / Math.max(NOTABLE_SHARE, FULL_UTILIZATION - usual), 0, 1);
   }
@@ -181,10 +184,10 @@ public final class Congestion implements Cause {
    * number measures the demand too.
    */
   private static double estimateUtilization(
-      AttributionInput suspect, Direction direction, long timeMs) {
+      AttributionInput input, Direction direction, long timeMs) {
     double exported =
-        direction.timeline().estimateUtilization(timeMs, suspect.load().sliceLatencyMs());
-    if (suspect.isHostLink() || direction.arrivalRatio() < MIN_REROUTED_ARRIVAL_RATIO) {
+        direction.timeline().estimateUtilization(timeMs, input.load().sliceLatencyMs());
+    if (input.isHostLink() || direction.arrivalRatio() < MIN_REROUTED_ARRIVAL_RATIO) {
       return exported;
     }
     double demand =
@@ -194,9 +197,9 @@ public final class Congestion implements Cause {
   }
 
   private static boolean isFullForSomeFlows(
-      AttributionInput suspect, LinkFault fault, Direction direction) {
-    int index = suspect.load().directions().indexOf(direction);
-    return estimateUtilization(suspect, fault, direction) > FULL_UTILIZATION
+      AttributionInput input, LinkFault fault, Direction direction) {
+    int index = input.load().directions().indexOf(direction);
+    return estimateUtilization(input, fault, direction) > FULL_UTILIZATION
         && fault.flows().listFlows().stream().anyMatch(flow -> flow.crossesDirection(index));
   }
 
@@ -209,15 +212,13 @@ public final class Congestion implements Cause {
         .orElse(-1);
   }
 
-  static double estimateUtilization(
-      AttributionInput suspect, LinkFault fault, Direction direction) {
+  static double estimateUtilization(AttributionInput input, LinkFault fault, Direction direction) {
     return fault.averageOverSlowFlows(
-        flow -> estimateUtilization(suspect, direction, flow.getExposureMs()));
+        flow -> estimateUtilization(input, direction, flow.getExposureMs()));
   }
 
-  private static String describeLoad(
-      AttributionInput suspect, LinkFault fault, Direction direction) {
-    double utilization = estimateUtilization(suspect, fault, direction);
+  private static String describeLoad(AttributionInput input, LinkFault fault, Direction direction) {
+    double utilization = estimateUtilization(input, fault, direction);
     return "the link was about %s full while the flows were slow, and usually is %s full%s"
         .formatted(
             NumberFormatter.formatPercent(utilization),

@@ -63,7 +63,7 @@ public final class ConnectionFilter implements Cause {
 
   private static final List<Mechanism> MECHANISMS =
       List.of(
-          LISTENERS.withPrior(harm -> harm.isIntermittent() ? -BURST_EVIDENCE : 0),
+          LISTENERS.withPrior(impairment -> impairment.isIntermittent() ? -BURST_EVIDENCE : 0),
           createSteadyMechanism(Scope.BOTH_DIRECTIONS).withRange(RESUMED_SHARE, 0.9, 1),
           INBOUND
               .withRange(SHARE, 1, 1)
@@ -81,11 +81,11 @@ public final class ConnectionFilter implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink() || fault.flows().listFlows().stream().noneMatch(Stalls::isStalled)) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink() || fault.flows().listFlows().stream().noneMatch(Stalls::isStalled)) {
       return Optional.empty();
     }
-    Fit fit = fitFlows(suspect, fault);
+    Fit fit = fitFlows(input, fault);
     double evidence = fault.compareWith(fit);
     return Optional.of(
         new Comparison(
@@ -93,17 +93,17 @@ public final class ConnectionFilter implements Cause {
             Category.HOST,
             isRuledOut(evidence)
                 ? "they would spare open connections, and treat a retransmitted attempt like a new one"
-                : fit.harm().scope() == Scope.HOST_AS_CLIENT
+                : fit.impairment().scope() == Scope.HOST_AS_CLIENT
                     ? "only connections that the host opens get no answer, as in a scan"
                     : "only new connections get no answer, or a late one"));
   }
 
-  private static Fit fitFlows(AttributionInput suspect, LinkFault fault) {
+  private static Fit fitFlows(AttributionInput input, LinkFault fault) {
     FlowSelection flows = fault.flows();
     Fit similar = fault.outage().fit();
     // A scan adds flows, and its probes may fail at ports that the host also uses.
     double scanEvidence =
-        suspect.load().directions().stream().anyMatch(AttributionInput.Direction::hasArrivalSurge)
+        input.load().directions().stream().anyMatch(AttributionInput.Direction::hasArrivalSurge)
             ? 0
             : Math.clamp(AddressFilter.computeEndpointEvidence(fault), 0, HASH_EVIDENCE);
     Fit scan =
@@ -166,12 +166,12 @@ public final class ConnectionFilter implements Cause {
    * A filter that drops at random accepts a retransmission as often as a first attempt, and one
    * that drops in bursts accepts it after the burst. A client can try any share of dead addresses.
    */
-  private static double computeLogWeight(Impairment harm) {
-    double waitSeconds = harm.getValue(WAIT_MS) / 1000;
-    double firstRetryShare = harm.getValue(RESUMED_SHARE) / (1 + waitSeconds);
+  private static double computeLogWeight(Impairment impairment) {
+    double waitSeconds = impairment.getValue(WAIT_MS) / 1000;
+    double firstRetryShare = impairment.getValue(RESUMED_SHARE) / (1 + waitSeconds);
     boolean isHash =
-        firstRetryShare < RESUMED_TOLERANCE * (1 - SHARE_TOLERANCE * harm.getValue(SHARE))
-            || (harm.isIntermittent() && harm.getValue(RESUMED_SHARE) < 0.5);
-    return isHash && harm.scope() != Scope.HOST_AS_CLIENT ? -HASH_EVIDENCE : 0;
+        firstRetryShare < RESUMED_TOLERANCE * (1 - SHARE_TOLERANCE * impairment.getValue(SHARE))
+            || (impairment.isIntermittent() && impairment.getValue(RESUMED_SHARE) < 0.5);
+    return isHash && impairment.scope() != Scope.HOST_AS_CLIENT ? -HASH_EVIDENCE : 0;
   }
 }

@@ -48,8 +48,9 @@ public final class ConnectionOverhead implements Cause {
               .withOptional(CONSTANT_WAIT)
               .withOptional(WAIT_CORRECTION)
               .withPrior(
-                  harm ->
-                      harm.getValue(CONSTANT_WAIT) > 0 && harm.getWaitMs() < MIN_IDLE_TIMEOUT_MS
+                  impairment ->
+                      impairment.getValue(CONSTANT_WAIT) > 0
+                              && impairment.getWaitMs() < MIN_IDLE_TIMEOUT_MS
                           ? -SHORT_CONSTANT_EVIDENCE
                           : 0));
 
@@ -64,9 +65,9 @@ public final class ConnectionOverhead implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     List<LinkFlow> flows = fault.flows().listFlows();
-    if (!suspect.isHostLink() || flows.stream().noneMatch(LinkFlow::mayContainHandshake)) {
+    if (!input.isHostLink() || flows.stream().noneMatch(LinkFlow::mayContainHandshake)) {
       return Optional.empty();
     }
     Fit fit = fitWait(fault.flows());
@@ -78,7 +79,7 @@ public final class ConnectionOverhead implements Cause {
             isRuledOut(evidence)
                 ? "it would spare open connections, and not depend on a flow's size"
                 : "new connections last about %s ms longer, whatever their size"
-                    .formatted(NumberFormatter.formatNumber(fit.harm().getWaitMs()))));
+                    .formatted(NumberFormatter.formatNumber(fit.impairment().getWaitMs()))));
   }
 
   private static boolean mayBeUnflaggedConnection(LinkFlow flow) {

@@ -15,9 +15,9 @@ public enum CountCause implements Cause {
   /** Every window of a week is a trial. */
   CHANCE("chance", 120_960) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
+    Optional<Comparison> compareCounts(AttributionInput input) {
       return describeEvidence(
-          suspect.counts().chanceEvidence(),
+          input.counts().chanceEvidence(),
           "far more flows are slow than on a healthy link",
           "a healthy link can have this many slow flows");
     }
@@ -25,25 +25,24 @@ public enum CountCause implements Cause {
 
   SWITCH("a whole switch", 20) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
-      return compareSiblings(suspect, group -> group.device() != Topology.NONE, Category.SWITCH);
+    Optional<Comparison> compareCounts(AttributionInput input) {
+      return compareSiblings(input, group -> group.device() != Topology.NONE, Category.SWITCH);
     }
   },
 
   /** A cause in the traffic slows all links over which ECMP spreads that traffic. */
   SHARED_TRAFFIC("the traffic that all parallel links carry", 20) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
-      return compareSiblings(
-          suspect, group -> group.device() == Topology.NONE, Category.UNSPECIFIC);
+    Optional<Comparison> compareCounts(AttributionInput input) {
+      return compareSiblings(input, group -> group.device() == Topology.NONE, Category.UNSPECIFIC);
     }
   },
 
   /** A wrong hash seed or a missed route update traces some flows of a full link over another. */
   NEARBY_CONGESTION("congestion on another link", 200) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
-      return suspect
+    Optional<Comparison> compareCounts(AttributionInput input) {
+      return input
           .nearbyQueue()
           .map(
               queue ->
@@ -58,9 +57,9 @@ public enum CountCause implements Cause {
 
   HOST_PAIR("one pair of hosts", 100_000) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
+    Optional<Comparison> compareCounts(AttributionInput input) {
       return describeEvidence(
-          suspect.counts().spreadEvidence(),
+          input.counts().spreadEvidence(),
           "the slow flows are between many hosts",
           "most slow flows are between the same hosts");
     }
@@ -68,9 +67,9 @@ public enum CountCause implements Cause {
 
   CHRONIC_SLOWNESS("a path that has always been slow", 300_000) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
+    Optional<Comparison> compareCounts(AttributionInput input) {
       return describeEvidence(
-          suspect.counts().changeEvidence(),
+          input.counts().changeEvidence(),
           "the link had far fewer slow flows before",
           "the link has had about as many slow flows before");
     }
@@ -78,9 +77,9 @@ public enum CountCause implements Cause {
 
   VARIATION("normal variation", 200) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
+    Optional<Comparison> compareCounts(AttributionInput input) {
       return describeEvidence(
-          suspect.counts().excessEvidence(),
+          input.counts().excessEvidence(),
           "healthy links differ by less",
           "healthy links differ by as much");
     }
@@ -89,8 +88,8 @@ public enum CountCause implements Cause {
   /** Such as a microburst or the convergence of a route. Few last for seconds. */
   TRANSIENT("a brief disturbance", 100_000) {
     @Override
-    Optional<Comparison> compareCounts(AttributionInput suspect) {
-      long impairedMs = suspect.counts().impairedMs();
+    Optional<Comparison> compareCounts(AttributionInput input) {
+      long impairedMs = input.counts().impairedMs();
       return Optional.of(
           new Comparison(
               impairedMs / MEAN_TRANSIENT_MS,
@@ -124,23 +123,23 @@ public enum CountCause implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    return compareCounts(suspect);
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    return compareCounts(input);
   }
 
   /** Returns those that the counts of {@code suspect} do not rule out. */
-  public static Set<CountCause> findPossibleCauses(AttributionInput suspect) {
+  public static Set<CountCause> findPossibleCauses(AttributionInput input) {
     Set<CountCause> causes = EnumSet.allOf(CountCause.class);
     causes.removeIf(
         cause ->
             cause
-                .compareCounts(suspect)
+                .compareCounts(input)
                 .map(comparison -> cause.isRuledOut(comparison.evidence()))
                 .orElse(true));
     return causes;
   }
 
-  abstract Optional<Comparison> compareCounts(AttributionInput suspect);
+  abstract Optional<Comparison> compareCounts(AttributionInput input);
 
   Optional<Comparison> describeEvidence(double evidence, String ruledOut, String possible) {
     return Optional.of(
@@ -148,8 +147,8 @@ public enum CountCause implements Cause {
   }
 
   private static Optional<Comparison> compareSiblings(
-      AttributionInput suspect, Predicate<SiblingGroup> isInScope, Category category) {
-    return suspect.siblings().stream()
+      AttributionInput input, Predicate<SiblingGroup> isInScope, Category category) {
+    return input.siblings().stream()
         .filter(isInScope)
         .min(Comparator.comparingDouble(SiblingGroup::evidence))
         .map(

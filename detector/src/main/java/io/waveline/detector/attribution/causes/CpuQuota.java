@@ -46,8 +46,8 @@ public final class CpuQuota implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()) {
       return Optional.empty();
     }
     List<LinkFlow> slowFlows =

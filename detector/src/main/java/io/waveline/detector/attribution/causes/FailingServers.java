@@ -37,16 +37,16 @@ public final class FailingServers implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     List<LinkFlow> flows = fault.flows().listFlows();
-    if (suspect.isHostLink()
+    if (input.isHostLink()
         || !fault.isEvident()
         || flows.stream().allMatch(LinkFlow::hasCoarseDuration)) {
       return Optional.empty();
     }
     long stalledCount = flows.stream().filter(Stalls::isStalled).count();
     double countEvidence = STALLED_FLOW_EVIDENCE * (double) stalledCount;
-    return fault.fit().harm().getValue(BLOCKING) > 0 && !isRuledOut(countEvidence)
+    return fault.fit().impairment().getValue(BLOCKING) > 0 && !isRuledOut(countEvidence)
         ? Optional.of(
             new Comparison(
                 countEvidence,

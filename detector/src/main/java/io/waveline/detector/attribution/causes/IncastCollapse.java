@@ -33,32 +33,32 @@ public final class IncastCollapse implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()
         || fault.getSymptom() != Symptom.LOSS
-        || fault.fit().harm().scope() == Scope.UP
+        || fault.fit().impairment().scope() == Scope.UP
         || fault.flows().isPacketSampled()
-        || suspect.load().sliceLatencyMs() >= MAX_SLICE_LATENCY_MS
-        || suspect.load().samplingInterval() == 1) {
+        || input.load().sliceLatencyMs() >= MAX_SLICE_LATENCY_MS
+        || input.load().samplingInterval() == 1) {
       return Optional.empty();
     }
     double blockMs =
         Math.min(
             MAX_BLOCK_MS,
-            PathImpairments.estimateTransferMs(fault.fit().harm(), MAX_BLOCK_MEGABYTES));
-    long sliceLatencyMs = suspect.load().sliceLatencyMs();
-    long exportedMs = Math.max(0, suspect.nowMs() - suspect.onsetMs() - sliceLatencyMs);
-    AttributionInput.Direction inbound = suspect.load().directions().getLast();
+            PathImpairments.estimateTransferMs(fault.fit().impairment(), MAX_BLOCK_MEGABYTES));
+    long sliceLatencyMs = input.load().sliceLatencyMs();
+    long exportedMs = Math.max(0, input.nowMs() - input.onsetMs() - sliceLatencyMs);
+    AttributionInput.Direction inbound = input.load().directions().getLast();
     double loadShare =
-        Congestion.estimateFullShare(suspect, inbound, suspect.nowMs() - sliceLatencyMs / 2);
+        Congestion.estimateFullShare(input, inbound, input.nowMs() - sliceLatencyMs / 2);
     if (blockMs <= sliceLatencyMs || exportedMs / blockMs > loadShare + Congestion.NOTABLE_SHARE) {
       return Optional.empty();
     }
     double expectedCount =
         Math.max(0, 1 - inbound.usualUtilization())
             * (double) exportedMs
-            / (MAX_BLOCK_MEGABYTES * suspect.getMsPerMegabyte())
-            / suspect.load().samplingInterval();
+            / (MAX_BLOCK_MEGABYTES * input.getMsPerMegabyte())
+            / input.load().samplingInterval();
     double evidence = computeDeficitEvidence(fault, expectedCount);
     return Optional.of(
         new Comparison(

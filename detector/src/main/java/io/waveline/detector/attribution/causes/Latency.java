@@ -69,42 +69,45 @@ final class Latency {
 
   /** Returns whether one direction has a far smaller window than the other, and than a socket. */
   static boolean showsQueue(LinkFault fault) {
-    Impairment harm = fault.fit().harm();
+    Impairment impairment = fault.fit().impairment();
     return fault.getSymptom() == Symptom.REDUCED_RATE
-        && fault.hurtsMostFlows()
-        && harm.scope() != Scope.BOTH_DIRECTIONS
-        && MIN_QUEUE_ASYMMETRY * getWindowMegabytes(harm)
-            <= Math.min(MIN_SOCKET_WINDOW_MEGABYTES, 1 / harm.getValue(ROUNDS_PER_MEGABYTE));
+        && fault.affectsMostFlows()
+        && impairment.scope() != Scope.BOTH_DIRECTIONS
+        && MIN_QUEUE_ASYMMETRY * getWindowMegabytes(impairment)
+            <= Math.min(MIN_SOCKET_WINDOW_MEGABYTES, 1 / impairment.getValue(ROUNDS_PER_MEGABYTE));
   }
 
-  static boolean containsHarm(Impairment harm) {
-    return DELAYS.containsHarm(harm)
-        && getWindowMegabytes(harm) >= MIN_SOCKET_WINDOW_MEGABYTES
-        && !hasTimeouts(harm);
+  static boolean containsImpairment(Impairment impairment) {
+    return DELAYS.containsImpairment(impairment)
+        && getWindowMegabytes(impairment) >= MIN_SOCKET_WINDOW_MEGABYTES
+        && !hasTimeouts(impairment);
   }
 
-  private static boolean hasTimeouts(Impairment harm) {
-    return harm.getValue(Parameter.TIMEOUT_RATE) > PathImpairments.USUAL_TIMEOUT_RATE
-        && (harm.getValue(Parameter.TIMEOUT_GROWTH) >= 0.5
-            || harm.getValue(Parameter.TIMEOUT_MS) > MAX_EXTRA_ROUNDS * harm.getValue(DELAY_MS));
+  private static boolean hasTimeouts(Impairment impairment) {
+    return impairment.getValue(Parameter.TIMEOUT_RATE) > PathImpairments.USUAL_TIMEOUT_RATE
+        && (impairment.getValue(Parameter.TIMEOUT_GROWTH) >= 0.5
+            || impairment.getValue(Parameter.TIMEOUT_MS)
+                > MAX_EXTRA_ROUNDS * impairment.getValue(DELAY_MS));
   }
 
   /**
    * Returns a delay alone if that fits the flows about as well as {@code fit}, and else that fit.
    */
   static Fit simplifyFit(FlowSelection flows, Fit fit) {
-    Impairment harm = fit.harm();
+    Impairment impairment = fit.impairment();
     Fit delay =
         flows.refineFit(
             DELAYS
                 .withRange(
                     Parameter.TIMEOUT_RATE,
                     0,
-                    hasTimeouts(harm) ? PathImpairments.USUAL_TIMEOUT_RATE : 1)
+                    hasTimeouts(impairment) ? PathImpairments.USUAL_TIMEOUT_RATE : 1)
                 .withPrior(other -> hasTimeouts(other) ? Double.NEGATIVE_INFINITY : 0)
                 .withRange(
-                    MS_PER_MEGABYTE, 0, harm.getValue(DELAY_MS) / (2 * MIN_SOCKET_WINDOW_MEGABYTES))
-                .withRange(ARBITRARY_SHARE, 0, harm.getValue(ARBITRARY_SHARE)),
+                    MS_PER_MEGABYTE,
+                    0,
+                    impairment.getValue(DELAY_MS) / (2 * MIN_SOCKET_WINDOW_MEGABYTES))
+                .withRange(ARBITRARY_SHARE, 0, impairment.getValue(ARBITRARY_SHARE)),
             fit,
             ROUNDS_PER_MEGABYTE,
             Parameter.FIRST_ROUND_PACKETS);
@@ -129,38 +132,40 @@ final class Latency {
   }
 
   /**
-   * Returns whether {@code fit} beats {@code rival} beyond the model's error, without their priors.
+   * Returns whether {@code fit} beats {@code alternative} beyond the model's error, without their
+   * priors.
    */
-  private static boolean fitsBetter(FlowSelection flows, Fit fit, Fit rival) {
-    return flows.compareLikelihoods(fit, rival)
+  private static boolean fitsBetter(FlowSelection flows, Fit fit, Fit alternative) {
+    return flows.compareLikelihoods(fit, alternative)
         > MIN_QUEUE_EVIDENCE + MIN_QUEUE_EVIDENCE_PER_FLOW * flows.indexes().length;
   }
 
   /**
    * Returns the evidence against a queue with the delay of {@code fault}. That queue has all of the
-   * fault's harm, so only large flows that stay fast in each direction oppose it.
+   * fault's impairment, so only large flows that stay fast in each direction oppose it.
    */
-  static double compareWithQueue(AttributionInput suspect, LinkFault fault) {
+  static double compareWithQueue(AttributionInput input, LinkFault fault) {
     Mechanism queue =
-        PathImpairments.createSharedQueue(suspect)
+        PathImpairments.createSharedQueue(input)
             .withRange(Parameter.TIMEOUT_CEILING, 0, 0)
             .withRange(Parameter.RACK_ROUND_TRIP, 1, 1)
             .withPrior(
-                harm ->
+                impairment ->
                     -WINDOW_EXPONENT
                         * FastLog.log(
-                            Math.max(1, getWindowMegabytes(harm) / USUAL_QUEUE_WINDOW_MEGABYTES)));
-    Fit rival =
+                            Math.max(
+                                1, getWindowMegabytes(impairment) / USUAL_QUEUE_WINDOW_MEGABYTES)));
+    Fit alternative =
         Fit.selectBest(
             Stream.of(Scope.UP, Scope.DOWN)
                 .map(
                     direction ->
                         PathImpairments.refineDirection(
                             fault.flows(), queue, fault.fit(), direction)));
-    return Math.max(0, fault.fit().computeLogPosterior() - rival.computeLogPosterior());
+    return Math.max(0, fault.fit().computeLogPosterior() - alternative.computeLogPosterior());
   }
 
-  private static double getWindowMegabytes(Impairment harm) {
-    return harm.getValue(DELAY_MS) / harm.getCeilingMsPerMegabyte();
+  private static double getWindowMegabytes(Impairment impairment) {
+    return impairment.getValue(DELAY_MS) / impairment.getCeilingMsPerMegabyte();
   }
 }

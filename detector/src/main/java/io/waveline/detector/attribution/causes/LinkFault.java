@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * The most probable fault of a link, given some of its flows. A link knows neither ports nor peers:
- * it hurts all flows of a direction alike, or a hash of them.
+ * it affects all flows of a direction alike, or a hash of them.
  *
  * @param pathFit the best of the {@link PathImpairments}, which is {@code fit} unless flows are
  *     blocked
@@ -40,13 +40,13 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
    * Returns whether the flows have both a delay and a ceiling, and no more timeouts than a queue
    * gives.
    */
-  boolean hasHarmOfQueue() {
+  boolean hasImpairmentOfQueue() {
     return getSymptom() == Symptom.REDUCED_RATE
-        && fit.harm().getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS;
+        && fit.impairment().getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS;
   }
 
   public boolean blocksFlows() {
-    return isEvident() && fit.harm().getValue(BLOCKING) > 0;
+    return isEvident() && fit.impairment().getValue(BLOCKING) > 0;
   }
 
   boolean hasPreciseDurations() {
@@ -58,14 +58,14 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
   }
 
   boolean sparesFlows() {
-    return fit.harm().getValue(SHARE) < 1;
+    return fit.impairment().getValue(SHARE) < 1;
   }
 
-  public boolean hurtsMostFlows() {
-    return fit.harm().getValue(SHARE) > 0.5;
+  public boolean affectsMostFlows() {
+    return fit.impairment().getValue(SHARE) > 0.5;
   }
 
-  /** Returns whether the harm fits the flows better than a healthy link does. */
+  /** Returns whether the impairment fits the flows better than a healthy link does. */
   public boolean isEvident() {
     return fit.computeLogPosterior() > 0;
   }
@@ -74,11 +74,11 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     if (!isEvident()) {
       return Symptom.UNKNOWN;
     }
-    Impairment harm = fit.harm();
-    if (harm.getValue(BLOCKING) > 0) {
-      return harm.isIntermittent() ? Symptom.FLAPPING : Symptom.BLACKHOLE;
+    Impairment impairment = fit.impairment();
+    if (impairment.getValue(BLOCKING) > 0) {
+      return impairment.isIntermittent() ? Symptom.FLAPPING : Symptom.BLACKHOLE;
     }
-    return PathImpairments.findSymptom(harm);
+    return PathImpairments.findSymptom(impairment);
   }
 
   /** Lets a mechanism leave a few of the flows slow by an arbitrary factor. */
@@ -86,9 +86,9 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
     return mechanism.withRange(ARBITRARY_SHARE, 0, 0.25);
   }
 
-  /** Returns the evidence for this fault against {@code rival}, a fit of the same flows. */
-  double compareWith(Fit rival) {
-    return flows.compareFits(fit, rival);
+  /** Returns the evidence for this fault against {@code alternative}, a fit of the same flows. */
+  double compareWith(Fit alternative) {
+    return flows.compareFits(fit, alternative);
   }
 
   /**
@@ -133,25 +133,29 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
   }
 
   /** Returns what the flows show, as a lowercase sentence for the operator. */
-  public String describeHarm() {
-    Impairment harm = fit.harm();
+  public String describeImpairment() {
+    Impairment impairment = fit.impairment();
     String subject =
-        hurtsMostFlows()
+        affectsMostFlows()
             ? "flows"
-            : "about " + NumberFormatter.formatPercent(harm.getValue(SHARE)) + " of the flows";
+            : "about "
+                + NumberFormatter.formatPercent(impairment.getValue(SHARE))
+                + " of the flows";
     return switch (getSymptom()) {
       case LOSS ->
-          SquareRootLaw.containsHarm(harm)
+          SquareRootLaw.containsImpairment(impairment)
               ? "packets are lost: the longer the path of a flow, the lower its throughput"
               : "packets are lost: about %s of the small flows wait for a retransmission timeout%s"
                   .formatted(
                       NumberFormatter.formatPercent(
-                          harm.getValue(TIMEOUT_RATE) * harm.getValue(SHARE)),
-                      harm.getValue(MS_PER_MEGABYTE) > 0 ? ", and large flows are slowed" : "");
+                          impairment.getValue(TIMEOUT_RATE) * impairment.getValue(SHARE)),
+                      impairment.getValue(MS_PER_MEGABYTE) > 0
+                          ? ", and large flows are slowed"
+                          : "");
       case LATENCY ->
           "%s lose about %s ms in each round trip"
-              .formatted(subject, NumberFormatter.formatNumber(harm.getValue(DELAY_MS)));
-      case REDUCED_RATE -> PathImpairments.describeCeiling(harm);
+              .formatted(subject, NumberFormatter.formatNumber(impairment.getValue(DELAY_MS)));
+      case REDUCED_RATE -> PathImpairments.describeCeiling(impairment);
       case FLAPPING -> subject + " stall and resume again and again";
       case BLACKHOLE -> subject + " get no answer";
       case UNKNOWN -> "far more flows are slow than usual";

@@ -55,23 +55,23 @@ public final class NetworkStack implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    Impairment harm = fault.fit().harm();
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    Impairment impairment = fault.fit().impairment();
     FlowSelection flows = fault.flows();
     double resolutionMs =
         flows.listFlows().stream().mapToDouble(LinkFlow::resolutionMs).min().orElse(0);
     // A host whose traffic is new has no baseline that shows its stack to have been faster.
     boolean isNewTraffic =
-        suspect.load().directions().stream().anyMatch(AttributionInput.Direction::hasArrivalSurge);
+        input.load().directions().stream().anyMatch(AttributionInput.Direction::hasArrivalSurge);
     boolean isBrief =
         fault.getSymptom() == Symptom.LATENCY
-            && harm.getValue(DELAY_MS)
+            && impairment.getValue(DELAY_MS)
                 <= MAX_INTERRUPT_DELAY_MS + (isNewTraffic ? 1 : Math.min(1, resolutionMs));
-    if (!suspect.isHostLink() || !(isBrief || isReceiveQueue(harm))) {
+    if (!input.isHostLink() || !(isBrief || isReceiveQueue(impairment))) {
       return Optional.empty();
     }
     double evidence =
-        isReceiveQueue(harm) || isNewTraffic
+        isReceiveQueue(impairment) || isNewTraffic
             ? 0
             : Math.max(
                 0,
@@ -85,29 +85,30 @@ public final class NetworkStack implements Cause {
                 ? "a slow stack would slow large flows as much as small ones"
                 : "%s flows lose about %s ms in each round trip"
                     .formatted(
-                        fault.hurtsMostFlows() ? "its" : "a hash of its",
-                        NumberFormatter.formatNumber(harm.getValue(DELAY_MS)))));
+                        fault.affectsMostFlows() ? "its" : "a hash of its",
+                        NumberFormatter.formatNumber(impairment.getValue(DELAY_MS)))));
   }
 
   /**
-   * Returns whether a host that has always been slow can do the harm of {@code fault}. Its stack
-   * multiplies its delay and divides its rate by one factor, and an application's tail fits
+   * Returns whether a host that has always been slow can do the impairment of {@code fault}. Its
+   * stack multiplies its delay and divides its rate by one factor, and an application's tail fits
    * timeouts.
    */
-  public static boolean canExplainChronicHarm(AttributionInput suspect, LinkFault fault) {
-    Impairment harm = fault.fit().harm();
-    double delayMs = Math.max(harm.getValue(DELAY_MS), PathImpairments.MIN_NOTABLE_DELAY_MS);
-    double factor = harm.getCeilingMsPerMegabyte() / suspect.getMsPerMegabyte();
+  public static boolean canExplainChronicImpairment(AttributionInput input, LinkFault fault) {
+    Impairment impairment = fault.fit().impairment();
+    double delayMs = Math.max(impairment.getValue(DELAY_MS), PathImpairments.MIN_NOTABLE_DELAY_MS);
+    double factor = impairment.getCeilingMsPerMegabyte() / input.getMsPerMegabyte();
     boolean hasLongDelay =
         fault.getSymptom() == Symptom.LATENCY
             && delayMs > Math.max(MAX_CHRONIC_DELAY_MS, factor * MAX_INTERRUPT_DELAY_MS);
-    boolean leavesUnanswered = fault.blocksFlows() && harm.getValue(Parameter.RESUMED_SHARE) < 0.5;
+    boolean leavesUnanswered =
+        fault.blocksFlows() && impairment.getValue(Parameter.RESUMED_SHARE) < 0.5;
     return !(leavesUnanswered || hasLongDelay);
   }
 
-  private static boolean isReceiveQueue(Impairment harm) {
-    double delayMs = harm.getValue(DELAY_MS);
-    return harm.getValue(SHARE) <= MAX_QUEUE_SHARE
+  private static boolean isReceiveQueue(Impairment impairment) {
+    double delayMs = impairment.getValue(DELAY_MS);
+    return impairment.getValue(SHARE) <= MAX_QUEUE_SHARE
         && delayMs > MAX_INTERRUPT_DELAY_MS
         && delayMs <= MAX_RING_DELAY_MS;
   }

@@ -28,19 +28,18 @@ public final class NewTraffic implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()
-        || suspect.load().directions().stream()
-            .noneMatch(AttributionInput.Direction::hasArrivalSurge)
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()
+        || input.load().directions().stream().noneMatch(AttributionInput.Direction::hasArrivalSurge)
         || !fault.isEvident()
         || fault.blocksFlows()
         || fault.flows().findMainPort() != UNKNOWN_PORT
-        || PathImpairments.hasDistinctTimeouts(fault.fit().harm())) {
+        || PathImpairments.hasDistinctTimeouts(fault.fit().impairment())) {
       return Optional.empty();
     }
     FlowSelection others = fault.flows().filterFlows(flow -> flow.servicePort() != UNKNOWN_PORT);
     double arrivalRatio =
-        suspect.load().directions().stream()
+        input.load().directions().stream()
             .mapToDouble(AttributionInput.Direction::arrivalRatio)
             .reduce(0, Math::max);
     if (arrivalRatio * others.sumWeights() < MIN_USUAL_SHARE * fault.flows().sumWeights()) {

@@ -23,21 +23,21 @@ public final class OppositeQueue implements Cause {
   }
 
   /** Returns the flows of {@code fault} whose data and ACKs avoid the link's busier direction. */
-  public static FlowSelection selectAvoidingFlows(AttributionInput suspect, LinkFault fault) {
-    List<Direction> directions = suspect.load().directions();
+  public static FlowSelection selectAvoidingFlows(AttributionInput input, LinkFault fault) {
+    List<Direction> directions = input.load().directions();
     int fullDirection =
-        Congestion.estimateUtilization(suspect, fault, directions.getFirst())
-                > Congestion.estimateUtilization(suspect, fault, directions.getLast())
+        Congestion.estimateUtilization(input, fault, directions.getFirst())
+                > Congestion.estimateUtilization(input, fault, directions.getLast())
             ? 0
             : 1;
     return fault.flows().filterFlows(flow -> !flow.crossesDirection(fullDirection));
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     // What fills one direction often fills the other, as a shuffle does.
     double evidence =
-        fault.hasHarmOfQueue()
+        fault.hasImpairmentOfQueue()
             ? 0
             : Math.min(
                 fault.compareWith(fault.flows().createHealthyFit()),

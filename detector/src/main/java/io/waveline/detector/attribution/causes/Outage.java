@@ -41,11 +41,11 @@ public record Outage(Fit fit, Recurrence recurrence) {
   }
 
   /** A link that returns lets attempts succeed, or has stalled established connections too. */
-  private static double computeLogWeight(Impairment harm) {
-    if (harm.getValue(BLOCKING) > 1) {
+  private static double computeLogWeight(Impairment impairment) {
+    if (impairment.getValue(BLOCKING) > 1) {
       return 0;
     }
-    return harm.isIntermittent() && harm.getValue(RESUMED_SHARE) < 0.5
+    return impairment.isIntermittent() && impairment.getValue(RESUMED_SHARE) < 0.5
         ? Double.NEGATIVE_INFINITY
         : -NEW_CONNECTIONS_EVIDENCE;
   }

@@ -48,22 +48,22 @@ public final class PartialLoad implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()
         || !fault.isEvident()
         || fault.blocksFlows()
-        || suspect.load().directions().stream().noneMatch(load -> isLoaded(suspect, load))) {
+        || input.load().directions().stream().noneMatch(load -> isLoaded(input, load))) {
       return Optional.empty();
     }
-    if (fault.getSymptom() == Symptom.REDUCED_RATE && hasLoadAtCeiling(suspect, fault)) {
+    if (fault.getSymptom() == Symptom.REDUCED_RATE && hasLoadAtCeiling(input, fault)) {
       return Optional.of(new Comparison(0, Category.CONGESTION, DETAIL));
     }
-    double maxMsPerMegabyte = suspect.getMsPerMegabyte() / MIN_SPARE_SHARE;
+    double maxMsPerMegabyte = input.getMsPerMegabyte() / MIN_SPARE_SHARE;
     double maxDelayMs =
         BURST_MEGABYTES
-            * suspect.getMsPerMegabyte()
-            * suspect.load().directions().stream()
-                .mapToDouble(direction -> estimateUtilization(suspect, direction))
+            * input.getMsPerMegabyte()
+            * input.load().directions().stream()
+                .mapToDouble(direction -> estimateUtilization(input, direction))
                 .map(utilization -> utilization / Math.max(MIN_SPARE_SHARE, 1 - utilization))
                 .reduce(0, Double::sum);
     Mechanism queue =
@@ -90,35 +90,34 @@ public final class PartialLoad implements Cause {
     return Optional.of(
         new Comparison(
             evidence,
-            suspect.load().directions().stream().anyMatch(load -> hasRisen(suspect, load))
+            input.load().directions().stream().anyMatch(load -> hasRisen(input, load))
                 ? Category.CONGESTION
                 : Category.HOST_CEILING,
             DETAIL));
   }
 
   private static double estimateUtilization(
-      AttributionInput suspect, AttributionInput.Direction direction) {
-    return direction.timeline().estimateMeanUtilization(suspect.onsetMs(), suspect.nowMs());
+      AttributionInput input, AttributionInput.Direction direction) {
+    return direction.timeline().estimateMeanUtilization(input.onsetMs(), input.nowMs());
   }
 
   /** A link with a reduced rate could not carry a high load in the direction of its ceiling. */
-  private static boolean hasLoadAtCeiling(AttributionInput suspect, LinkFault fault) {
+  private static boolean hasLoadAtCeiling(AttributionInput input, LinkFault fault) {
     return IntStream.range(0, 2)
-        .filter(index -> fault.fit().harm().scope() != (index == 0 ? Scope.DOWN : Scope.UP))
-        .mapToObj(suspect.load().directions()::get)
+        .filter(index -> fault.fit().impairment().scope() != (index == 0 ? Scope.DOWN : Scope.UP))
+        .mapToObj(input.load().directions()::get)
         .anyMatch(
             direction ->
-                hasRisen(suspect, direction)
-                    && estimateUtilization(suspect, direction) >= HIGH_UTILIZATION);
+                hasRisen(input, direction)
+                    && estimateUtilization(input, direction) >= HIGH_UTILIZATION);
   }
 
-  private static boolean isLoaded(AttributionInput suspect, AttributionInput.Direction direction) {
-    return estimateUtilization(suspect, direction) >= HIGH_UTILIZATION
-        || hasRisen(suspect, direction);
+  private static boolean isLoaded(AttributionInput input, AttributionInput.Direction direction) {
+    return estimateUtilization(input, direction) >= HIGH_UTILIZATION || hasRisen(input, direction);
   }
 
-  private static boolean hasRisen(AttributionInput suspect, AttributionInput.Direction direction) {
-    return estimateUtilization(suspect, direction)
+  private static boolean hasRisen(AttributionInput input, AttributionInput.Direction direction) {
+    return estimateUtilization(input, direction)
         >= direction.usualUtilization() + Congestion.NOTABLE_SHARE;
   }
 }

@@ -60,10 +60,10 @@ final class PathImpairments {
   /** Timeouts beside a delay are those of a queue up to this rate, which grows with its square. */
   private static final double TIMEOUT_RATE_AT_ONE_MS = 0.04;
 
-  /** The log odds against a harm that starts and stops within seconds. */
+  /** The log odds against an impairment that starts and stops within seconds. */
   private static final double INTERMITTENCE_EVIDENCE = 10;
 
-  /** The harms whose ceiling is the same at every distance. */
+  /** The impairments whose ceiling is the same at every distance. */
   static final Mechanism UNIFORM =
       LinkFault.addModelError(
           ANY_DIRECTION
@@ -90,12 +90,14 @@ final class PathImpairments {
   static final Mechanism ALL =
       UNIFORM.withOptional(Parameter.REMOTE_ROUND_TRIP).withOptional(Parameter.RACK_ROUND_TRIP);
 
-  /** The harms of a full queue. A share of the flows may meet it, if it fills in short bursts. */
+  /**
+   * The impairments of a full queue. A share of the flows may meet it, if it fills in short bursts.
+   */
   static final Mechanism QUEUE =
       ALL.withPrior(
-          harm ->
-              harm.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
-                      && harm.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
+          impairment ->
+              impairment.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
+                      && impairment.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
                   ? Double.NEGATIVE_INFINITY
                   : 0);
 
@@ -139,22 +141,22 @@ final class PathImpairments {
 
   private PathImpairments() {}
 
-  private static double computeLogWeight(Impairment harm) {
-    if (harm.getValue(TIMEOUT_GROWTH) >= 0.5
-        && harm.getValue(TIMEOUT_MS) < MIN_GROWING_TIMEOUT_MS) {
+  private static double computeLogWeight(Impairment impairment) {
+    if (impairment.getValue(TIMEOUT_GROWTH) >= 0.5
+        && impairment.getValue(TIMEOUT_MS) < MIN_GROWING_TIMEOUT_MS) {
       return Double.NEGATIVE_INFINITY;
     }
-    if (harm.hasTimeoutCeiling()
-        && harm.getCeilingMsPerMegabyte() > harm.getValue(MS_PER_MEGABYTE)) {
+    if (impairment.hasTimeoutCeiling()
+        && impairment.getCeilingMsPerMegabyte() > impairment.getValue(MS_PER_MEGABYTE)) {
       return Double.NEGATIVE_INFINITY;
     }
     // Loss that times out most flows of one packet cannot let a megabyte pass without a timeout.
-    if (harm.hasTimeoutCeiling()
-        && harm.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
-        && harm.getValue(MS_PER_MEGABYTE) < harm.getValue(TIMEOUT_MS)) {
+    if (impairment.hasTimeoutCeiling()
+        && impairment.getValue(TIMEOUT_RATE) > MAX_QUEUE_TIMEOUT_RATE
+        && impairment.getValue(MS_PER_MEGABYTE) < impairment.getValue(TIMEOUT_MS)) {
       return Double.NEGATIVE_INFINITY;
     }
-    return harm.isIntermittent() ? -INTERMITTENCE_EVIDENCE : 0;
+    return impairment.isIntermittent() ? -INTERMITTENCE_EVIDENCE : 0;
   }
 
   private static Mechanism createCeiling(Scope direction) {
@@ -166,10 +168,10 @@ final class PathImpairments {
   }
 
   static Fit fitFlows(FlowSelection flows) {
-    return SquareRootLaw.extendFit(flows, fitUniformHarm(flows));
+    return SquareRootLaw.extendFit(flows, fitUniformImpairment(flows));
   }
 
-  private static Fit fitUniformHarm(FlowSelection flows) {
+  private static Fit fitUniformImpairment(FlowSelection flows) {
     Fit best =
         Fit.selectBest(
             STARTS.stream()
@@ -177,7 +179,7 @@ final class PathImpairments {
                 .sorted(Comparator.comparingDouble(Fit::computeLogPosterior).reversed())
                 .limit(REFINED_START_COUNT)
                 .map(start -> flows.refineFit(UNIFORM, start, Parameter.ROUNDS_PER_MEGABYTE)));
-    if (best.harm().getValue(DELAY_MS) < MIN_NOTABLE_DELAY_MS) {
+    if (best.impairment().getValue(DELAY_MS) < MIN_NOTABLE_DELAY_MS) {
       return best;
     }
     Fit queue =
@@ -190,9 +192,11 @@ final class PathImpairments {
     return Latency.simplifyFit(flows, queue);
   }
 
-  /** Returns the harms of a queue in which each flow shares the link with at least one other. */
-  static Mechanism createSharedQueue(AttributionInput suspect) {
-    return QUEUE.withRange(MS_PER_MEGABYTE, 2 * suspect.getMsPerMegabyte(), Double.MAX_VALUE);
+  /**
+   * Returns the impairments of a queue in which each flow shares the link with at least one other.
+   */
+  static Mechanism createSharedQueue(AttributionInput input) {
+    return QUEUE.withRange(MS_PER_MEGABYTE, 2 * input.getMsPerMegabyte(), Double.MAX_VALUE);
   }
 
   /** Returns the best fit near {@code similar} that has any ceiling in {@code direction}. */
@@ -203,84 +207,86 @@ final class PathImpairments {
   }
 
   /**
-   * Returns the evidence for {@code fault} against the best harm of {@code queue} on {@code flows}.
+   * Returns the evidence for {@code fault} against the best impairment of {@code queue} on {@code
+   * flows}.
    */
   static double compareWithQueue(LinkFault fault, FlowSelection flows, Mechanism queue) {
-    Fit rival = flows.refineFit(queue, fault.pathFit());
+    Fit alternative = flows.refineFit(queue, fault.pathFit());
     // The queue's prior can lead the search to a better optimum, which a fault has too.
     Fit own =
-        rival.computeLogPosterior() - rival.logPrior()
+        alternative.computeLogPosterior() - alternative.logPrior()
                 > fault.fit().computeLogPosterior() - fault.fit().logPrior()
-            ? fault.flows().refineFit(ALL, rival)
+            ? fault.flows().refineFit(ALL, alternative)
             : fault.fit();
     // The fit of an outage includes the evidence of its recurrence, which no queue has.
-    return fault.flows().compareFits(own, rival)
+    return fault.flows().compareFits(own, alternative)
         + (own.equals(fault.outage().fit()) ? 0 : fault.outage().recurrence().stallEvidence());
   }
 
   /**
-   * Returns the factor by which a typical flow's timeouts exceed those of a queue with the harm's
-   * delay. Those that a few more round trips account for do not count, and short ones that grow
-   * with a flow's packets are only a ceiling.
+   * Returns the factor by which a typical flow's timeouts exceed those of a queue with the
+   * impairment's delay. Those that a few more round trips account for do not count, and short ones
+   * that grow with a flow's packets are only a ceiling.
    */
-  static double computeTimeoutExcess(Impairment harm) {
-    double timeoutMs = harm.getValue(TIMEOUT_MS);
-    if (timeoutMs < MIN_ROUNDS_PER_TIMEOUT * harm.getValue(DELAY_MS)) {
+  static double computeTimeoutExcess(Impairment impairment) {
+    double timeoutMs = impairment.getValue(TIMEOUT_MS);
+    if (timeoutMs < MIN_ROUNDS_PER_TIMEOUT * impairment.getValue(DELAY_MS)) {
       return 0;
     }
-    if (harm.hasTimeoutCeiling()) {
+    if (impairment.hasTimeoutCeiling()) {
       double ceilingCount =
           timeoutMs < MIN_GROWING_TIMEOUT_MS
               ? 0
-              : TYPICAL_MEGABYTES * harm.getValue(MS_PER_MEGABYTE) / timeoutMs;
-      return (harm.getValue(TIMEOUT_RATE) + ceilingCount) / getQueueTimeoutRate(harm);
+              : TYPICAL_MEGABYTES * impairment.getValue(MS_PER_MEGABYTE) / timeoutMs;
+      return (impairment.getValue(TIMEOUT_RATE) + ceilingCount) / getQueueTimeoutRate(impairment);
     }
     double growth =
-        timeoutMs >= DEFAULT_TIMEOUT_MS && harm.getValue(TIMEOUT_GROWTH) >= 0.5
-            ? harm.getValue(TIMEOUT_GROWTH)
+        timeoutMs >= DEFAULT_TIMEOUT_MS && impairment.getValue(TIMEOUT_GROWTH) >= 0.5
+            ? impairment.getValue(TIMEOUT_GROWTH)
             : 0;
-    return harm.getValue(TIMEOUT_RATE)
+    return impairment.getValue(TIMEOUT_RATE)
         * StrictMath.pow(TYPICAL_PACKET_COUNT, growth)
-        / getQueueTimeoutRate(harm);
+        / getQueueTimeoutRate(impairment);
   }
 
   /** Returns the time that a flow of {@code megabytes} takes at the ceiling, or in timeouts. */
-  static double estimateTransferMs(Impairment harm, double megabytes) {
-    double growth = harm.getValue(Parameter.SINGLE_TIMEOUT) > 0 ? 0 : harm.getValue(TIMEOUT_GROWTH);
+  static double estimateTransferMs(Impairment impairment, double megabytes) {
+    double growth =
+        impairment.getValue(Parameter.SINGLE_TIMEOUT) > 0 ? 0 : impairment.getValue(TIMEOUT_GROWTH);
     return Math.max(
-        megabytes * harm.getCeilingMsPerMegabyte(),
-        harm.getValue(TIMEOUT_RATE)
-            * harm.getValue(TIMEOUT_MS)
+        megabytes * impairment.getCeilingMsPerMegabyte(),
+        impairment.getValue(TIMEOUT_RATE)
+            * impairment.getValue(TIMEOUT_MS)
             * StrictMath.pow(TYPICAL_PACKET_COUNT * megabytes / TYPICAL_MEGABYTES, growth));
   }
 
-  private static double getQueueTimeoutRate(Impairment harm) {
-    double delayMs = harm.getValue(DELAY_MS);
+  private static double getQueueTimeoutRate(Impairment impairment) {
+    double delayMs = impairment.getValue(DELAY_MS);
     return USUAL_TIMEOUT_RATE + TIMEOUT_RATE_AT_ONE_MS * delayMs * delayMs;
   }
 
   /** Returns whether a minority of the flows of every size waits for a long timeout. */
-  static boolean hasDistinctTimeouts(Impairment harm) {
-    return computeTimeoutExcess(harm) > 1
-        && harm.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
-        && harm.getValue(TIMEOUT_RATE) > USUAL_TIMEOUT_RATE
-        && harm.getValue(TIMEOUT_RATE) <= MAX_QUEUE_TIMEOUT_RATE
-        && harm.getValue(TIMEOUT_GROWTH) < 0.5;
+  static boolean hasDistinctTimeouts(Impairment impairment) {
+    return computeTimeoutExcess(impairment) > 1
+        && impairment.getValue(TIMEOUT_MS) > MIN_DISTINCT_TIMEOUT_MS
+        && impairment.getValue(TIMEOUT_RATE) > USUAL_TIMEOUT_RATE
+        && impairment.getValue(TIMEOUT_RATE) <= MAX_QUEUE_TIMEOUT_RATE
+        && impairment.getValue(TIMEOUT_GROWTH) < 0.5;
   }
 
-  static Symptom findSymptom(Impairment harm) {
-    if (Latency.containsHarm(harm)) {
+  static Symptom findSymptom(Impairment impairment) {
+    if (Latency.containsImpairment(impairment)) {
       return Symptom.LATENCY;
     }
-    return computeTimeoutExcess(harm) > 1 || SquareRootLaw.containsHarm(harm)
+    return computeTimeoutExcess(impairment) > 1 || SquareRootLaw.containsImpairment(impairment)
         ? Symptom.LOSS
         : Symptom.REDUCED_RATE;
   }
 
-  static String describeCeiling(Impairment harm) {
-    return harm.getCeilingMsPerMegabyte() == 0
+  static String describeCeiling(Impairment impairment) {
+    return impairment.getCeilingMsPerMegabyte() == 0
         ? "the flows are too small to show a throughput ceiling"
         : "large flows get no more than about %s Mbit/s"
-            .formatted(NumberFormatter.formatNumber(8000 / harm.getCeilingMsPerMegabyte()));
+            .formatted(NumberFormatter.formatNumber(8000 / impairment.getCeilingMsPerMegabyte()));
   }
 }

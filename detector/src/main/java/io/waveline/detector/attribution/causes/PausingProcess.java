@@ -40,8 +40,10 @@ public final class PausingProcess implements Cause {
               .withRequired(CONSTANT_WAIT)
               .withOptional(SHARE)
               .withPrior(
-                  harm ->
-                      harm.getValue(WAIT_MS) < MAX_SHORT_TIMEOUT_MS ? -SHORT_TIMEOUT_EVIDENCE : 0));
+                  impairment ->
+                      impairment.getValue(WAIT_MS) < MAX_SHORT_TIMEOUT_MS
+                          ? -SHORT_TIMEOUT_EVIDENCE
+                          : 0));
 
   @Override
   public String getName() {
@@ -54,15 +56,15 @@ public final class PausingProcess implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     FlowSelection flows = fault.flows();
-    if (!suspect.isHostLink()
+    if (!input.isHostLink()
         || flows.listFlows().stream().noneMatch(Stalls::isStalled)
-        || hasUnansweredAttempts(fault.fit().harm())) {
+        || hasUnansweredAttempts(fault.fit().impairment())) {
       return Optional.empty();
     }
     Fit fit = flows.fitMechanism(TIMEOUTS);
-    if (fault.fit().harm().isIntermittent()) {
+    if (fault.fit().impairment().isIntermittent()) {
       double sharedEvidence = fault.outage().recurrence().getSharedEvidence();
       fit = Fit.selectBest(Stream.of(fit, flows.fitMechanism(PAUSES).addLogPrior(sharedEvidence)));
     }
@@ -74,10 +76,10 @@ public final class PausingProcess implements Cause {
             isRuledOut(evidence)
                 ? "its kernel would still answer"
                 : "some requests wait about %s ms, without a sign of lost packets"
-                    .formatted(NumberFormatter.formatNumber(fit.harm().getValue(WAIT_MS)))));
+                    .formatted(NumberFormatter.formatNumber(fit.impairment().getValue(WAIT_MS)))));
   }
 
-  private static boolean hasUnansweredAttempts(Impairment harm) {
-    return harm.getValue(BLOCKING) > 0 && harm.getValue(RESUMED_SHARE) < 0.5;
+  private static boolean hasUnansweredAttempts(Impairment impairment) {
+    return impairment.getValue(BLOCKING) > 0 && impairment.getValue(RESUMED_SHARE) < 0.5;
   }
 }

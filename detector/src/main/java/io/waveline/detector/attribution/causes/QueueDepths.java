@@ -62,11 +62,11 @@ public final class QueueDepths {
    * ceiling in one direction. Forgets it if more flows refute that ceiling.
    */
   public void addLink(int link, LinkFault fault, double speedGbps, boolean isCongested) {
-    Impairment harm = fault.pathFit().harm();
-    double delayMs = harm.getValue(Parameter.DELAY_MS);
+    Impairment impairment = fault.pathFit().impairment();
+    double delayMs = impairment.getValue(Parameter.DELAY_MS);
     if (delayMs >= PathImpairments.MIN_NOTABLE_DELAY_MS / MAX_ERROR_FACTOR
         && fault.isEvident()
-        && harm.getValue(Parameter.VARYING_DELAY) == 0
+        && impairment.getValue(Parameter.VARYING_DELAY) == 0
         && (isCongested || Latency.showsQueue(fault))) {
       queuesByLink.putLast(
           link,
@@ -77,7 +77,7 @@ public final class QueueDepths {
     } else if (isCongested
         && delayMs < PathImpairments.MIN_NOTABLE_DELAY_MS
         && fault.isEvident()
-        && fault.hurtsMostFlows()
+        && fault.affectsMostFlows()
         && fault.hasPreciseDurations()) {
       queuesByLink.putIfAbsent(link, new Queue(0, CEILING_WEIGHT));
     }

@@ -60,17 +60,17 @@ public final class QueueLoss {
   /** Returns whether timeouts show more loss than any queue of long flows has. */
   static boolean exceedsMaxLoss(LinkFault fault) {
     return fault.getSymptom() == Symptom.LOSS
-        && fault.pathFit().harm().getValue(TIMEOUT_RATE) > MAX_TIMEOUT_RATE
+        && fault.pathFit().impairment().getValue(TIMEOUT_RATE) > MAX_TIMEOUT_RATE
         && computeEvidence(fault, MAX_LOSS) > DECISIVE_EVIDENCE;
   }
 
   /** Returns the evidence in nats for more timeouts than a loss of about 1% causes. */
   public static double computeHeavyLossEvidence(LinkFault fault) {
-    Impairment harm = fault.pathFit().harm();
+    Impairment impairment = fault.pathFit().impairment();
     boolean hasGrowingTimeouts =
-        harm.getValue(Parameter.TIMEOUT_MS) > PathImpairments.MIN_DISTINCT_TIMEOUT_MS
-            && (harm.hasTimeoutCeiling() || harm.getValue(TIMEOUT_GROWTH) >= 0.5);
-    return (harm.getValue(TIMEOUT_RATE) > HEAVY_TIMEOUT_RATE || hasGrowingTimeouts)
+        impairment.getValue(Parameter.TIMEOUT_MS) > PathImpairments.MIN_DISTINCT_TIMEOUT_MS
+            && (impairment.hasTimeoutCeiling() || impairment.getValue(TIMEOUT_GROWTH) >= 0.5);
+    return (impairment.getValue(TIMEOUT_RATE) > HEAVY_TIMEOUT_RATE || hasGrowingTimeouts)
         ? computeEvidence(fault, MAX_LOSS.withRange(TIMEOUT_RATE, 0, HEAVY_TIMEOUT_RATE))
         : 0;
   }
@@ -85,7 +85,8 @@ public final class QueueLoss {
 
   private static double computeEvidence(LinkFault fault, Mechanism queue) {
     Fit fit = fault.pathFit();
-    Mechanism rival = queue.withRange(ARBITRARY_SHARE, 0, fit.harm().getValue(ARBITRARY_SHARE));
-    return fault.flows().compareLikelihoods(fit, fault.flows().refineFit(rival, fit));
+    Mechanism alternative =
+        queue.withRange(ARBITRARY_SHARE, 0, fit.impairment().getValue(ARBITRARY_SHARE));
+    return fault.flows().compareLikelihoods(fit, fault.flows().refineFit(alternative, fit));
   }
 }

@@ -32,14 +32,14 @@ public final class RepeatedPauses implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    Scope scope = fault.fit().harm().scope();
-    if (!suspect.isHostLink()
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    Scope scope = fault.fit().impairment().scope();
+    if (!input.isHostLink()
         || fault.getSymptom() != Symptom.FLAPPING
         || scope == Scope.UP
         || scope == Scope.DOWN
         || (fault.sparesFlows()
-            && (!fault.hurtsMostFlows() || fault.outage().recurrence().silenceEvidence() == 0))
+            && (!fault.affectsMostFlows() || fault.outage().recurrence().silenceEvidence() == 0))
         || fault.flows().isPacketSampled()) {
       return Optional.empty();
     }

@@ -12,21 +12,28 @@ import io.waveline.detector.attribution.sample.LinkFlow;
 import java.util.Optional;
 
 /**
- * Finds a host's factor behind the harm of a path. Most healthy flows consist of round trips and a
- * transfer, so a delay and a ceiling fit their multiples, and more sharply than the rounded
+ * Finds a host's factor behind the impairment of a path. Most healthy flows consist of round trips
+ * and a transfer, so a delay and a ceiling fit their multiples, and more sharply than the rounded
  * durations of their peers do. Only a factor also multiplies the flows that were long anyway.
  */
 final class ScaledDurations {
-  /** The evidence for the factor beside the harm, in nats. */
+  /** The evidence for the factor beside the impairment, in nats. */
   private static final double MIN_EVIDENCE = 3;
 
-  /** The factor alone has this share of the harm's evidence, unless the link is faulty as well. */
+  /**
+   * The factor alone has this share of the impairment's evidence, unless the link is faulty as
+   * well.
+   */
   private static final double MIN_EXPLAINED_SHARE = 0.7;
 
-  /** With fewer flows that are slower than the harm predicts, a factor only refines its shape. */
+  /**
+   * With fewer flows that are slower than the impairment predicts, a factor only refines its shape.
+   */
   private static final double MIN_TAIL_SHARE = 0.01;
 
-  /** A flow is slower than predicted beyond this many of the harm's delays and transfer times. */
+  /**
+   * A flow is slower than predicted beyond this many of the impairment's delays and transfer times.
+   */
   private static final double MAX_ROUND_COUNT = 20;
 
   private static final double MAX_TRANSFER_FACTOR = 5;
@@ -36,8 +43,10 @@ final class ScaledDurations {
           .withOptional(FACTOR)
           .withRange(Parameter.TIMEOUT_CEILING, 0, 0)
           .withPrior(
-              harm ->
-                  PathImpairments.computeTimeoutExcess(harm) > 1 ? Double.NEGATIVE_INFINITY : 0);
+              impairment ->
+                  PathImpairments.computeTimeoutExcess(impairment) > 1
+                      ? Double.NEGATIVE_INFINITY
+                      : 0);
 
   private static final Mechanism FACTOR_ALONE =
       LinkFault.addModelError(
@@ -48,16 +57,17 @@ final class ScaledDurations {
   private ScaledDurations() {}
 
   /**
-   * Returns the harm of {@code fault} with a factor, if the flows show one that accounts for the
-   * harm. A factor beside any ceiling, as in a live migration, also makes remote flows the slowest.
+   * Returns the impairment of {@code fault} with a factor, if the flows show one that accounts for
+   * the impairment. A factor beside any ceiling, as in a live migration, also makes remote flows
+   * the slowest.
    */
   static Optional<Fit> fitFactor(LinkFault fault) {
-    boolean followsDistance = SquareRootLaw.containsHarm(fault.fit().harm());
+    boolean followsDistance = SquareRootLaw.containsImpairment(fault.fit().impairment());
     if (!fault.isEvident() || fault.blocksFlows() || !(followsDistance || hasSlowTail(fault))) {
       return Optional.empty();
     }
     Fit refined = fault.flows().refineFit(SCALED_PATH, fault.fit(), Parameter.TIMEOUT_RATE, FACTOR);
-    if (refined.harm().getValue(FACTOR) == 1 || Double.isInfinite(refined.logPrior())) {
+    if (refined.impairment().getValue(FACTOR) == 1 || Double.isInfinite(refined.logPrior())) {
       return Optional.empty();
     }
     return Optional.of(refined.addLogPrior(fault.fit().logPrior() - refined.logPrior()))
@@ -65,9 +75,9 @@ final class ScaledDurations {
   }
 
   private static boolean hasSlowTail(LinkFault fault) {
-    Impairment harm = fault.fit().harm();
-    double maxDelayMs = MAX_ROUND_COUNT * harm.getValue(Parameter.DELAY_MS);
-    double maxMsPerOctet = 1e-6 * MAX_TRANSFER_FACTOR * harm.getCeilingMsPerMegabyte();
+    Impairment impairment = fault.fit().impairment();
+    double maxDelayMs = MAX_ROUND_COUNT * impairment.getValue(Parameter.DELAY_MS);
+    double maxMsPerOctet = 1e-6 * MAX_TRANSFER_FACTOR * impairment.getCeilingMsPerMegabyte();
     FlowSelection tail =
         fault
             .flows()
@@ -80,7 +90,7 @@ final class ScaledDurations {
 
   private static boolean explainsFault(Fit scaled, LinkFault fault) {
     FlowSelection flows = fault.flows();
-    double factor = scaled.harm().getValue(FACTOR);
+    double factor = scaled.impairment().getValue(FACTOR);
     return flows.compareFits(scaled, fault.fit()) >= MIN_EVIDENCE
         && flows.fitMechanism(FACTOR_ALONE.withRange(FACTOR, factor, factor)).computeLogPosterior()
             >= MIN_EXPLAINED_SHARE * fault.fit().computeLogPosterior();

@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Anything at the host that has the harm of a link, but only for new or only for open connections,
- * or only in one role. A link that delays or loses packets cannot tell these apart.
+ * Anything at the host that has the impairment of a link, but only for new or only for open
+ * connections, or only in one role. A link that delays or loses packets cannot tell these apart.
  */
 public final class SelectiveImpairment implements Cause {
-  /** The log odds against such a cause having just the shape of a link's harm. */
+  /** The log odds against such a cause having just the shape of a link's impairment. */
   private static final double SHAPE_EVIDENCE = 20;
 
   private static final List<FlowClass> CLASSES =
@@ -38,29 +38,29 @@ public final class SelectiveImpairment implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink() || fault.fit().harm().getValue(BLOCKING) > 0) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink() || fault.fit().impairment().getValue(BLOCKING) > 0) {
       return Optional.empty();
     }
     return CLASSES.stream()
-        .map(hurt -> compareClass(hurt, fault))
+        .map(affected -> compareClass(affected, fault))
         .min(Comparator.comparingDouble(Comparison::evidence));
   }
 
-  private Comparison compareClass(FlowClass hurt, LinkFault fault) {
+  private Comparison compareClass(FlowClass affected, LinkFault fault) {
     double evidence =
         SHAPE_EVIDENCE
             + fault.compareWith(
                 fault
                     .flows()
-                    .scaleExposures(flow -> hurt.isMember.test(flow) ? 1 : 0)
-                    .applyHarm(fault.fit()));
+                    .scaleExposures(flow -> affected.isMember.test(flow) ? 1 : 0)
+                    .applyImpairment(fault.fit()));
     return new Comparison(
         evidence,
         Category.HOST,
         isRuledOut(evidence)
             ? "neither new nor open connections are spared, nor those of one role"
-            : "only " + hurt.name + " are slow");
+            : "only " + affected.name + " are slow");
   }
 
   private record FlowClass(String name, Predicate<LinkFlow> isMember) {}

@@ -43,42 +43,45 @@ final class ShallowQueue {
 
   private ShallowQueue() {}
 
-  /** Returns whether the fabric has such queues, and they can do as much harm as {@code fault}. */
-  static boolean isPossible(AttributionInput suspect, LinkFault fault) {
+  /**
+   * Returns whether the fabric has such queues, and they can do as much impairment as {@code
+   * fault}.
+   */
+  static boolean isPossible(AttributionInput input, LinkFault fault) {
     return !fault.blocksFlows()
-        && containsHarm(suspect, fault.pathFit().harm())
+        && containsImpairment(input, fault.pathFit().impairment())
         && fault.hasPreciseDurations();
   }
 
-  static boolean containsHarm(AttributionInput suspect, Impairment harm) {
-    return harm.getValue(TIMEOUT_RATE) <= MAX_TIMEOUT_RATE
-        && harm.getCeilingMsPerMegabyte() <= SharedBottleneck.MAX_MS_PER_MEGABYTE
-        && suspect
+  static boolean containsImpairment(AttributionInput input, Impairment impairment) {
+    return impairment.getValue(TIMEOUT_RATE) <= MAX_TIMEOUT_RATE
+        && impairment.getCeilingMsPerMegabyte() <= SharedBottleneck.MAX_MS_PER_MEGABYTE
+        && input
             .load()
             .queueDepths()
-            .isShallowDelay(harm.getValue(DELAY_MS), suspect.speedGbps());
+            .isShallowDelay(impairment.getValue(DELAY_MS), input.speedGbps());
   }
 
-  static boolean needsMoreFlows(AttributionInput suspect, LinkFault fault) {
+  static boolean needsMoreFlows(AttributionInput input, LinkFault fault) {
     return fault.flows().indexes().length < SUFFICIENT_FLOW_COUNT
-        && fault.isSampledAfter(suspect.nowMs() - MAX_WAIT_MS);
+        && fault.isSampledAfter(input.nowMs() - MAX_WAIT_MS);
   }
 
   /**
    * Returns whether the loss exceeds a queue's, and neither direction delays the ACKs of other
    * flows.
    */
-  static boolean isLossWithoutDelay(AttributionInput suspect, LinkFault fault) {
-    Impairment harm = fault.pathFit().harm();
-    return (!mayBeFairShare(suspect, harm) || QueueLoss.exceedsUsualLoss(fault))
-        && (harm.getValue(DELAY_MS) < MIN_DELAY_MS || !(hasDelay(fault, 0) || hasDelay(fault, 1)));
+  static boolean isLossWithoutDelay(AttributionInput input, LinkFault fault) {
+    Impairment impairment = fault.pathFit().impairment();
+    return (!mayBeFairShare(input, impairment) || QueueLoss.exceedsUsualLoss(fault))
+        && (impairment.getValue(DELAY_MS) < MIN_DELAY_MS
+            || !(hasDelay(fault, 0) || hasDelay(fault, 1)));
   }
 
   /** Returns whether the ceiling is the share of so few flows that sampling can miss them all. */
-  private static boolean mayBeFairShare(AttributionInput suspect, Impairment harm) {
-    return harm.getCeilingMsPerMegabyte() / suspect.getMsPerMegabyte()
-        <= Math.min(
-            MAX_BULK_FLOW_COUNT, MAX_MISSED_RECORD_COUNT * suspect.load().samplingInterval());
+  private static boolean mayBeFairShare(AttributionInput input, Impairment impairment) {
+    return impairment.getCeilingMsPerMegabyte() / input.getMsPerMegabyte()
+        <= Math.min(MAX_BULK_FLOW_COUNT, MAX_MISSED_RECORD_COUNT * input.load().samplingInterval());
   }
 
   private static boolean hasDelay(LinkFault fault, int direction) {

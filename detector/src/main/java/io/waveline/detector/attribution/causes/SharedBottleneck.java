@@ -29,37 +29,36 @@ final class SharedBottleneck {
   private SharedBottleneck() {}
 
   /** Returns the log odds against both unsampled bulk flows and a shaper, or 0 if either fits. */
-  static double computeEvidence(AttributionInput suspect, LinkFault fault) {
-    Impairment harm = fault.fit().harm();
+  static double computeEvidence(AttributionInput input, LinkFault fault) {
+    Impairment impairment = fault.fit().impairment();
     // Pacing also limits each flow by itself, but leaves the ACKs of the other direction alone.
-    if (harm.getValue(Parameter.VARYING_CEILING) > 0
-        || harm.getValue(Parameter.MS_PER_MEGABYTE) > MAX_MS_PER_MEGABYTE
-        || harm.getValue(Parameter.SHARE) < 1
-        || harm.getValue(Parameter.DELAY_MS) < PathImpairments.MIN_NOTABLE_DELAY_MS
-        || !suspect.load().isComplete()) {
+    if (impairment.getValue(Parameter.VARYING_CEILING) > 0
+        || impairment.getValue(Parameter.MS_PER_MEGABYTE) > MAX_MS_PER_MEGABYTE
+        || impairment.getValue(Parameter.SHARE) < 1
+        || impairment.getValue(Parameter.DELAY_MS) < PathImpairments.MIN_NOTABLE_DELAY_MS
+        || !input.load().isComplete()) {
       return 0;
     }
     return IntStream.range(0, 2)
-        .filter(direction -> harm.scope() != (direction == 0 ? Scope.DOWN : Scope.UP))
+        .filter(direction -> impairment.scope() != (direction == 0 ? Scope.DOWN : Scope.UP))
         .mapToDouble(
-            direction ->
-                computeEvidence(suspect, fault, suspect.load().directions().get(direction)))
+            direction -> computeEvidence(input, fault, input.load().directions().get(direction)))
         .min()
         .orElseThrow();
   }
 
   private static double computeEvidence(
-      AttributionInput suspect, LinkFault fault, AttributionInput.Direction direction) {
-    double utilization = Congestion.estimateUtilization(suspect, fault, direction);
+      AttributionInput input, LinkFault fault, AttributionInput.Direction direction) {
+    double utilization = Congestion.estimateUtilization(input, fault, direction);
     if (direction.hasArrivalSurge()
         || Math.abs(utilization - direction.usualUtilization())
             > MAX_LOAD_CHANGE * direction.usualUtilization()) {
       return 0;
     }
     double flowsPerLink =
-        fault.fit().harm().getValue(Parameter.MS_PER_MEGABYTE) / suspect.getMsPerMegabyte();
+        fault.fit().impairment().getValue(Parameter.MS_PER_MEGABYTE) / input.getMsPerMegabyte();
     double expectedBulkRecordCount =
-        Math.max(0, 1 - utilization) * flowsPerLink / suspect.load().samplingInterval();
+        Math.max(0, 1 - utilization) * flowsPerLink / input.load().samplingInterval();
 
     return Math.min(
         expectedBulkRecordCount + BULK_FLOW_EXPONENT * FastLog.log(Math.max(1, flowsPerLink)),

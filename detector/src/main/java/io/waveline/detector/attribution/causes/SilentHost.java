@@ -22,11 +22,11 @@ public final class SilentHost implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()) {
       return Optional.empty();
     }
-    boolean isDrained = suspect.counts().stalledShare() < MAX_DRAINED_SHARE;
+    boolean isDrained = input.counts().stalledShare() < MAX_DRAINED_SHARE;
     return Interruption.findLongest(fault.flows().listFlows())
         .filter(Interruption::isOngoing)
         .map(
@@ -36,7 +36,7 @@ public final class SilentHost implements Cause {
                     isDrained ? Category.HOST : Category.SILENT_HOST,
                     "the host has sent nothing for %d s or more, %s"
                         .formatted(
-                            (suspect.nowMs() - interruption.fromMs()) / 1000,
+                            (input.nowMs() - interruption.fromMs()) / 1000,
                             isDrained
                                 ? "and few peers still try to reach it"
                                 : "while its peers keep trying to reach it")));

@@ -58,7 +58,10 @@ public final class SlowHost implements Cause {
                   .withRequired(WAIT_MS)
                   .withRequired(CONSTANT_WAIT)
                   .withPrior(
-                      harm -> harm.scope() == Scope.BOTH_DIRECTIONS ? -CONSTANT_WAIT_EVIDENCE : 0))
+                      impairment ->
+                          impairment.scope() == Scope.BOTH_DIRECTIONS
+                              ? -CONSTANT_WAIT_EVIDENCE
+                              : 0))
           .map(LinkFault::addModelError)
           .toList();
 
@@ -73,8 +76,8 @@ public final class SlowHost implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()) {
       return Optional.empty();
     }
     Fit fit = fault.flows().fitMechanisms(limitWaits(MECHANISMS, fault.flows()));
@@ -87,10 +90,10 @@ public final class SlowHost implements Cause {
     return Optional.of(
         new Comparison(
             evidence,
-            mayBeCeiling(fit.harm(), fault) ? Category.HOST_CEILING : Category.HOST,
+            mayBeCeiling(fit.impairment(), fault) ? Category.HOST_CEILING : Category.HOST,
             isRuledOut(evidence)
                 ? "a busy host would slow its flows by one factor or one wait, whatever their size"
-                : describeHarm(fit.harm())));
+                : describeImpairment(fit.impairment())));
   }
 
   /** An application's long waits precede its first data packet, and so any sampled span. */
@@ -100,9 +103,9 @@ public final class SlowHost implements Cause {
             .map(
                 mechanism ->
                     mechanism.withPrior(
-                        harm ->
-                            harm.getValue(WAIT_MS) > MAX_SAMPLED_WAIT_MS
-                                    && harm.getValue(Parameter.BLOCKING) == 0
+                        impairment ->
+                            impairment.getValue(WAIT_MS) > MAX_SAMPLED_WAIT_MS
+                                    && impairment.getValue(Parameter.BLOCKING) == 0
                                 ? Double.NEGATIVE_INFINITY
                                 : 0))
             .toList()
@@ -110,26 +113,26 @@ public final class SlowHost implements Cause {
   }
 
   /** Packet sampling sees only large flows, to which a factor in one direction is a ceiling. */
-  private static boolean mayBeCeiling(Impairment harm, LinkFault fault) {
-    return harm.getValue(Parameter.MS_PER_MEGABYTE) > 0
+  private static boolean mayBeCeiling(Impairment impairment, LinkFault fault) {
+    return impairment.getValue(Parameter.MS_PER_MEGABYTE) > 0
         || (fault.flows().isPacketSampled()
-            && (harm.scope() == Scope.UP || harm.scope() == Scope.DOWN));
+            && (impairment.scope() == Scope.UP || impairment.scope() == Scope.DOWN));
   }
 
-  private static double computePauseLogWeight(Impairment harm) {
-    return harm.isIntermittent() && harm.getValue(WAIT_MS) > MAX_PAUSE_MS
+  private static double computePauseLogWeight(Impairment impairment) {
+    return impairment.isIntermittent() && impairment.getValue(WAIT_MS) > MAX_PAUSE_MS
         ? Double.NEGATIVE_INFINITY
         : 0;
   }
 
-  private static String describeHarm(Impairment harm) {
-    if (harm.isIntermittent()) {
+  private static String describeImpairment(Impairment impairment) {
+    if (impairment.isIntermittent()) {
       return "the slow flows come in bursts, as from pauses of the host";
     }
-    return harm.getValue(WAIT_MS) > 0
+    return impairment.getValue(WAIT_MS) > 0
         ? "flows wait about %s ms, whatever their size"
-            .formatted(NumberFormatter.formatNumber(harm.getValue(WAIT_MS)))
+            .formatted(NumberFormatter.formatNumber(impairment.getValue(WAIT_MS)))
         : "flows of every size take about %s times as long"
-            .formatted(NumberFormatter.formatNumber(harm.getValue(FACTOR)));
+            .formatted(NumberFormatter.formatNumber(impairment.getValue(FACTOR)));
   }
 }

@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 /**
  * One slow port among fast ones. A host's only service can have all flows of one direction, or all
  * large ones, so that a ceiling of the link would select the same flows. The port is the cause
- * unless the durations fit a link's harm better than a factor or a wait.
+ * unless the durations fit a link's impairment better than a factor or a wait.
  */
 public final class SlowPort implements Cause {
-  /** The other ports are hurt too from this evidence for the fault on their flows, in nats. */
+  /** The other ports are affected too from this evidence for the fault on their flows, in nats. */
   private static final double MAX_OTHER_EVIDENCE = 6;
 
   /** They slow nearly all flows of the port; a hash of them is rather what a link selects. */
@@ -42,13 +42,13 @@ public final class SlowPort implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink() || !fault.isEvident()) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink() || !fault.isEvident()) {
       return Optional.empty();
     }
     int port = fault.findSlowestPort();
     FlowSelection others = fault.flows().filterFlows(flow -> flow.servicePort() != port);
-    if (others.compareFits(others.applyHarm(fault.fit()), others.createHealthyFit())
+    if (others.compareFits(others.applyImpairment(fault.fit()), others.createHealthyFit())
             - fault.fit().logPrior()
         >= MAX_OTHER_EVIDENCE
             + UniformSlowdown.MODEL_ERROR_SHARE * fault.fit().computeLogPosterior()) {
@@ -60,7 +60,7 @@ public final class SlowPort implements Cause {
       return Optional.empty();
     }
     ToDoubleFunction<Scope> otherEvidence =
-        scope -> others.sumLogRatios(fault.flows().applyHarm(fit.withScope(scope)));
+        scope -> others.sumLogRatios(fault.flows().applyImpairment(fit.withScope(scope)));
     // The fast flows of one direction must not outweigh a few slow flows of the other.
     return otherEvidence.applyAsDouble(Scope.BOTH_DIRECTIONS) > -UniformSlowdown.MIN_SPARED_EVIDENCE
             || Stream.of(Scope.UP, Scope.DOWN)

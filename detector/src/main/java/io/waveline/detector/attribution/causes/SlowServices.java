@@ -20,21 +20,22 @@ import java.util.stream.Stream;
 /**
  * Services of a host that are slow, limited or down, each for a reason of its own. A service is a
  * port together with the host's role. Each impaired one lowers the prior, so many services that are
- * hurt alike favor the link, and one that stays fast opposes it.
+ * affected alike favor the link, and one that stays fast opposes it.
  */
 public final class SlowServices implements Cause {
   /** The log odds against one more service being impaired alike, and in a way of its own. */
-  private static final double SHARED_HARM_EVIDENCE = 2;
+  private static final double SHARED_IMPAIRMENT_EVIDENCE = 2;
 
-  private static final double OWN_HARM_EVIDENCE = 6;
+  private static final double OWN_IMPAIRMENT_EVIDENCE = 6;
 
   /**
-   * A harm of its own also fits how a service's protocol responds to a fault, so it counts less.
+   * An impairment of its own also fits how a service's protocol responds to a fault, so it counts
+   * less.
    */
-  private static final double OWN_HARM_POWER = 0.75;
+  private static final double OWN_IMPAIRMENT_POWER = 0.75;
 
   /** The log odds against services losing or delaying packets, as behind a tenant's policer. */
-  private static final double PATH_HARM_EVIDENCE = 24;
+  private static final double PATH_IMPAIRMENT_EVIDENCE = 24;
 
   /**
    * The log odds against a constant wait between sampled data packets, rather than before the
@@ -65,8 +66,8 @@ public final class SlowServices implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()) {
       return Optional.empty();
     }
     FlowSelection flows = fault.flows();
@@ -89,13 +90,13 @@ public final class SlowServices implements Cause {
     // Traffic that is new to the host can have any pace, and can fill queues elsewhere.
     boolean isNewTraffic =
         fault.getSymptom() != Symptom.LOSS
-            && suspect.load().directions().stream()
+            && input.load().directions().stream()
                 .anyMatch(AttributionInput.Direction::hasArrivalSurge);
     Fit pathFit =
         slowest
             .flows
             .refineFit(PathImpairments.QUEUE, fault.pathFit())
-            .addLogPrior(isNewTraffic || fault.sparesFlows() ? 0 : -PATH_HARM_EVIDENCE);
+            .addLogPrior(isNewTraffic || fault.sparesFlows() ? 0 : -PATH_IMPAIRMENT_EVIDENCE);
     double evidence =
         Math.min(
             fault.compareWith(combineServices(flows, services, slowest.fit)),
@@ -122,16 +123,25 @@ public final class SlowServices implements Cause {
             ConnectionFilter.fitTunneledFlows(flows).stream(),
             SlowHost.limitWaits(MECHANISMS, flows).stream()
                 .map(flows::fitMechanism)
-                .map(fit -> fit.addLogPrior(waitLogWeight * fit.harm().getValue(CONSTANT_WAIT)))));
+                .map(
+                    fit ->
+                        fit.addLogPrior(
+                            waitLogWeight * fit.impairment().getValue(CONSTANT_WAIT)))));
   }
 
-  /** Gives each service the best of no harm, the harm of {@code shared}, and a harm of its own. */
+  /**
+   * Gives each service the best of no impairment, the impairment of {@code shared}, and an
+   * impairment of its own.
+   */
   private static Fit combineServices(FlowSelection flows, List<Service> services, Fit shared) {
     Fit healthy = flows.createHealthyFit();
     Fit combined = healthy.addLogPrior(shared.logPrior());
     for (Service service : services) {
       Fit alike =
-          service.flows.applyHarm(shared).addLogPrior(-shared.logPrior() - SHARED_HARM_EVIDENCE);
+          service
+              .flows
+              .applyImpairment(shared)
+              .addLogPrior(-shared.logPrior() - SHARED_IMPAIRMENT_EVIDENCE);
       combined =
           combined.addDisjointFit(
               Fit.selectBest(
@@ -140,8 +150,8 @@ public final class SlowServices implements Cause {
                       alike,
                       service
                           .fit
-                          .scaleLikelihood(OWN_HARM_POWER)
-                          .addLogPrior(-OWN_HARM_EVIDENCE))));
+                          .scaleLikelihood(OWN_IMPAIRMENT_POWER)
+                          .addLogPrior(-OWN_IMPAIRMENT_EVIDENCE))));
     }
     return combined;
   }

@@ -47,24 +47,28 @@ final class SquareRootLaw {
 
   private SquareRootLaw() {}
 
-  static boolean containsHarm(Impairment harm) {
-    return (harm.getValue(REMOTE_ROUND_TRIP) >= MIN_REMOTE_FACTOR
-            || harm.getValue(RACK_ROUND_TRIP) <= MAX_RACK_FACTOR)
-        && harm.getValue(DELAY_MS) < MAX_WINDOW_MEGABYTES * harm.getValue(MS_PER_MEGABYTE);
+  static boolean containsImpairment(Impairment impairment) {
+    return (impairment.getValue(REMOTE_ROUND_TRIP) >= MIN_REMOTE_FACTOR
+            || impairment.getValue(RACK_ROUND_TRIP) <= MAX_RACK_FACTOR)
+        && impairment.getValue(DELAY_MS)
+            < MAX_WINDOW_MEGABYTES * impairment.getValue(MS_PER_MEGABYTE);
   }
 
-  /** Returns whether a host can cause the harm's ceiling, by a shaper or by its receive window. */
-  static boolean isPossibleAtHost(Impairment harm) {
-    return !containsHarm(harm)
-        || (harm.scope() == Scope.DOWN
-            && harm.getValue(DELAY_MS) < PathImpairments.MIN_NOTABLE_DELAY_MS);
+  /**
+   * Returns whether a host can cause the impairment's ceiling, by a shaper or by its receive
+   * window.
+   */
+  static boolean isPossibleAtHost(Impairment impairment) {
+    return !containsImpairment(impairment)
+        || (impairment.scope() == Scope.DOWN
+            && impairment.getValue(DELAY_MS) < PathImpairments.MIN_NOTABLE_DELAY_MS);
   }
 
   /**
    * Returns a steady ceiling that falls with the distance if that fits far better than {@code fit}.
    */
   static Fit extendFit(FlowSelection flows, Fit fit) {
-    if (fit.harm().isIntermittent()
+    if (fit.impairment().isIntermittent()
         || flows.listFlows().stream()
                 .map(flow -> GroupKey.getDistanceClass(flow.groupKey()))
                 .distinct()
@@ -73,7 +77,7 @@ final class SquareRootLaw {
       return fit;
     }
     Fit start = flows.fitMechanism(START);
-    if (!containsHarm(start.harm())) {
+    if (!containsImpairment(start.impairment())) {
       return fit;
     }
     Fit extended =
@@ -87,8 +91,8 @@ final class SquareRootLaw {
     Fit uniform =
         Fit.selectBest(
             Stream.of(fit, flows.refineFit(PathImpairments.UNIFORM, extended, MS_PER_MEGABYTE)));
-    return containsHarm(extended.harm())
-            && (flows.isPacketSampled() || extended.harm().getValue(DELAY_MS) <= MAX_DELAY_MS)
+    return containsImpairment(extended.impairment())
+            && (flows.isPacketSampled() || extended.impairment().getValue(DELAY_MS) <= MAX_DELAY_MS)
             && flows.compareFits(extended, uniform)
                 >= MIN_EVIDENCE + MIN_EVIDENCE_PER_FLOW * flows.indexes().length
         ? extended

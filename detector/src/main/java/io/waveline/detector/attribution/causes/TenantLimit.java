@@ -16,10 +16,13 @@ public final class TenantLimit implements Cause {
   /** {@link SlowServices} covers one port, and with more few flows are left to test. */
   private static final int TENANT_PORT_COUNT = 2;
 
-  /** Other ports with a lower share of the flows would not show the harm in time. */
+  /** Other ports with a lower share of the flows would not show the impairment in time. */
   private static final double MIN_OTHER_SHARE = 0.2;
 
-  /** After this time the other ports must oppose the harm, since a fault may last only a minute. */
+  /**
+   * After this time the other ports must oppose the impairment, since a fault may last only a
+   * minute.
+   */
   private static final double MAX_WAIT_MS = 45_000;
 
   private static final double MAX_WAITING_EVIDENCE = 9;
@@ -40,8 +43,8 @@ public final class TenantLimit implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    if (!suspect.isHostLink()
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    if (!input.isHostLink()
         || (fault.getSymptom() != Symptom.LOSS && fault.getSymptom() != Symptom.LATENCY)) {
       return Optional.empty();
     }
@@ -57,8 +60,9 @@ public final class TenantLimit implements Cause {
     double waitedShare =
         hasCeilingBeyondLoss(fault)
             ? 0
-            : Math.min(1, (suspect.nowMs() - suspect.onsetMs()) / MAX_WAIT_MS);
-    double evidence = computeHarmEvidence(others, fault.fit()) + waitedShare * MAX_WAITING_EVIDENCE;
+            : Math.min(1, (input.nowMs() - input.onsetMs()) / MAX_WAIT_MS);
+    double evidence =
+        computeImpairmentEvidence(others, fault.fit()) + waitedShare * MAX_WAITING_EVIDENCE;
     return Optional.of(
         new Comparison(
             evidence,
@@ -68,19 +72,21 @@ public final class TenantLimit implements Cause {
                 : "only one or two of the host's ports show the harm"));
   }
 
-  /** Flows whose ACKs alone meet the harm can show it, but are not spared if they stay fast. */
-  private static double computeHarmEvidence(FlowSelection flows, Fit fit) {
-    FlowSelection exposed = flows.filterFlows(fit.harm().scope()::reachesData);
+  /**
+   * Flows whose ACKs alone meet the impairment can show it, but are not spared if they stay fast.
+   */
+  private static double computeImpairmentEvidence(FlowSelection flows, Fit fit) {
+    FlowSelection exposed = flows.filterFlows(fit.impairment().scope()::reachesData);
     return Math.max(flows.sumLogRatios(fit), exposed.sumLogRatios(fit));
   }
 
   /** A policer sets the rate by itself, however few packets it drops. */
   private static boolean hasCeilingBeyondLoss(LinkFault fault) {
-    Impairment harm = fault.fit().harm();
+    Impairment impairment = fault.fit().impairment();
     return fault.getSymptom() == Symptom.LOSS
-        && !SquareRootLaw.containsHarm(harm)
-        && harm.getValue(Parameter.TIMEOUT_RATE) < RARE_TIMEOUT_RATE
-        && PathImpairments.estimateTransferMs(harm, 1) > MAX_MS_PER_MEGABYTE;
+        && !SquareRootLaw.containsImpairment(impairment)
+        && impairment.getValue(Parameter.TIMEOUT_RATE) < RARE_TIMEOUT_RATE
+        && PathImpairments.estimateTransferMs(impairment, 1) > MAX_MS_PER_MEGABYTE;
   }
 
   private static double sumStartedWeights(FlowSelection flows) {

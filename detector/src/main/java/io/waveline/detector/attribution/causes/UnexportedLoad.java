@@ -26,16 +26,16 @@ public final class UnexportedLoad implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    long elapsedMs = suspect.nowMs() - suspect.onsetMs();
-    if (suspect.load().isComplete() && elapsedMs >= suspect.load().sliceLatencyMs()) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    long elapsedMs = input.nowMs() - input.onsetMs();
+    if (input.load().isComplete() && elapsedMs >= input.load().sliceLatencyMs()) {
       // UnsampledLoad covers a standing queue on a host link at all times.
-      return suspect.isHostLink()
+      return input.isHostLink()
           ? Optional.empty()
-          : compareWithSlowExporter(suspect, fault, elapsedMs);
+          : compareWithSlowExporter(input, fault, elapsedMs);
     }
     double evidence =
-        IntStream.range(0, suspect.isHostLink() ? 1 : 2)
+        IntStream.range(0, input.isHostLink() ? 1 : 2)
             .mapToDouble(
                 direction ->
                     PathImpairments.compareWithQueue(
@@ -46,24 +46,25 @@ public final class UnexportedLoad implements Cause {
                         PathImpairments.QUEUE))
             .min()
             .orElseThrow();
-    if (fault.hasHarmOfQueue()
-        && suspect
+    if (fault.hasImpairmentOfQueue()
+        && input
             .load()
             .queueDepths()
-            .isKnownDelay(fault.fit().harm().getValue(Parameter.DELAY_MS), suspect.speedGbps())) {
+            .isKnownDelay(
+                fault.fit().impairment().getValue(Parameter.DELAY_MS), input.speedGbps())) {
       evidence = Math.min(0, evidence);
     }
     // Between sampled packets, a queue's timeouts look like blocking.
     if (fault.flows().isPacketSampled()
-        && fault.fit().harm().getValue(Parameter.BLOCKING) > 0
-        && !suspect.isHostLink()
-        && elapsedMs < suspect.load().sliceLatencyMs()) {
+        && fault.fit().impairment().getValue(Parameter.BLOCKING) > 0
+        && !input.isHostLink()
+        && elapsedMs < input.load().sliceLatencyMs()) {
       evidence = Math.min(0, evidence);
     }
     String reason =
-        suspect.load().isComplete()
+        input.load().isComplete()
             ? "the slowdown began %d s ago, and a long flow is first exported after %d s"
-                .formatted(elapsedMs / 1000, suspect.load().sliceLatencyMs() / 1000)
+                .formatted(elapsedMs / 1000, input.load().sliceLatencyMs() / 1000)
             : "records that could show the link's load are missing or unreliable";
     return Optional.of(
         new Comparison(
@@ -77,13 +78,13 @@ public final class UnexportedLoad implements Cause {
    * fault, only a standing queue waits for them: one that slows one direction with little loss.
    */
   private Optional<Comparison> compareWithSlowExporter(
-      AttributionInput suspect, LinkFault fault, long elapsedMs) {
-    if (fault.pathFit().harm().getValue(Parameter.TIMEOUT_RATE) > MAX_STANDING_TIMEOUT_RATE) {
+      AttributionInput input, LinkFault fault, long elapsedMs) {
+    if (fault.pathFit().impairment().getValue(Parameter.TIMEOUT_RATE) > MAX_STANDING_TIMEOUT_RATE) {
       return Optional.empty();
     }
     return IntStream.range(0, 2)
         .filter(
-            direction -> elapsedMs < suspect.load().directions().get(direction).maxSliceLatencyMs())
+            direction -> elapsedMs < input.load().directions().get(direction).maxSliceLatencyMs())
         .mapToObj(
             direction ->
                 PathImpairments.compareWithQueue(

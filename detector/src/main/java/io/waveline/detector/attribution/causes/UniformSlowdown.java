@@ -25,13 +25,18 @@ public final class UniformSlowdown implements Cause {
   /** Half of the duration from which a fault must be named. */
   private static final long MISSING_LOAD_TIMEOUT_MS = 30_000;
 
-  /** Classes of flows are spared if they oppose a harm by this many nats in all. */
+  /** Classes of flows are spared if they oppose an impairment by this many nats in all. */
   static final double MIN_SPARED_EVIDENCE = 4;
 
-  /** A class that is not spared opposes a harm by this many nats with a probability under 5%. */
+  /**
+   * A class that is not spared opposes an impairment by this many nats with a probability under 5%.
+   */
   private static final double CHANCE_EVIDENCE = 3;
 
-  /** The error of the model grows with the flows, so this share of the harm's evidence is added. */
+  /**
+   * The error of the model grows with the flows, so this share of the impairment's evidence is
+   * added.
+   */
   static final double MODEL_ERROR_SHARE = 0.01;
 
   /** What a host can tell apart, and its link cannot. */
@@ -74,17 +79,17 @@ public final class UniformSlowdown implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     // The flows of an incast can have any pace, and outnumber those that would stay fast.
-    if (!suspect.isHostLink()
-        || (suspect.load().directions().getLast().hasArrivalSurge()
+    if (!input.isHostLink()
+        || (input.load().directions().getLast().hasArrivalSurge()
             && fault.getSymptom() != Symptom.FLAPPING)
-        || suspect.nowMs() - suspect.onsetMs() < computeWaitMs(suspect.load())) {
+        || input.nowMs() - input.onsetMs() < computeWaitMs(input.load())) {
       return Optional.empty();
     }
     FlowSelection flows = fault.flows();
     Fit fit = Fit.selectBest(Stream.of(fault.fit(), flows.fitMechanisms(MECHANISMS)));
-    long durationMs = flows.findLatestHarmMs(fit) - suspect.onsetMs();
+    long durationMs = flows.findLatestImpairmentMs(fit) - input.onsetMs();
     if (durationMs < MIN_DURATION_MS
         || !isRuledOut(flows.compareFits(fit, flows.createHealthyFit()))
         || (hasSparedClass(flows, fit)

@@ -30,9 +30,9 @@ public final class UnknownCause implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
-    boolean isHarmCertain = fault.fit().computeLogPosterior() >= FastLog.log(MIN_ODDS);
-    if (!suspect.isHostLink() && (isHarmCertain || !canShowMechanism(fault))) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
+    boolean isImpairmentCertain = fault.fit().computeLogPosterior() >= FastLog.log(MIN_ODDS);
+    if (!input.isHostLink() && (isImpairmentCertain || !canShowMechanism(fault))) {
       return Optional.empty();
     }
     double evidence = fault.compareWith(fault.flows().fitMechanism(ANYTHING));

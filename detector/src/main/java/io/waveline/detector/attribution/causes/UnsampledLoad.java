@@ -55,23 +55,22 @@ public final class UnsampledLoad implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     // No shaper stops and releases all flows again and again.
-    if (!suspect.isHostLink()
+    if (!input.isHostLink()
         || (fault.flows().isPacketSampled() && fault.getSymptom() == Symptom.FLAPPING)) {
       return Optional.empty();
     }
     // Packet sampling misses no bulk flow.
-    boolean mayMissFlows =
-        !fault.flows().isPacketSampled() && suspect.load().samplingInterval() > 1;
-    Impairment harm = fault.pathFit().harm();
+    boolean mayMissFlows = !fault.flows().isPacketSampled() && input.load().samplingInterval() > 1;
+    Impairment impairment = fault.pathFit().impairment();
     boolean isKnownDelay =
         mayMissFlows
-            && suspect
+            && input
                 .load()
                 .queueDepths()
-                .isKnownDelay(harm.getValue(DELAY_MS), suspect.speedGbps());
-    if (!fault.flows().isPacketSampled() && harm.isIntermittent()) {
+                .isKnownDelay(impairment.getValue(DELAY_MS), input.speedGbps());
+    if (!fault.flows().isPacketSampled() && impairment.isIntermittent()) {
       double evidence =
           PathImpairments.compareWithQueue(fault, fault.flows(), PathImpairments.QUEUE);
       return Optional.of(
@@ -85,15 +84,15 @@ public final class UnsampledLoad implements Cause {
     double evidence =
         switch (fault.getSymptom()) {
           case REDUCED_RATE -> {
-            double sharingEvidence = SharedBottleneck.computeEvidence(suspect, fault);
+            double sharingEvidence = SharedBottleneck.computeEvidence(input, fault);
             yield isRuledOut(sharingEvidence) ? sharingEvidence : 0;
           }
-          case LATENCY -> compareDelays(suspect, fault, isKnownDelay, mayMissFlows);
+          case LATENCY -> compareDelays(input, fault, isKnownDelay, mayMissFlows);
           case LOSS ->
-              isKnownDelay && isStandingQueue(harm)
+              isKnownDelay && isStandingQueue(impairment)
                   ? 0
-                  : compareTimeouts(suspect, fault, mayMissFlows);
-          default -> compareTimeouts(suspect, fault, mayMissFlows);
+                  : compareTimeouts(input, fault, mayMissFlows);
+          default -> compareTimeouts(input, fault, mayMissFlows);
         };
     return Optional.of(
         new Comparison(
@@ -101,7 +100,7 @@ public final class UnsampledLoad implements Cause {
             Category.HOST_CEILING,
             isRuledOut(evidence)
                 ? describeDifference(fault)
-                : PathImpairments.describeCeiling(harm)
+                : PathImpairments.describeCeiling(impairment)
                     + (isKnownDelay ? ", with the delay of this fabric's full queues" : "")));
   }
 
@@ -116,7 +115,7 @@ public final class UnsampledLoad implements Cause {
    * that spares some of a host's flows is that of a tenant's queue, or of one that fills in bursts.
    */
   private double compareDelays(
-      AttributionInput suspect, LinkFault fault, boolean isKnownDelay, boolean mayMissFlows) {
+      AttributionInput input, LinkFault fault, boolean isKnownDelay, boolean mayMissFlows) {
     if (isKnownDelay) {
       return 0;
     }
@@ -124,15 +123,14 @@ public final class UnsampledLoad implements Cause {
       return SHAPER_EVIDENCE;
     }
     boolean isSteady =
-        fault.fit().harm().getValue(Parameter.VARYING_DELAY) == 0
+        fault.fit().impairment().getValue(Parameter.VARYING_DELAY) == 0
             && Latency.isDistinct(fault)
-            && !hasStarvedDirection(suspect);
+            && !hasStarvedDirection(input);
     double steadySeconds =
         isSteady
-            ? Math.max(0, fault.flows().findLatestHarmMs(fault.fit()) - suspect.onsetMs()) / 1e3
+            ? Math.max(0, fault.flows().findLatestImpairmentMs(fault.fit()) - input.onsetMs()) / 1e3
             : 0;
-    double evidence =
-        Latency.compareWithQueue(suspect, fault) + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
+    double evidence = Latency.compareWithQueue(input, fault) + (mayMissFlows ? 0 : SHAPER_EVIDENCE);
     double totalEvidence =
         Math.max(
             evidence,
@@ -143,44 +141,44 @@ public final class UnsampledLoad implements Cause {
   }
 
   private static double compareTimeouts(
-      AttributionInput suspect, LinkFault fault, boolean mayMissFlows) {
-    double lineMs = suspect.getMsPerMegabyte();
+      AttributionInput input, LinkFault fault, boolean mayMissFlows) {
+    double lineMs = input.getMsPerMegabyte();
     double smallMegabytes =
         1e-6 * fault.flows().listFlows().stream().mapToDouble(LinkFlow::dataOctets).min().orElse(0);
     double maxShaperDelayMs = findMaxShaperDelayMs(fault);
     return PathImpairments.compareWithQueue(
         fault,
         fault.flows(),
-        PathImpairments.createSharedQueue(suspect)
+        PathImpairments.createSharedQueue(input)
             .withRange(
                 Parameter.ARBITRARY_SHARE,
                 0,
-                fault.pathFit().harm().getValue(Parameter.ARBITRARY_SHARE))
+                fault.pathFit().impairment().getValue(Parameter.ARBITRARY_SHARE))
             .withPrior(
-                harm -> {
-                  if (harm.scope() == Scope.BOTH_DIRECTIONS
-                      && harm.getValue(DELAY_MS) > maxShaperDelayMs) {
+                impairment -> {
+                  if (impairment.scope() == Scope.BOTH_DIRECTIONS
+                      && impairment.getValue(DELAY_MS) > maxShaperDelayMs) {
                     return Double.NEGATIVE_INFINITY;
                   }
-                  if ((!mayMissFlows || harm.scope() == Scope.BOTH_DIRECTIONS)
-                      && !SquareRootLaw.isPossibleAtHost(harm)) {
-                    return -DISTANCE_EXPONENT * FastLog.log(harm.getDistanceFactor())
+                  if ((!mayMissFlows || impairment.scope() == Scope.BOTH_DIRECTIONS)
+                      && !SquareRootLaw.isPossibleAtHost(impairment)) {
+                    return -DISTANCE_EXPONENT * FastLog.log(impairment.getDistanceFactor())
                         - SHAPER_EVIDENCE;
                   }
                   // A timeout that is shorter than every transfer only fits the spread of the
                   // ceiling.
                   double timeoutExcess =
-                      !harm.hasTimeoutCeiling()
-                              && harm.getValue(Parameter.TIMEOUT_MS)
+                      !impairment.hasTimeoutCeiling()
+                              && impairment.getValue(Parameter.TIMEOUT_MS)
                                   < MIN_TIMEOUT_TRANSFERS
                                       * smallMegabytes
-                                      * harm.getCeilingMsPerMegabyte()
+                                      * impairment.getCeilingMsPerMegabyte()
                           ? 0
-                          : PathImpairments.computeTimeoutExcess(harm);
+                          : PathImpairments.computeTimeoutExcess(impairment);
                   boolean isShaper =
                       !mayMissFlows
-                          || harm.scope() == Scope.BOTH_DIRECTIONS
-                          || harm.getValue(DELAY_MS) < lineMs;
+                          || impairment.scope() == Scope.BOTH_DIRECTIONS
+                          || impairment.getValue(DELAY_MS) < lineMs;
                   return (isShaper ? -SHAPER_EVIDENCE : 0)
                       - TIMEOUT_EXPONENT * FastLog.log(Math.max(1, timeoutExcess));
                 }));
@@ -196,35 +194,36 @@ public final class UnsampledLoad implements Cause {
     }
     double factor = fault.flows().model().findMedianHostFactor();
     double certainDelayMs =
-        fault.pathFit().harm().getValue(DELAY_MS)
+        fault.pathFit().impairment().getValue(DELAY_MS)
             - (factor - 1) * PathImpairments.MIN_NOTABLE_DELAY_MS;
     return factor > 1 ? Math.max(MAX_UNOBSERVED_DELAY_MS, certainDelayMs) : Double.MAX_VALUE;
   }
 
   /** A fitted ceiling far above the flows' throughput only trims the fastest of their peers. */
   private static boolean showsDelayOrCeiling(LinkFault fault) {
-    Impairment harm = fault.pathFit().harm();
-    double maxMsPerOctet = 1e-6 * LIMITED_FACTOR * harm.getCeilingMsPerMegabyte();
+    Impairment impairment = fault.pathFit().impairment();
+    double maxMsPerOctet = 1e-6 * LIMITED_FACTOR * impairment.getCeilingMsPerMegabyte();
     List<LinkFlow> flows = fault.flows().listFlows();
     long limitedCount =
         flows.stream()
             .filter(flow -> flow.durationMs() < maxMsPerOctet * flow.dataOctets())
             .count();
-    return harm.getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS
+    return impairment.getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS
         || (double) limitedCount >= MIN_LIMITED_SHARE * flows.size();
   }
 
   /** An overloaded shaper lets few flows start, so that none may show its ceiling. */
-  private static boolean hasStarvedDirection(AttributionInput suspect) {
+  private static boolean hasStarvedDirection(AttributionInput input) {
     DoubleSummaryStatistics ratios =
-        suspect.load().directions().stream()
+        input.load().directions().stream()
             .mapToDouble(direction -> Math.min(1, direction.arrivalRatio()))
             .summaryStatistics();
     return ratios.getMin() < ratios.getMax() / 2;
   }
 
   /** The rounds that loss adds fit a varying delay, and not a constant one. */
-  private static boolean isStandingQueue(Impairment harm) {
-    return harm.scope() != Scope.BOTH_DIRECTIONS && harm.getValue(Parameter.VARYING_DELAY) == 0;
+  private static boolean isStandingQueue(Impairment impairment) {
+    return impairment.scope() != Scope.BOTH_DIRECTIONS
+        && impairment.getValue(Parameter.VARYING_DELAY) == 0;
   }
 }

@@ -25,15 +25,15 @@ public final class WideService implements Cause {
   }
 
   @Override
-  public Optional<Comparison> compareWithFault(AttributionInput suspect, LinkFault fault) {
+  public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     FlowSelection flows = fault.flows();
     if (flows.indexes().length == 0
-        || !(suspect.hasSlowParallelLinks()
-            || (!suspect.isHostLink() && fault.isEvident() && !fault.hurtsMostFlows()))) {
+        || !(input.hasSlowParallelLinks()
+            || (!input.isHostLink() && fault.isEvident() && !fault.affectsMostFlows()))) {
       return Optional.empty();
     }
     int port = fault.findSlowestPort();
-    if (suspect.hasHealthyParallelLinks() && isMostlySlow(fault, port)) {
+    if (input.hasHealthyParallelLinks() && isMostlySlow(fault, port)) {
       return Optional.empty();
     }
     double evidence =
@@ -47,7 +47,7 @@ public final class WideService implements Cause {
             Category.UNSPECIFIC,
             "%s are slow, %s on port %d"
                 .formatted(
-                    suspect.hasSlowParallelLinks() ? "several parallel links" : "some flows",
+                    input.hasSlowParallelLinks() ? "several parallel links" : "some flows",
                     isRuledOut(evidence) ? "but not only" : "above all",
                     port)));
   }

@@ -60,22 +60,22 @@ final class DelayColumns {
   }
 
   /**
-   * Returns the durations under the delay of {@code harm}. A record spans the rounds of slow start,
-   * and those of the handshake, the request and the close. Without TCP flags it may have the few
-   * rounds of a reused connection or the many of a new one.
+   * Returns the durations under the delay of {@code impairment}. A record spans the rounds of slow
+   * start, and those of the handshake, the request and the close. Without TCP flags it may have the
+   * few rounds of a reused connection or the many of a new one.
    */
-  float[][] createDelayed(Impairment harm) {
-    float delayMs = (float) harm.getValue(DELAY_MS);
-    float newRounds = (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS);
-    float reusedRounds = (float) harm.getValue(Parameter.REQUEST_ROUNDS);
+  float[][] createDelayed(Impairment impairment) {
+    float delayMs = (float) impairment.getValue(DELAY_MS);
+    float newRounds = (float) impairment.getValue(Parameter.HANDSHAKE_ROUNDS);
+    float reusedRounds = (float) impairment.getValue(Parameter.REQUEST_ROUNDS);
     float fewNewRounds = newRounds == 0 ? 1.5f : newRounds;
     float manyNewRounds = newRounds == 0 ? 2.5f : newRounds;
     float manyReusedRounds = newRounds == 0 ? Math.max(1, reusedRounds) : reusedRounds;
     float[] fewRoundsByClass = {reusedRounds, fewNewRounds, reusedRounds, fewNewRounds};
     float[] manyRoundsByClass = {manyNewRounds, manyNewRounds, manyReusedRounds, manyReusedRounds};
-    float reusedShare = (float) harm.getValue(Parameter.REUSED_SHARE);
+    float reusedShare = (float) impairment.getValue(Parameter.REUSED_SHARE);
     float[] slowStartRounds = getDataRounds(0);
-    float[] dataRounds = getDataRounds(harm.getValue(Parameter.FIRST_ROUND_PACKETS));
+    float[] dataRounds = getDataRounds(impairment.getValue(Parameter.FIRST_ROUND_PACKETS));
     float[] fewMs = columns.allocateVector();
     float[] manyMs = columns.allocateVector();
     float[] fewWeights = columns.allocateVector();
@@ -90,9 +90,9 @@ final class DelayColumns {
       manyWeights[flow] = 1 - fewWeights[flow];
     }
     float[][] column = columns.allocateColumn();
-    columns.addSumShares(fewMs, getDelaySpread(harm), fewWeights, column);
-    columns.addSumShares(manyMs, getDelaySpread(harm), manyWeights, column);
-    applyFactor((float) harm.getValue(Parameter.FACTOR), column);
+    columns.addSumShares(fewMs, getDelaySpread(impairment), fewWeights, column);
+    columns.addSumShares(manyMs, getDelaySpread(impairment), manyWeights, column);
+    applyFactor((float) impairment.getValue(Parameter.FACTOR), column);
     return column;
   }
 
@@ -124,19 +124,19 @@ final class DelayColumns {
 
   /**
    * Returns the times that the flows take at a ceiling of {@code msPerMegabyte}, after the round
-   * trips in which the delay of {@code harm} lets them reach it. A flow that fits one window never
-   * does.
+   * trips in which the delay of {@code impairment} lets them reach it. A flow that fits one window
+   * never does.
    */
-  float[][] getTransfers(Impairment harm, double msPerMegabyte) {
+  float[][] getTransfers(Impairment impairment, double msPerMegabyte) {
     return transferColumns.computeIfAbsent(
         new Ceiling(
             (float) (1e-6 * msPerMegabyte),
-            getCeilingSpread(harm),
-            (float) harm.getValue(DELAY_MS),
-            getDelaySpread(harm),
-            (float) harm.getValue(Parameter.HANDSHAKE_ROUNDS),
-            (float) harm.getValue(Parameter.RACK_ROUND_TRIP),
-            (float) harm.getValue(Parameter.REMOTE_ROUND_TRIP)),
+            getCeilingSpread(impairment),
+            (float) impairment.getValue(DELAY_MS),
+            getDelaySpread(impairment),
+            (float) impairment.getValue(Parameter.HANDSHAKE_ROUNDS),
+            (float) impairment.getValue(Parameter.RACK_ROUND_TRIP),
+            (float) impairment.getValue(Parameter.REMOTE_ROUND_TRIP)),
         this::createTransfers);
   }
 
@@ -206,20 +206,20 @@ final class DelayColumns {
     return 1 + Math.max(0, packetCount - 1) / INITIAL_WINDOW_PACKETS;
   }
 
-  private static Spread getCeilingSpread(Impairment harm) {
-    if (harm.getValue(Parameter.VARYING_CEILING) > 0) {
+  private static Spread getCeilingSpread(Impairment impairment) {
+    if (impairment.getValue(Parameter.VARYING_CEILING) > 0) {
       return Spread.WIDE;
     }
-    return harm.getValue(Parameter.EXACT_CEILING) > 0 ? Spread.NARROW : Spread.MEDIUM;
+    return impairment.getValue(Parameter.EXACT_CEILING) > 0 ? Spread.NARROW : Spread.MEDIUM;
   }
 
-  private static Spread getDelaySpread(Impairment harm) {
-    if (harm.getValue(Parameter.VARYING_DELAY) > 0) {
+  private static Spread getDelaySpread(Impairment impairment) {
+    if (impairment.getValue(Parameter.VARYING_DELAY) > 0) {
       return Spread.WIDE;
     }
-    if (harm.getValue(Parameter.EXACT_DELAY) > 0) {
+    if (impairment.getValue(Parameter.EXACT_DELAY) > 0) {
       return Spread.EXACT;
     }
-    return harm.getValue(Parameter.HANDSHAKE_ROUNDS) == 0 ? Spread.MEDIUM : Spread.NARROW;
+    return impairment.getValue(Parameter.HANDSHAKE_ROUNDS) == 0 ? Spread.MEDIUM : Spread.NARROW;
   }
 }

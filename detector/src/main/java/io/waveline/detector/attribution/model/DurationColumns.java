@@ -101,10 +101,10 @@ final class DurationColumns {
                 getLogUniformShare(durationMs, fastMs[flow], MAX_ARBITRARY_FACTOR * fastMs[flow]));
   }
 
-  /** Returns the durations under the factor and the wait of {@code harm}. */
-  float[][] createSlowed(Impairment harm) {
-    float waitMs = (float) harm.getWaitMs();
-    float factor = (float) harm.getValue(FACTOR);
+  /** Returns the durations under the factor and the wait of {@code impairment}. */
+  float[][] createSlowed(Impairment impairment) {
+    float waitMs = (float) impairment.getWaitMs();
+    float factor = (float) impairment.getValue(FACTOR);
     float[][] column = allocateColumn();
     float[] scaledMs = allocateVector();
     for (int point = 0; point < pointCount; point++) {
@@ -114,7 +114,7 @@ final class DurationColumns {
         excessBuffer[flow] = subtractHealthyTime(flow, scaledMs[flow]);
       }
       if (waitMs > 0) {
-        Spread spread = harm.getValue(CONSTANT_WAIT) > 0 ? Spread.NARROW : Spread.WIDE;
+        Spread spread = impairment.getValue(CONSTANT_WAIT) > 0 ? Spread.NARROW : Spread.WIDE;
         addSumShares(
             scaledMs,
             excessBuffer,
@@ -124,22 +124,22 @@ final class DurationColumns {
             allFlows,
             column[point]);
       } else {
-        computeScaledShares(harm, scaledMs, healthy[point], column[point]);
+        computeScaledShares(impairment, scaledMs, healthy[point], column[point]);
       }
     }
     return column;
   }
 
   private void computeScaledShares(
-      Impairment harm, float[] scaledMs, float[] healthyShares, float[] shares) {
+      Impairment impairment, float[] scaledMs, float[] healthyShares, float[] shares) {
     System.arraycopy(scaledMs, 0, shares, 0, shares.length);
     batch.convertToShares(shares, allFlows);
-    if (harm.getValue(Parameter.NARROW_FACTOR) > 0) {
+    if (impairment.getValue(Parameter.NARROW_FACTOR) > 0) {
       for (int flow = 0; flow < shares.length; flow++) {
         shares[flow] = HealthyDuration.narrowShare(shares[flow]);
       }
     }
-    float sparesPaced = (float) harm.getValue(SPARES_PACED);
+    float sparesPaced = (float) impairment.getValue(SPARES_PACED);
     float unpacedShare = 1 - sparesPaced * PACED_SHARE;
     for (int flow = 0; flow < shares.length; flow++) {
       float slowedShare = (1 - sparesPaced * sliceMask[flow]) * unpacedShare;

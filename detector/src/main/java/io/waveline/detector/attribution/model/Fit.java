@@ -5,11 +5,11 @@ import java.util.Comparator;
 import java.util.stream.Stream;
 
 /**
- * The most probable harm of a mechanism for the flows of a {@link FlowModel}.
+ * The most probable impairment of a mechanism for the flows of a {@link FlowModel}.
  *
  * @param logRatios by flow: the log-likelihood ratio against a healthy link, given earlier flows
  */
-public record Fit(Impairment harm, double[] logRatios, double logPrior) {
+public record Fit(Impairment impairment, double[] logRatios, double logPrior) {
   /** Returns the most probable of {@code fits}, which must not be empty; the first of equals. */
   public static Fit selectBest(Stream<Fit> fits) {
     return fits.max(Comparator.comparingDouble(Fit::computeLogPosterior)).orElseThrow();
@@ -23,24 +23,26 @@ public record Fit(Impairment harm, double[] logRatios, double logPrior) {
     return sum;
   }
 
-  /** Adds the fit of other flows of the same model. The result keeps this fit's harm. */
+  /** Adds the fit of other flows of the same model. The result keeps this fit's impairment. */
   public Fit addDisjointFit(Fit other) {
     double[] sums = new double[logRatios.length];
     Arrays.setAll(sums, index -> logRatios[index] + other.logRatios[index]);
-    return new Fit(harm, sums, logPrior + other.logPrior);
+    return new Fit(impairment, sums, logPrior + other.logPrior);
   }
 
   public Fit scaleLikelihood(double power) {
     return new Fit(
-        harm, Arrays.stream(logRatios).map(logRatio -> power * logRatio).toArray(), logPrior);
+        impairment, Arrays.stream(logRatios).map(logRatio -> power * logRatio).toArray(), logPrior);
   }
 
-  /** Returns a fit whose harm has {@code scope}, for {@link FlowSelection#applyHarm}. */
+  /**
+   * Returns a fit whose impairment has {@code scope}, for {@link FlowSelection#applyImpairment}.
+   */
   public Fit withScope(Scope scope) {
-    return new Fit(harm.withScope(scope), logRatios, logPrior);
+    return new Fit(impairment.withScope(scope), logRatios, logPrior);
   }
 
   public Fit addLogPrior(double increment) {
-    return new Fit(harm, logRatios, logPrior + increment);
+    return new Fit(impairment, logRatios, logPrior + increment);
   }
 }

@@ -112,8 +112,8 @@ public final class FlowModel {
   }
 
   /**
-   * Releases the columns of the harms that were tried, which take several kilobytes for each flow.
-   * A later fit computes them again, with the same values.
+   * Releases the columns of the impairments that were tried, which take several kilobytes for each
+   * flow. A later fit computes them again, with the same values.
    */
   public void clearCache() {
     outcomesByIndexes.clear();

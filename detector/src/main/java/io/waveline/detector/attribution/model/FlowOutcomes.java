@@ -8,14 +8,15 @@ import static io.waveline.detector.attribution.model.Vectors.selectValue;
 import io.waveline.detector.attribution.sample.LinkFlow;
 
 /**
- * The likelihood ratio of each flow's outcome while a harm is active, against a healthy link.
+ * The likelihood ratio of each flow's outcome while an impairment is active, against a healthy
+ * link.
  *
  * <p>A flow's outcome is its duration, or that it was unanswered. The slow tail is sampled more
  * densely than the other flows, so each outcome's probability is conditional on its being sampled,
  * as in a case-control study.
  */
 final class FlowOutcomes {
-  /** The share of the flows that any harm misses, and that are slow for unrelated reasons. */
+  /** The share of the flows that any impairment misses, and that are slow for unrelated reasons. */
   private static final float MISSED_SHARE = 0.03f;
 
   private static final float UNRELATED_SHARE = 0.002f;
@@ -74,20 +75,20 @@ final class FlowOutcomes {
   }
 
   /**
-   * Returns the ratios of flows that meet {@code harm} with the probabilities {@code exposures}.
-   * The next call overwrites them.
+   * Returns the ratios of flows that meet {@code impairment} with the probabilities {@code
+   * exposures}. The next call overwrites them.
    */
-  float[] computeRatios(Impairment harm, float[] exposures) {
-    float[][] harmed = durations.computeDurations(harm);
-    float[] harmedHeadShares = headShares;
-    if (harm.getIndex(Parameter.BLOCKING) > 0) {
-      computeBlockedOutcomes(harmed, 1 - (float) harm.getValue(Parameter.RESUMED_SHARE));
+  float[] computeRatios(Impairment impairment, float[] exposures) {
+    float[][] impaired = durations.computeDurations(impairment);
+    float[] impairedHeadShares = headShares;
+    if (impairment.getIndex(Parameter.BLOCKING) > 0) {
+      computeBlockedOutcomes(impaired, 1 - (float) impairment.getValue(Parameter.RESUMED_SHARE));
     } else {
-      computeSlowedOutcomes(harmed, (float) harm.getValue(Parameter.TIMEOUT_RATE));
-      harmedHeadShares = harmed[harmed.length - 1];
+      computeSlowedOutcomes(impaired, (float) impairment.getValue(Parameter.TIMEOUT_RATE));
+      impairedHeadShares = impaired[impaired.length - 1];
     }
     mixOutcomes(
-        harm,
+        impairment,
         exposures,
         probabilities,
         arbitraryProbabilities,
@@ -95,15 +96,15 @@ final class FlowOutcomes {
         probabilities);
     if (hasTail) {
       mixOutcomes(
-          harm,
+          impairment,
           exposures,
-          harmedHeadShares,
+          impairedHeadShares,
           columns.arbitrary[TAIL],
           columns.healthy[TAIL],
           headShares);
     }
     conditionOnSampling();
-    divideByHealthy(findReachedFlows(harm));
+    divideByHealthy(findReachedFlows(impairment));
     return probabilities;
   }
 
@@ -115,39 +116,39 @@ final class FlowOutcomes {
   }
 
   /** A delay or a drop acts on packets, ACKs included; other effects act on a flow's data. */
-  private float[] findReachedFlows(Impairment harm) {
-    ImpairedDurations.Reach reach = durations.getReach(harm.scope());
-    int blocking = harm.getIndex(Parameter.BLOCKING);
+  private float[] findReachedFlows(Impairment impairment) {
+    ImpairedDurations.Reach reach = durations.getReach(impairment.scope());
+    int blocking = impairment.getIndex(Parameter.BLOCKING);
     if (blocking == 1) {
       Vectors.multiplyElements(reach.packets(), durations.handshakeMask, blockedMask);
       return blockedMask;
     }
     return blocking > 0
-            || harm.getIndex(Parameter.TIMEOUT_RATE) > 0
-            || harm.getIndex(Parameter.DELAY_MS) > 0
+            || impairment.getIndex(Parameter.TIMEOUT_RATE) > 0
+            || impairment.getIndex(Parameter.DELAY_MS) > 0
         ? reach.packets()
         : reach.data();
   }
 
-  private void computeBlockedOutcomes(float[][] harmed, float unansweredShare) {
+  private void computeBlockedOutcomes(float[][] impaired, float unansweredShare) {
     float[] handshakeMask = durations.handshakeMask;
     for (int flow = 0; flow < probabilities.length; flow++) {
       probabilities[flow] = handshakeMask[flow] * unansweredShare;
     }
     if (hasTail) {
-      float[] tail = harmed[TAIL];
+      float[] tail = impaired[TAIL];
       for (int flow = 0; flow < headShares.length; flow++) {
         headShares[flow] = (1 - probabilities[flow]) * tail[flow];
       }
     }
-    convertUnansweredShares(harmed, probabilities);
+    convertUnansweredShares(impaired, probabilities);
   }
 
-  private void computeSlowedOutcomes(float[][] harmed, float timeoutRate) {
+  private void computeSlowedOutcomes(float[][] impaired, float timeoutRate) {
     float unansweredShare =
         unansweredRate + UNANSWERED_PER_SQUARED_TIMEOUT_RATE * timeoutRate * timeoutRate;
-    float[] low = harmed[LOW];
-    float[] high = harmed[HIGH];
+    float[] low = impaired[LOW];
+    float[] high = impaired[HIGH];
     for (int flow = 0; flow < probabilities.length; flow++) {
       probabilities[flow] =
           selectValue(unansweredMask[flow], unansweredShare, high[flow] - low[flow]);
@@ -172,22 +173,22 @@ final class FlowOutcomes {
   }
 
   private static void mixOutcomes(
-      Impairment harm,
+      Impairment impairment,
       float[] exposures,
-      float[] harmed,
+      float[] impaired,
       float[] arbitrary,
       float[] healthy,
       float[] mixed) {
-    float share = (1 - MISSED_SHARE) * (float) harm.getValue(Parameter.SHARE);
-    float arbitraryShare = (float) harm.getValue(Parameter.ARBITRARY_SHARE);
+    float share = (1 - MISSED_SHARE) * (float) impairment.getValue(Parameter.SHARE);
+    float arbitraryShare = (float) impairment.getValue(Parameter.ARBITRARY_SHARE);
     float regularShare = 1 - arbitraryShare;
     for (int flow = 0; flow < mixed.length; flow++) {
       float arbitraryWeight = exposures[flow] * arbitraryShare;
-      float harmedWeight = exposures[flow] * regularShare * share;
+      float impairedWeight = exposures[flow] * regularShare * share;
       mixed[flow] =
-          harmedWeight * harmed[flow]
+          impairedWeight * impaired[flow]
               + arbitraryWeight * arbitrary[flow]
-              + (1 - arbitraryWeight - harmedWeight) * healthy[flow];
+              + (1 - arbitraryWeight - impairedWeight) * healthy[flow];
     }
   }
 

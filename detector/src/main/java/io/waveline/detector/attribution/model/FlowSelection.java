@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
  * Some of a model's flows, on which mechanisms are fitted and compared.
  *
  * @param indexes the selected flows, in ascending order
- * @param exposures for each of the model's flows: the probability that an active harm meets it
+ * @param exposures for each of the model's flows: the probability that an active impairment meets
+ *     it
  */
 public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
   /**
@@ -91,8 +92,8 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
   }
 
   public Fit fitMechanism(Mechanism mechanism) {
-    Impairment harm = new ImpairmentSearch(mechanism, this).findHarm();
-    return createFit(harm, mechanism.computeLogPrior(harm));
+    Impairment impairment = new ImpairmentSearch(mechanism, this).findImpairment();
+    return createFit(impairment, mechanism.computeLogPrior(impairment));
   }
 
   /**
@@ -100,19 +101,23 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
    * another mechanism, with any values of {@code scanned}.
    */
   public Fit refineFit(Mechanism mechanism, Fit similar, Parameter... scanned) {
-    Impairment harm =
-        new ImpairmentSearch(mechanism, this).refineHarm(similar.harm(), List.of(scanned));
-    return createFit(harm, mechanism.computeLogPrior(harm));
+    Impairment impairment =
+        new ImpairmentSearch(mechanism, this)
+            .refineImpairment(similar.impairment(), List.of(scanned));
+    return createFit(impairment, mechanism.computeLogPrior(impairment));
   }
 
-  /** Returns the harm of {@code fit}, which is of other flows, applied to these. */
-  public Fit applyHarm(Fit fit) {
-    return createFit(fit.harm(), fit.logPrior());
+  /** Returns the impairment of {@code fit}, which is of other flows, applied to these. */
+  public Fit applyImpairment(Fit fit) {
+    return createFit(fit.impairment(), fit.logPrior());
   }
 
-  /** Returns the evidence for {@code harm} without an onset or an end, which fast flows oppose. */
-  public double computeSteadyEvidence(Impairment harm) {
-    return model.getLikelihood(this).computeSteadyLogRatio(harm);
+  /**
+   * Returns the evidence for {@code impairment} without an onset or an end, which fast flows
+   * oppose.
+   */
+  public double computeSteadyEvidence(Impairment impairment) {
+    return model.getLikelihood(this).computeSteadyLogRatio(impairment);
   }
 
   /** Returns whether the flows have far more outliers than healthy flows have. */
@@ -136,10 +141,10 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
         : Math.max(0, depths[(int) ((1 - Severity.getTailProbability(1)) * (depths.length - 1))]);
   }
 
-  private Fit createFit(Impairment harm, double logPrior) {
+  private Fit createFit(Impairment impairment, double logPrior) {
     double[] logRatios = new double[exposures.length];
-    model.getLikelihood(this).computeLogRatio(harm, logRatios);
-    return new Fit(harm, logRatios, logPrior);
+    model.getLikelihood(this).computeLogRatio(impairment, logRatios);
+    return new Fit(impairment, logRatios, logPrior);
   }
 
   /** Returns the fit of the most probable of {@code mechanisms}. */
@@ -147,30 +152,30 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
     return Fit.selectBest(mechanisms.stream().map(this::fitMechanism));
   }
 
-  /** Returns the fit in which nothing harms the flows. */
+  /** Returns the fit in which nothing impairments the flows. */
   public Fit createHealthyFit() {
     return new Fit(Impairment.NONE, new double[exposures.length], 0);
   }
 
   /**
-   * Returns the evidence for {@code fit} against {@code rival}, in nats, that rests neither on a
-   * few seconds nor on a few peers.
+   * Returns the evidence for {@code fit} against {@code alternative}, in nats, that rests neither
+   * on a few seconds nor on a few peers.
    */
-  public double compareFits(Fit fit, Fit rival) {
+  public double compareFits(Fit fit, Fit alternative) {
     return Math.min(
-            sumGroups(fit, rival, flow -> flow.getExposureMs() / 1000, INCIDENT_SECOND_COUNT),
-            sumGroups(fit, rival, LinkFlow::peer, INCIDENT_PEER_COUNT))
+            sumGroups(fit, alternative, flow -> flow.getExposureMs() / 1000, INCIDENT_SECOND_COUNT),
+            sumGroups(fit, alternative, LinkFlow::peer, INCIDENT_PEER_COUNT))
         + fit.logPrior()
-        - rival.logPrior();
+        - alternative.logPrior();
   }
 
   /** Returns {@link #compareFits} without the priors of the two fits. */
-  public double compareLikelihoods(Fit fit, Fit rival) {
-    return compareFits(fit, rival.addLogPrior(fit.logPrior() - rival.logPrior()));
+  public double compareLikelihoods(Fit fit, Fit alternative) {
+    return compareFits(fit, alternative.addLogPrior(fit.logPrior() - alternative.logPrior()));
   }
 
   /** Returns the time of the flow with which the evidence for {@code fit} reaches its maximum. */
-  public long findLatestHarmMs(Fit fit) {
+  public long findLatestImpairmentMs(Fit fit) {
     long latestMs = 0;
     double sum = 0;
     double maxSum = Double.NEGATIVE_INFINITY;
@@ -225,12 +230,13 @@ public record FlowSelection(FlowModel model, int[] indexes, float[] exposures) {
     return sorted;
   }
 
-  private double sumGroups(Fit fit, Fit rival, ToLongFunction<LinkFlow> group, int incidentCount) {
+  private double sumGroups(
+      Fit fit, Fit alternative, ToLongFunction<LinkFlow> group, int incidentCount) {
     double[] sorted =
         sumByGroup(
             group,
             index -> {
-              double difference = fit.logRatios()[index] - rival.logRatios()[index];
+              double difference = fit.logRatios()[index] - alternative.logRatios()[index];
               return difference - MODEL_ERROR * Math.abs(difference);
             });
     double total = 0;

@@ -79,7 +79,8 @@ public final class HealthyDuration {
 
   /**
    * Returns whether such records often span the idle time between requests on an open connection.
-   * Their durations then show the application's pace, which differs between hosts, and no harm.
+   * Their durations then show the application's pace, which differs between hosts, and no
+   * impairment.
    */
   public boolean isOftenIdle(LinkFlow flow) {
     return !flow.hasTrait(

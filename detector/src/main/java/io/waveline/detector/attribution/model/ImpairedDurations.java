@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
-/** Combines the columns of a harm's effects: a flow lasts as long as the slowest of them. */
+/** Combines the columns of an impairment's effects: a flow lasts as long as the slowest of them. */
 final class ImpairedDurations {
   /**
    * An ACK's loss causes a timeout only if it is the last, so with half of a data packet's rate.
@@ -62,7 +62,7 @@ final class ImpairedDurations {
   private final float[][] result;
 
   /** The timeout parameters to which the next two fields belong. Most search steps keep them. */
-  private Impairment timeoutHarm = Impairment.NONE;
+  private Impairment timeoutImpairment = Impairment.NONE;
 
   private final float[] timeoutShares;
   private final float[][] repeatedTimedOut;
@@ -94,42 +94,44 @@ final class ImpairedDurations {
         });
   }
 
-  /** Returns the durations of the flows that {@code harm} hits. The next call overwrites them. */
-  float[][] computeDurations(Impairment harm) {
+  /**
+   * Returns the durations of the flows that {@code impairment} hits. The next call overwrites them.
+   */
+  float[][] computeDurations(Impairment impairment) {
     float[][] column =
-        slowedColumns.computeIfAbsent(SLOWED_PROJECTION.apply(harm), this::createSlowed);
-    if (harm.getIndex(Parameter.BLOCKING) > 0) {
+        slowedColumns.computeIfAbsent(SLOWED_PROJECTION.apply(impairment), this::createSlowed);
+    if (impairment.getIndex(Parameter.BLOCKING) > 0) {
       return column;
     }
-    if (harm.hasTimeoutCeiling() || harm.getCeilingMsPerMegabyte() > 0) {
-      applyCeiling(harm, column);
+    if (impairment.hasTimeoutCeiling() || impairment.getCeilingMsPerMegabyte() > 0) {
+      applyCeiling(impairment, column);
       column = result;
     }
-    if (harm.getIndex(Parameter.TIMEOUT_RATE) > 0) {
-      applyTimeouts(harm, column);
+    if (impairment.getIndex(Parameter.TIMEOUT_RATE) > 0) {
+      applyTimeouts(impairment, column);
       column = result;
     }
     return column;
   }
 
-  private float[][] createSlowed(Impairment harm) {
-    if (harm.getValue(Parameter.BLOCKING) > 0) {
-      return timeouts.createBlocked(harm);
+  private float[][] createSlowed(Impairment impairment) {
+    if (impairment.getValue(Parameter.BLOCKING) > 0) {
+      return timeouts.createBlocked(impairment);
     }
-    return harm.getValue(Parameter.DELAY_MS) > 0
-        ? delays.createDelayed(harm)
-        : columns.createSlowed(harm);
+    return impairment.getValue(Parameter.DELAY_MS) > 0
+        ? delays.createDelayed(impairment)
+        : columns.createSlowed(impairment);
   }
 
   /** A flow whose data is outside the scope has only the ceiling of its window. */
-  private void applyCeiling(Impairment harm, float[][] column) {
-    double windowMs = harm.getWindowMsPerMegabyte();
+  private void applyCeiling(Impairment impairment, float[][] column) {
+    double windowMs = impairment.getWindowMsPerMegabyte();
     float[][] transfers =
-        harm.hasTimeoutCeiling()
-            ? timeouts.getTimeoutSeries(harm)
-            : delays.getTransfers(harm, harm.getCeilingMsPerMegabyte());
-    float[][] opposite = windowMs == 0 ? null : delays.getTransfers(harm, windowMs);
-    float[] dataMask = getReach(harm.scope()).data;
+        impairment.hasTimeoutCeiling()
+            ? timeouts.getTimeoutSeries(impairment)
+            : delays.getTransfers(impairment, impairment.getCeilingMsPerMegabyte());
+    float[][] opposite = windowMs == 0 ? null : delays.getTransfers(impairment, windowMs);
+    float[] dataMask = getReach(impairment.scope()).data;
     for (int point = 0; point < result.length; point++) {
       multiplySelected(
           column[point],
@@ -152,13 +154,13 @@ final class ImpairedDurations {
     }
   }
 
-  private void applyTimeouts(Impairment harm, float[][] column) {
-    float timeoutMs = (float) harm.getValue(Parameter.TIMEOUT_MS);
-    boolean isRepeated = harm.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
-    Impairment projected = TIMEOUT_PROJECTION.apply(harm).withScope(harm.scope());
-    if (!projected.equals(timeoutHarm)) {
-      timeoutHarm = projected;
-      computeTimeoutCounts(harm, timeoutShares);
+  private void applyTimeouts(Impairment impairment, float[][] column) {
+    float timeoutMs = (float) impairment.getValue(Parameter.TIMEOUT_MS);
+    boolean isRepeated = impairment.getIndex(Parameter.SINGLE_TIMEOUT) == 0;
+    Impairment projected = TIMEOUT_PROJECTION.apply(impairment).withScope(impairment.scope());
+    if (!projected.equals(timeoutImpairment)) {
+      timeoutImpairment = projected;
+      computeTimeoutCounts(impairment, timeoutShares);
       convertTimeoutCounts(timeoutMs);
       if (isRepeated) {
         computeRepeatedTimeouts(timeouts.getTimedOut(timeoutMs));
@@ -166,7 +168,7 @@ final class ImpairedDurations {
     }
     float[][] timedOut = isRepeated ? repeatedTimedOut : timeouts.getTimedOut(timeoutMs);
     float[][] handshakeTimedOut = timeouts.getHandshakeTimedOut();
-    float handshakeRate = HANDSHAKE_SHARE * (float) harm.getValue(Parameter.TIMEOUT_RATE);
+    float handshakeRate = HANDSHAKE_SHARE * (float) impairment.getValue(Parameter.TIMEOUT_RATE);
     for (int point = 0; point < result.length; point++) {
       mixSlower(column[point], timedOut[point], timeoutShares, 1, result[point]);
       mixSlower(
@@ -183,11 +185,11 @@ final class ImpairedDurations {
     }
   }
 
-  private void computeTimeoutCounts(Impairment harm, float[] counts) {
-    float rate = (float) harm.getValue(Parameter.TIMEOUT_RATE);
-    float[] dataMask = getReach(harm.scope()).data;
-    float[] ackMask = getReach(harm.scope()).acks;
-    if (harm.hasTimeoutCeiling()) {
+  private void computeTimeoutCounts(Impairment impairment, float[] counts) {
+    float rate = (float) impairment.getValue(Parameter.TIMEOUT_RATE);
+    float[] dataMask = getReach(impairment.scope()).data;
+    float[] ackMask = getReach(impairment.scope()).acks;
+    if (impairment.hasTimeoutCeiling()) {
       for (int flow = 0; flow < counts.length; flow++) {
         counts[flow] = (1 - dataMask[flow]) * ackMask[flow] * ACK_TIMEOUT_WEIGHT * rate;
       }
@@ -195,7 +197,7 @@ final class ImpairedDurations {
     }
     float[] weights =
         timeoutWeightsByGrowth.computeIfAbsent(
-            harm.getValue(Parameter.TIMEOUT_GROWTH),
+            impairment.getValue(Parameter.TIMEOUT_GROWTH),
             growth ->
                 columns.createVector(
                     flow -> StrictMath.pow(timeouts.countTimeoutUnits(flow), growth)));

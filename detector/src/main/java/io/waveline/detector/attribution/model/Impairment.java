@@ -80,7 +80,7 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
     return getValue(Parameter.DELAY_MS) * getValue(Parameter.ROUNDS_PER_MEGABYTE);
   }
 
-  /** Returns the least time that a megabyte takes in the harm's scope. */
+  /** Returns the least time that a megabyte takes in the impairment's scope. */
   public double getCeilingMsPerMegabyte() {
     return Math.max(getWindowMsPerMegabyte(), getValue(Parameter.MS_PER_MEGABYTE));
   }
@@ -99,7 +99,9 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
         : new Impairment(scope, lowBits, highBits ^ changedBits);
   }
 
-  /** Returns this harm with the value of {@code parameter} that is nearest to {@code value}. */
+  /**
+   * Returns this impairment with the value of {@code parameter} that is nearest to {@code value}.
+   */
   public Impairment withValue(Parameter parameter, double value) {
     return withIndex(
         parameter, parameter.findNearestIndex(parameter.findIndexes(0, Double.MAX_VALUE), value));
@@ -109,19 +111,19 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
     return new Impairment(newScope, lowBits, highBits);
   }
 
-  /** Returns an equivalent harm without the values that qualify an effect which it lacks. */
+  /** Returns an equivalent impairment without the values that qualify an effect which it lacks. */
   Impairment clearUnusedParameters() {
-    Impairment harm = this;
+    Impairment impairment = this;
     if (getIndex(Parameter.DELAY_MS) == 0) {
-      harm = harm.clearValues(DELAY_DETAILS);
+      impairment = impairment.clearValues(DELAY_DETAILS);
     }
     if (getCeilingMsPerMegabyte() == 0) {
-      harm = harm.clearValues(CEILING_DETAILS);
+      impairment = impairment.clearValues(CEILING_DETAILS);
     }
     if (getIndex(Parameter.TIMEOUT_RATE) == 0 && !hasTimeoutCeiling()) {
-      harm = harm.clearValues(TIMEOUT_DETAILS);
+      impairment = impairment.clearValues(TIMEOUT_DETAILS);
     }
-    return harm;
+    return impairment;
   }
 
   private Impairment clearValues(UnaryOperator<Impairment> projection) {
@@ -129,7 +131,10 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
     return new Impairment(scope, lowBits ^ cleared.lowBits, highBits ^ cleared.highBits);
   }
 
-  /** Returns a function that keeps only a harm's values of {@code parameters}, in every scope. */
+  /**
+   * Returns a function that keeps only an impairment's values of {@code parameters}, in every
+   * scope.
+   */
   static UnaryOperator<Impairment> createProjection(Parameter... parameters) {
     Impairment mask = NONE;
     for (Parameter parameter : parameters) {
@@ -137,7 +142,8 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
     }
     long lowMask = mask.lowBits;
     long highMask = mask.highBits;
-    return harm -> new Impairment(NONE.scope, harm.lowBits & lowMask, harm.highBits & highMask);
+    return impairment ->
+        new Impairment(NONE.scope, impairment.lowBits & lowMask, impairment.highBits & highMask);
   }
 
   @Override
@@ -147,10 +153,10 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof Impairment harm
-        && lowBits == harm.lowBits
-        && highBits == harm.highBits
-        && scope == harm.scope;
+    return other instanceof Impairment impairment
+        && lowBits == impairment.lowBits
+        && highBits == impairment.highBits
+        && scope == impairment.scope;
   }
 
   /** Writes names and values, so that parameters and their grids can change. */
@@ -164,12 +170,12 @@ public record Impairment(Scope scope, long lowBits, long highBits) {
   }
 
   public static Impairment readFrom(BinaryReader reader) {
-    Impairment harm = NONE.withScope(Scope.valueOf(reader.readString()));
+    Impairment impairment = NONE.withScope(Scope.valueOf(reader.readString()));
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       Parameter parameter = Parameter.valueOf(reader.readString());
-      harm = harm.withValue(parameter, reader.readFloat());
+      impairment = impairment.withValue(parameter, reader.readFloat());
     }
-    return harm;
+    return impairment;
   }
 
   @Override

@@ -12,9 +12,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The likelihood of a {@link FlowSelection} under any harm, against a healthy link. A harm is
- * active or not at any time. That is a hidden Markov chain, which the forward algorithm sums out,
- * so flows before an onset or after the end refute nothing.
+ * The likelihood of a {@link FlowSelection} under any impairment, against a healthy link. An
+ * impairment is active or not at any time. That is a hidden Markov chain, which the forward
+ * algorithm sums out, so flows before an onset or after the end refute nothing.
  */
 final class ImpairmentLikelihood {
   /** A ratio is within a factor of 1e8 of 1, so this many of them cannot overflow. */
@@ -28,8 +28,9 @@ final class ImpairmentLikelihood {
   private final float[] exposures;
   private final float[] timesSeconds;
   private final Double2ObjectMap<double[]> switchSharesByRate = new Double2ObjectArrayMap<>();
-  private final Map<Impairment, Double> logRatiosByHarm = new HashMap<>();
-  private final Object2DoubleMap<Impairment> estimatesByHarm = new Object2DoubleOpenHashMap<>(256);
+  private final Map<Impairment, Double> logRatiosByImpairment = new HashMap<>();
+  private final Object2DoubleMap<Impairment> estimatesByImpairment =
+      new Object2DoubleOpenHashMap<>(256);
 
   ImpairmentLikelihood(FlowSelection selection, FlowOutcomes outcomes) {
     this.outcomes = outcomes;
@@ -48,20 +49,21 @@ final class ImpairmentLikelihood {
   /**
    * Returns {@link #computeLogRatio} to within {@link #getEstimateError}, in a third of the time.
    */
-  double estimateLogRatio(Impairment harm) {
-    Impairment key = harm.clearUnusedParameters();
-    double estimate = estimatesByHarm.getOrDefault(key, Double.NaN);
+  double estimateLogRatio(Impairment impairment) {
+    Impairment key = impairment.clearUnusedParameters();
+    double estimate = estimatesByImpairment.getOrDefault(key, Double.NaN);
     if (Double.isNaN(estimate)) {
       estimate =
-          multiplyFromBothEnds(outcomes.computeRatios(harm, exposures), getSwitchShares(harm));
-      estimatesByHarm.put(key, estimate);
+          multiplyFromBothEnds(
+              outcomes.computeRatios(impairment, exposures), getSwitchShares(impairment));
+      estimatesByImpairment.put(key, estimate);
     }
     return estimate;
   }
 
-  double getLogRatio(Impairment harm) {
-    return logRatiosByHarm.computeIfAbsent(
-        harm.clearUnusedParameters(), _ -> computeLogRatio(harm, null));
+  double getLogRatio(Impairment impairment) {
+    return logRatiosByImpairment.computeIfAbsent(
+        impairment.clearUnusedParameters(), _ -> computeLogRatio(impairment, null));
   }
 
   double getEstimateError() {
@@ -69,19 +71,19 @@ final class ImpairmentLikelihood {
   }
 
   /**
-   * Returns the log-likelihood ratio of {@code harm}.
+   * Returns the log-likelihood ratio of {@code impairment}.
    *
    * @param logRatios receives the term of each flow, at its index in the model, unless it is null
    */
-  double computeLogRatio(Impairment harm, double @Nullable [] logRatios) {
+  double computeLogRatio(Impairment impairment, double @Nullable [] logRatios) {
     return runForwardAlgorithm(
-        outcomes.computeRatios(harm, exposures), getSwitchShares(harm), logRatios);
+        outcomes.computeRatios(impairment, exposures), getSwitchShares(impairment), logRatios);
   }
 
-  /** Returns the log-likelihood ratio of {@code harm} if it is active throughout. */
-  double computeSteadyLogRatio(Impairment harm) {
+  /** Returns the log-likelihood ratio of {@code impairment} if it is active throughout. */
+  double computeSteadyLogRatio(Impairment impairment) {
     double sum = 0;
-    for (float ratio : outcomes.computeRatios(harm, exposures)) {
+    for (float ratio : outcomes.computeRatios(impairment, exposures)) {
       sum += FastLog.log(ratio);
     }
     return sum;
@@ -150,12 +152,12 @@ final class ImpairmentLikelihood {
     return logScale + FastLog.log(frontActive * backActive + frontInactive * backInactive);
   }
 
-  private double[] getSwitchShares(Impairment harm) {
+  private double[] getSwitchShares(Impairment impairment) {
     return switchSharesByRate.computeIfAbsent(
-        harm.getValue(Parameter.SWITCHES_PER_SECOND), this::computeSwitchShares);
+        impairment.getValue(Parameter.SWITCHES_PER_SECOND), this::computeSwitchShares);
   }
 
-  /** Returns the probability that the harm starts or stops before each flow. */
+  /** Returns the probability that the impairment starts or stops before each flow. */
   private double[] computeSwitchShares(double switchRate) {
     double[] shares = new double[timesSeconds.length];
     for (int position = 1; position < shares.length; position++) {

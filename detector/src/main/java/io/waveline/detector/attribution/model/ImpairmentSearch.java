@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * Finds a mechanism's most probable harm by coordinate ascent: one coarse scan of each parameter,
- * then steps to adjacent values until none improves the fit.
+ * Finds a mechanism's most probable impairment by coordinate ascent: one coarse scan of each
+ * parameter, then steps to adjacent values until none improves the fit.
  */
 final class ImpairmentSearch {
   private static final int MAX_SCANNED_VALUE_COUNT = 12;
@@ -34,50 +34,50 @@ final class ImpairmentSearch {
     likelihood = selection.model().getLikelihood(selection);
   }
 
-  Impairment findHarm() {
-    best = createInitialHarm();
-    tryHarm(best);
+  Impairment findImpairment() {
+    best = createInitialImpairment();
+    tryImpairment(best);
     for (Range range : mechanism.ranges) {
       scanParameter(range);
-      mechanism.scopes.forEach(scope -> tryHarm(best.withScope(scope)));
+      mechanism.scopes.forEach(scope -> tryImpairment(best.withScope(scope)));
     }
-    return climbHarm();
+    return climbImpairment();
   }
 
   /**
    * Returns the optimum next to {@code similar} after each of {@code parameters} is scanned, since
    * their first values often have no effect on any flow, so that no step leads away from them.
    */
-  Impairment refineHarm(Impairment similar, List<Parameter> parameters) {
-    best = findNearestHarm(similar.scope(), similar::getValue);
-    tryHarm(best);
+  Impairment refineImpairment(Impairment similar, List<Parameter> parameters) {
+    best = findNearestImpairment(similar.scope(), similar::getValue);
+    tryImpairment(best);
     mechanism.ranges.stream()
         .filter(range -> parameters.contains(range.parameter()))
         .forEach(this::scanParameter);
-    return climbHarm();
+    return climbImpairment();
   }
 
   private void scanParameter(Range range) {
     int step = Math.ceilDiv(range.indexes().length, MAX_SCANNED_VALUE_COUNT);
     for (int position = 0; position < range.indexes().length; position += step) {
-      tryHarm(best.withIndex(range.parameter(), range.indexes()[position]));
+      tryImpairment(best.withIndex(range.parameter(), range.indexes()[position]));
     }
     climbParameter(range, 1);
     climbParameter(range, -1);
   }
 
-  private Impairment climbHarm() {
+  private Impairment climbImpairment() {
     for (Impairment previous = null; !best.equals(previous); ) {
       previous = best;
       for (Range range : mechanism.ranges) {
         climbParameter(range, 1);
         climbParameter(range, -1);
       }
-      mechanism.scopes.forEach(scope -> tryHarm(best.withScope(scope)));
+      mechanism.scopes.forEach(scope -> tryImpairment(best.withScope(scope)));
       if (best.equals(previous)) {
         for (List<Parameter> pair : OFFSETTING_PAIRS) {
           for (int step : new int[] {1, -1, 2, -2}) {
-            tryHarm(
+            tryImpairment(
                 moveParameter(
                     moveParameter(best, pair.getFirst(), Integer.signum(step)),
                     pair.getLast(),
@@ -89,17 +89,22 @@ final class ImpairmentSearch {
     return best;
   }
 
-  /** Returns {@code harm} unchanged if the mechanism lacks the value {@code step} indexes away. */
-  private Impairment moveParameter(Impairment harm, Parameter parameter, int step) {
-    int index = harm.getIndex(parameter) + step;
-    return mechanism.containsIndex(parameter, index) ? harm.withIndex(parameter, index) : harm;
+  /**
+   * Returns {@code impairment} unchanged if the mechanism lacks the value {@code step} indexes
+   * away.
+   */
+  private Impairment moveParameter(Impairment impairment, Parameter parameter, int step) {
+    int index = impairment.getIndex(parameter) + step;
+    return mechanism.containsIndex(parameter, index)
+        ? impairment.withIndex(parameter, index)
+        : impairment;
   }
 
   /**
-   * A harm that predicts too many slow flows is inactive throughout, whatever its other values. The
-   * search therefore starts with no more exposed flows than there are outliers.
+   * An impairment that predicts too many slow flows is inactive throughout, whatever its other
+   * values. The search therefore starts with no more exposed flows than there are outliers.
    */
-  private Impairment createInitialHarm() {
+  private Impairment createInitialImpairment() {
     double outlierCount = 1;
     double flowCount = 1;
     for (LinkFlow flow : selection.listFlows()) {
@@ -107,7 +112,7 @@ final class ImpairmentSearch {
       flowCount += flow.crossingProbability() * flow.getSampleWeight();
     }
     double outlierShare = outlierCount / flowCount;
-    return findNearestHarm(
+    return findNearestImpairment(
         Scope.BOTH_DIRECTIONS,
         parameter ->
             switch (parameter) {
@@ -121,16 +126,16 @@ final class ImpairmentSearch {
             });
   }
 
-  private Impairment findNearestHarm(Scope scope, ToDoubleFunction<Parameter> targets) {
-    Impairment harm =
+  private Impairment findNearestImpairment(Scope scope, ToDoubleFunction<Parameter> targets) {
+    Impairment impairment =
         Impairment.NONE.withScope(
             mechanism.scopes.contains(scope) ? scope : mechanism.scopes.getFirst());
     for (Range range : mechanism.ranges) {
       double target = targets.applyAsDouble(range.parameter());
       int nearest = range.parameter().findNearestIndex(range.indexes(), target);
-      harm = harm.withIndex(range.parameter(), nearest);
+      impairment = impairment.withIndex(range.parameter(), nearest);
     }
-    return harm;
+    return impairment;
   }
 
   private void climbParameter(Range range, int step) {
@@ -138,25 +143,28 @@ final class ImpairmentSearch {
     int position = Arrays.binarySearch(indexes, best.getIndex(range.parameter())) + step;
     while (position >= 0
         && position < indexes.length
-        && tryHarm(best.withIndex(range.parameter(), indexes[position]))) {
+        && tryImpairment(best.withIndex(range.parameter(), indexes[position]))) {
       position += step;
     }
   }
 
-  /** Returns whether {@code harm} is the most probable so far. Near a tie, exact values decide. */
-  private boolean tryHarm(Impairment harm) {
-    double logPrior = mechanism.computeLogPrior(harm);
+  /**
+   * Returns whether {@code impairment} is the most probable so far. Near a tie, exact values
+   * decide.
+   */
+  private boolean tryImpairment(Impairment impairment) {
+    double logPrior = mechanism.computeLogPrior(impairment);
     if (logPrior == Double.NEGATIVE_INFINITY) {
       return false;
     }
-    double logPosterior = logPrior + likelihood.estimateLogRatio(harm);
+    double logPosterior = logPrior + likelihood.estimateLogRatio(impairment);
     boolean isBetter =
         Math.abs(logPosterior - bestLogPosterior) > 2 * likelihood.getEstimateError()
             ? logPosterior > bestLogPosterior
-            : logPrior + likelihood.getLogRatio(harm)
+            : logPrior + likelihood.getLogRatio(impairment)
                 > mechanism.computeLogPrior(best) + likelihood.getLogRatio(best);
     if (isBetter) {
-      best = harm;
+      best = impairment;
       bestLogPosterior = logPosterior;
     }
     return isBetter;

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
-/** A family of harms with a prior over them: what one kind of cause can do. Immutable. */
+/** A family of impairments with a prior over them: what one kind of cause can do. Immutable. */
 public final class Mechanism {
   final List<Scope> scopes;
 
@@ -62,10 +62,13 @@ public final class Mechanism {
     return withRange(parameter, parameter.getValue(1), Double.MAX_VALUE);
   }
 
-  /** Adds {@code extraLogWeight}, which is at most 0, to the log prior of each harm. */
+  /** Adds {@code extraLogWeight}, which is at most 0, to the log prior of each impairment. */
   public Mechanism withPrior(ToDoubleFunction<Impairment> extraLogWeight) {
     return new Mechanism(
-        scopes, ranges, harm -> logWeight.applyAsDouble(harm) + extraLogWeight.applyAsDouble(harm));
+        scopes,
+        ranges,
+        impairment ->
+            logWeight.applyAsDouble(impairment) + extraLogWeight.applyAsDouble(impairment));
   }
 
   boolean containsIndex(Parameter parameter, int index) {
@@ -77,16 +80,20 @@ public final class Mechanism {
     return false;
   }
 
-  /** Returns whether each of the mechanism's parameters has a permitted value in {@code harm}. */
-  public boolean containsHarm(Impairment harm) {
-    return ranges.stream().allMatch(range -> range.containsIndex(harm.getIndex(range.parameter)));
+  /**
+   * Returns whether each of the mechanism's parameters has a permitted value in {@code impairment}.
+   */
+  public boolean containsImpairment(Impairment impairment) {
+    return ranges.stream()
+        .allMatch(range -> range.containsIndex(impairment.getIndex(range.parameter)));
   }
 
   /**
-   * Returns the log prior of the harms that fit about as well as {@code harm}. The grids are finer
-   * than a sample resolves, so those are taken to be the square root of their number.
+   * Returns the log prior of the impairments that fit about as well as {@code impairment}. The
+   * grids are finer than a sample resolves, so those are taken to be the square root of their
+   * number.
    */
-  double computeLogPrior(Impairment harm) {
-    return logWeight.applyAsDouble(harm) - logSize / 2;
+  double computeLogPrior(Impairment impairment) {
+    return logWeight.applyAsDouble(impairment) - logSize / 2;
   }
 }

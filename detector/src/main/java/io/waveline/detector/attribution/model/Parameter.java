@@ -111,7 +111,7 @@ public enum Parameter {
   /** The share of the flows in the scope that is slowed by an arbitrary factor. */
   ARBITRARY_SHARE(0, 0.003, 0.01, 0.03, 0.1, 0.25, 0.5, 0.9),
 
-  /** The rate at which the harm starts and stops. */
+  /** The rate at which the impairment starts and stops. */
   SWITCHES_PER_SECOND(0.01, 0.25, 1.5);
 
   private final double[] grid;

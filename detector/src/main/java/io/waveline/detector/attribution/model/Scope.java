@@ -2,7 +2,7 @@ package io.waveline.detector.attribution.model;
 
 import io.waveline.detector.attribution.sample.LinkFlow;
 
-/** The flows of a link that a harm reaches. Up is direction 0, away from the hosts. */
+/** The flows of a link that an impairment reaches. Up is direction 0, away from the hosts. */
 public enum Scope {
   BOTH_DIRECTIONS,
   UP,
@@ -10,7 +10,7 @@ public enum Scope {
   HOST_AS_SERVER,
   HOST_AS_CLIENT;
 
-  /** Returns whether the harm acts on the flow's data. */
+  /** Returns whether the impairment acts on the flow's data. */
   public boolean reachesData(LinkFlow flow) {
     return switch (this) {
       case BOTH_DIRECTIONS -> flow.hasTrait(LinkFlow.DATA_UP | LinkFlow.DATA_DOWN);
@@ -21,7 +21,7 @@ public enum Scope {
     };
   }
 
-  /** Returns whether a harm that acts on packets delays or drops the flow's ACKs. */
+  /** Returns whether an impairment that acts on packets delays or drops the flow's ACKs. */
   boolean reachesAcks(LinkFlow flow) {
     return switch (this) {
       case BOTH_DIRECTIONS -> flow.hasTrait(LinkFlow.ACKS_UP | LinkFlow.ACKS_DOWN);

@@ -50,14 +50,14 @@ public record ServiceFactors(float defaultFactor, Map<Integer, Float> factorsByC
       Fit fit =
           Fit.selectBest(
               Stream.of(
-                  own.applyHarm(shared).addLogPrior(-shared.logPrior()),
+                  own.applyImpairment(shared).addLogPrior(-shared.logPrior()),
                   own.createHealthyFit(),
                   own.fitMechanism(MECHANISM).addLogPrior(-OWN_FACTOR_EVIDENCE)));
-      factors.put(entry.getKey(), (float) fit.harm().getValue(FACTOR));
+      factors.put(entry.getKey(), (float) fit.impairment().getValue(FACTOR));
       logPosterior += fit.computeLogPosterior();
     }
     return new Estimate(
-        new ServiceFactors((float) shared.harm().getValue(FACTOR), factors), logPosterior);
+        new ServiceFactors((float) shared.impairment().getValue(FACTOR), factors), logPosterior);
   }
 
   /**
@@ -121,10 +121,11 @@ public record ServiceFactors(float defaultFactor, Map<Integer, Float> factorsByC
     double logPosterior = 0;
     for (Map.Entry<Integer, FlowSelection> entry : groupByClass(flows).entrySet()) {
       float factor = factorsByClass.getOrDefault(entry.getKey(), defaultFactor);
-      Impairment harm = Impairment.NONE.withValue(FACTOR, factor);
+      Impairment impairment = Impairment.NONE.withValue(FACTOR, factor);
       FlowSelection own = entry.getValue();
-      if (own.computeSteadyEvidence(harm) > 0) {
-        Mechanism fixed = MECHANISM.withRange(FACTOR, harm.getValue(FACTOR), harm.getValue(FACTOR));
+      if (own.computeSteadyEvidence(impairment) > 0) {
+        Mechanism fixed =
+            MECHANISM.withRange(FACTOR, impairment.getValue(FACTOR), impairment.getValue(FACTOR));
         logPosterior += own.sumLogRatios(own.fitMechanism(fixed));
       } else {
         factors.put(entry.getKey(), 1f);

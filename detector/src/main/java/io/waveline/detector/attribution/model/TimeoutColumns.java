@@ -36,11 +36,11 @@ final class TimeoutColumns {
   }
 
   /**
-   * Returns the durations of flows that the outage of {@code harm} blocks. A handshake resumes
-   * after 1, 3 or 7 timeouts; other flows at any time after the outage.
+   * Returns the durations of flows that the outage of {@code impairment} blocks. A handshake
+   * resumes after 1, 3 or 7 timeouts; other flows at any time after the outage.
    */
-  float[][] createBlocked(Impairment harm) {
-    float outageMs = (float) harm.getValue(WAIT_MS);
+  float[][] createBlocked(Impairment impairment) {
+    float outageMs = (float) impairment.getValue(WAIT_MS);
     float[] handshakeShares = columns.createVector(this::getHandshakeShare);
     float[][] column = columns.allocateColumn();
     float resumedShare = 0;
@@ -113,18 +113,20 @@ final class TimeoutColumns {
   }
 
   /**
-   * Returns the times that the flows' timeouts take, if the ceiling of {@code harm} consists of
-   * them.
+   * Returns the times that the flows' timeouts take, if the ceiling of {@code impairment} consists
+   * of them.
    */
-  float[][] getTimeoutSeries(Impairment harm) {
-    return seriesColumns.computeIfAbsent(SERIES_PROJECTION.apply(harm), this::createTimeoutSeries);
+  float[][] getTimeoutSeries(Impairment impairment) {
+    return seriesColumns.computeIfAbsent(
+        SERIES_PROJECTION.apply(impairment), this::createTimeoutSeries);
   }
 
   /** Up to two timeouts are resolved, and more are spread around their mean. */
-  private float[][] createTimeoutSeries(Impairment harm) {
-    float timeoutMs = (float) harm.getValue(TIMEOUT_MS);
-    float countPerFlow = (float) harm.getValue(Parameter.TIMEOUT_RATE);
-    float countPerOctet = (float) (1e-6 * harm.getValue(Parameter.MS_PER_MEGABYTE) / timeoutMs);
+  private float[][] createTimeoutSeries(Impairment impairment) {
+    float timeoutMs = (float) impairment.getValue(TIMEOUT_MS);
+    float countPerFlow = (float) impairment.getValue(Parameter.TIMEOUT_RATE);
+    float countPerOctet =
+        (float) (1e-6 * impairment.getValue(Parameter.MS_PER_MEGABYTE) / timeoutMs);
     float[] meanCounts = columns.allocateVector();
     float[] probabilities = columns.allocateVector();
     float[] remainders = columns.allocateVector();

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares each shortcut of the likelihood with the plain computation, on random inputs. */
 class ImpairmentLikelihoodTest {
-  private static final int HARM_COUNT = 300;
+  private static final int IMPAIRMENT_COUNT = 300;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final ThroughputDistribution distribution = createDistribution();
@@ -29,31 +29,32 @@ class ImpairmentLikelihoodTest {
   void estimateIsWithinItsStatedError(int flowCount) {
     ImpairmentLikelihood likelihood = createLikelihood(drawFlows(flowCount));
 
-    for (int index = 0; index < HARM_COUNT; index++) {
-      Impairment harm = drawHarm();
-      assertThat(likelihood.estimateLogRatio(harm))
-          .as(harm.toString())
+    for (int index = 0; index < IMPAIRMENT_COUNT; index++) {
+      Impairment impairment = drawImpairment();
+      assertThat(likelihood.estimateLogRatio(impairment))
+          .as(impairment.toString())
           .isFinite()
-          .isCloseTo(likelihood.computeLogRatio(harm, null), within(likelihood.getEstimateError()));
+          .isCloseTo(
+              likelihood.computeLogRatio(impairment, null), within(likelihood.getEstimateError()));
     }
   }
 
   @Test
-  void resultDependsNeitherOnEarlierHarmsNorOnUnusedParameters() {
+  void resultDependsNeitherOnEarlierImpairmentsNorOnUnusedParameters() {
     List<LinkFlow> flows = drawFlows(100);
     ImpairmentLikelihood reused = createLikelihood(flows);
-    Impairment harm = drawHarm();
+    Impairment impairment = drawImpairment();
 
-    for (int index = 0; index < 5 * HARM_COUNT; index++) {
-      Impairment other = drawHarm();
+    for (int index = 0; index < 5 * IMPAIRMENT_COUNT; index++) {
+      Impairment other = drawImpairment();
       Parameter changed = Parameter.values()[random.nextInt(Parameter.values().length)];
-      harm =
+      impairment =
           index % 7 == 0
-              ? harm.withScope(other.scope())
-              : harm.withIndex(changed, other.getIndex(changed));
-      assertThat(reused.getLogRatio(harm))
-          .as(harm.toString())
-          .isEqualTo(createLikelihood(flows).computeLogRatio(harm, null));
+              ? impairment.withScope(other.scope())
+              : impairment.withIndex(changed, other.getIndex(changed));
+      assertThat(reused.getLogRatio(impairment))
+          .as(impairment.toString())
+          .isEqualTo(createLikelihood(flows).computeLogRatio(impairment, null));
     }
   }
 
@@ -64,13 +65,13 @@ class ImpairmentLikelihoodTest {
     List<ImpairmentLikelihood> singles =
         flows.stream().map(List::of).map(this::createLikelihood).toList();
 
-    for (int index = 0; index < HARM_COUNT; index++) {
-      Impairment harm = drawHarm();
-      assertThat(joint.computeSteadyLogRatio(harm))
-          .as(harm.toString())
+    for (int index = 0; index < IMPAIRMENT_COUNT; index++) {
+      Impairment impairment = drawImpairment();
+      assertThat(joint.computeSteadyLogRatio(impairment))
+          .as(impairment.toString())
           .isEqualTo(
               singles.stream()
-                  .mapToDouble(single -> single.computeSteadyLogRatio(harm))
+                  .mapToDouble(single -> single.computeSteadyLogRatio(impairment))
                   .reduce(0, Double::sum));
     }
   }
@@ -112,12 +113,12 @@ class ImpairmentLikelihoodTest {
   @ParameterizedTest
   @EnumSource(Parameter.class)
   void packedParameterChangesNoOther(Parameter changed) {
-    Impairment harm = drawHarm();
+    Impairment impairment = drawImpairment();
 
     for (int index : changed.findIndexes(0, Double.MAX_VALUE)) {
       for (Parameter parameter : Parameter.values()) {
-        assertThat(harm.withIndex(changed, index).getIndex(parameter))
-            .isEqualTo(parameter == changed ? index : harm.getIndex(parameter));
+        assertThat(impairment.withIndex(changed, index).getIndex(parameter))
+            .isEqualTo(parameter == changed ? index : impairment.getIndex(parameter));
       }
     }
   }
@@ -127,16 +128,16 @@ class ImpairmentLikelihoodTest {
     return model.getLikelihood(FlowSelection.selectAll(model));
   }
 
-  private Impairment drawHarm() {
-    Impairment harm =
+  private Impairment drawImpairment() {
+    Impairment impairment =
         Impairment.NONE.withScope(Scope.values()[random.nextInt(Scope.values().length)]);
     for (Parameter parameter : Parameter.values()) {
       int valueCount = parameter.findIndexes(0, Double.MAX_VALUE).length;
       if (parameter == Parameter.TIMEOUT_MS || random.nextInt(5) < 2) {
-        harm = harm.withIndex(parameter, random.nextInt(1, valueCount));
+        impairment = impairment.withIndex(parameter, random.nextInt(1, valueCount));
       }
     }
-    return harm;
+    return impairment;
   }
 
   private List<LinkFlow> drawFlows(int flowCount) {
