@@ -353,6 +353,11 @@ public final class Detector {
     }
     model.setLevelRates(outlierCounts, exposureShare * scoredCount, exposureShare * recordCount);
 
+    state
+        .watchlist()
+        .ports
+        .staleIfindexes
+        .advanceWindow(switches.mismatches(), context.topology(), context.startMs());
     state.watchlist().ports.learnWindow(window.statistics, context.topology().getSwitchCount());
     state
         .attachments()

@@ -16,6 +16,7 @@ import io.waveline.detector.localization.HostAttachments;
 import io.waveline.detector.measurement.SwitchEvidence;
 import io.waveline.detector.scoring.PeerModel;
 import io.waveline.detector.scoring.ServicePorts;
+import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import io.waveline.window.Parallelism;
@@ -55,6 +56,7 @@ record DetectorState(
   private static final Section REFERENCES = new Section("reference_baselines", 2);
   private static final Section SLOW_HOSTS = new Section("slow_hosts", 1);
   private static final Section ATTACHMENTS = new Section("host_attachments", 1);
+  private static final Section IFINDEXES = new Section("stale_ifindexes", 1);
   private static final Section AUDITS = new Section("host_audits", 1);
   private static final Section REMOVED = new Section("removed_baselines", 1);
   private static final Section STOPPED = new Section("stopped_links", 3);
@@ -109,6 +111,8 @@ record DetectorState(
                 .orElseGet(HostAttachments::new));
     state.removed.removeExpired(context.startMs());
     state.watchlist.switches = SwitchEvidence.readFrom(checkpoint);
+    state.watchlist.ports.staleIfindexes =
+        checkpoint.readSection(IFINDEXES, StaleIfindexes::readFrom).orElseGet(StaleIfindexes::new);
     state.watchlist.slowHosts =
         checkpoint.readSection(SLOW_HOSTS, SlowHosts::readFrom).orElseGet(SlowHosts::new);
     state.watchlist.audits =
@@ -142,6 +146,7 @@ record DetectorState(
     checkpoint.writeSection(ADVISORIES, watchlist.advisories::writeTo);
     checkpoint.writeSection(SLOW_HOSTS, watchlist.slowHosts::writeTo);
     checkpoint.writeSection(AUDITS, watchlist.audits::writeTo);
+    checkpoint.writeSection(IFINDEXES, watchlist.ports.staleIfindexes::writeTo);
     watchlist.switches.writeTo(checkpoint);
     checkpoint.writeSection(REMOVED, removed::writeTo);
     checkpoint.writeSection(STOPPED, stopped::writeTo);

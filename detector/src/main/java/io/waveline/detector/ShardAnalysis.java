@@ -15,6 +15,7 @@ import io.waveline.detector.sampling.HopQuery;
 import io.waveline.detector.shard.CountScan;
 import io.waveline.detector.shard.CounterPool;
 import io.waveline.detector.shard.IncrementalScan;
+import io.waveline.detector.topology.NameMismatch;
 import io.waveline.flow.FlowMessage;
 import io.waveline.window.MessageList;
 import io.waveline.window.WindowContext;
@@ -43,7 +44,11 @@ public final class ShardAnalysis {
       IncrementalScan scan,
       DeficitSample sample,
       HeaderScan headers) {
-    byte[] collectEvidence(BinaryReader reader, MessageList sflowMessages, PortCollector ports) {
+    byte[] collectEvidence(
+        BinaryReader reader,
+        MessageList sflowMessages,
+        PortCollector ports,
+        List<NameMismatch> mismatches) {
       EvidenceQuery query = EvidenceQuery.readFrom(reader);
       EvidenceSummary evidence = scan.collectEvidence(query, sflowMessages);
       summaries.forEach(
@@ -53,7 +58,8 @@ public final class ShardAnalysis {
               sample,
               ports.createSummary(query.links()),
               headers.answerQuery(HopQuery.readFrom(reader)),
-              scan.collectLabels(LabelRequest.readFrom(reader)))
+              scan.collectLabels(LabelRequest.readFrom(reader)),
+              mismatches)
           .writeTo(writer);
       return writer.toByteArray();
     }
@@ -118,7 +124,11 @@ public final class ShardAnalysis {
         CountedShard shard =
             Objects.requireNonNull(counted, "the evidence query must follow a count query");
         counted = null;
-        yield shard.collectEvidence(reader, sflowMessages, collectPorts());
+        yield shard.collectEvidence(
+            reader,
+            sflowMessages,
+            collectPorts(),
+            NameMismatch.listInWindow(context.topology(), messages, sflowMessages));
       }
     };
   }

@@ -6,6 +6,8 @@ import io.waveline.detector.deficit.DeficitSample;
 import io.waveline.detector.hashing.LabelSample;
 import io.waveline.detector.ports.PortSummary;
 import io.waveline.detector.rounds.CounterMap;
+import io.waveline.detector.topology.NameMismatch;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,16 +15,25 @@ import java.util.List;
  * evidence round.
  */
 record SwitchSummary(
-    DeficitSample records, PortSummary ports, CounterMap sampledHops, LabelSample labels) {
+    DeficitSample records,
+    PortSummary ports,
+    CounterMap sampledHops,
+    LabelSample labels,
+    List<NameMismatch> mismatches) {
   static SwitchSummary merge(List<BinaryReader> readers) {
     SwitchSummary merged =
         new SwitchSummary(
-            new DeficitSample(), new PortSummary(), new CounterMap(), new LabelSample());
+            new DeficitSample(),
+            new PortSummary(),
+            new CounterMap(),
+            new LabelSample(),
+            new ArrayList<>());
     for (BinaryReader reader : readers) {
       merged.records.addFrom(reader);
       merged.ports.addFrom(reader);
       merged.sampledHops.addFrom(reader);
       merged.labels.addFrom(reader);
+      merged.mismatches.addAll(reader.readList(NameMismatch::readFrom));
     }
     return merged;
   }
@@ -32,5 +43,6 @@ record SwitchSummary(
     ports.writeTo(writer);
     sampledHops.writeTo(writer);
     labels.writeTo(writer);
+    writer.writeList(mismatches, NameMismatch::writeTo);
   }
 }

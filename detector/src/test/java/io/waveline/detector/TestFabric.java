@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -106,6 +107,12 @@ final class TestFabric {
 
   /** A link that is left out of the inventory. */
   String removedLink = "";
+
+  /** The name in the inventory of each rack's port to a spine. */
+  IntFunction<String> uplinkName = _ -> "";
+
+  /** The same for the port to a host. */
+  IntFunction<String> hostPortName = _ -> "";
 
   int hostLinkIdOffset;
 
@@ -495,7 +502,7 @@ final class TestFabric {
                   "spine" + spine,
                   rack + 1,
                   40 * speedFactor / (getUplinkId(rack, spine).equals(understatedLink) ? 900 : 1),
-                  "",
+                  uplinkName.apply(spine),
                   "",
                   isVerified));
         }
@@ -510,7 +517,10 @@ final class TestFabric {
               1,
               "rack" + host / HOSTS_PER_RACK,
               host % HOSTS_PER_RACK + 1,
-              10 * speedFactor));
+              10 * speedFactor,
+              "",
+              hostPortName.apply(host),
+              false));
     }
     for (int index = 0; index < idleHostCount; index++) {
       builder.addDevice(

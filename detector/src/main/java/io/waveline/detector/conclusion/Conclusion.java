@@ -1,6 +1,7 @@
 package io.waveline.detector.conclusion;
 
 import io.waveline.detector.localization.CandidateView;
+import io.waveline.detector.policy.FaultEvidence;
 import io.waveline.fabric.Topology;
 import io.waveline.window.verdict.Evidence;
 import io.waveline.window.verdict.Symptom;
@@ -43,6 +44,15 @@ public record Conclusion(
   /** Returns the counts that are published with the conclusion about {@code candidate}. */
   public Evidence selectCounts(CandidateView candidate) {
     return measurement.map(Measurement::counts).orElseGet(candidate::summarizeEvidence);
+  }
+
+  /** Returns the windows since the impairment last showed. Port counters need no slow flows. */
+  public int countQuietWindows(CandidateView candidate) {
+    return measurement
+            .filter(measured -> measured.source() == FaultEvidence.Source.PORT_COUNTERS)
+            .isPresent()
+        ? 0
+        : candidate.countQuietWindows();
   }
 
   public Conclusion withKind(Kind newKind) {

@@ -100,7 +100,9 @@ final class Advisory {
     proposedSubject = proposal.subject();
     onsetMs = Math.min(onsetMs, proposal.conclusion().onsetMs());
     long durationMs =
-        endMs - proposal.candidate().countQuietWindows() * Windows.LENGTH_MS - onsetMs;
+        endMs
+            - proposal.conclusion().countQuietWindows(proposal.candidate()) * Windows.LENGTH_MS
+            - onsetMs;
     // A win of the link fault has already outlasted the other causes.
     boolean isStable = repeatCount >= requiredRepeatCount || proposedSubject.isSuspectedFault();
     boolean isLasting = durationMs >= MIN_DURATION_MS || proposedSubject.isSuspectedFault();

@@ -126,6 +126,13 @@ public final class Lifecycle {
                 "the host also has flows on a link that links.csv lacks, and the fault may be there");
       }
     }
+    // Flows identify a host's link by its address, but port counters only by an ifindex.
+    if (kind == Kind.LINK_FAULT
+        && !(conclusion.isTraced()
+            && topology.isHostLink(candidate.getLink())
+            && !topology.isMultihomedLink(candidate.getLink()))) {
+      location = positions.addConfusedLinks(location, candidate.getLink());
+    }
     if (kind == Kind.LINK_FAULT
         && !location.isSingleLink()
         && location.isAtOneHost(topology)
@@ -146,7 +153,7 @@ public final class Lifecycle {
         canAlarm
             ? !(conclusion.isTraced() && wasPossibleCopy(candidate))
                 && !createAlarm(candidate, conclusion).isWithdrawn(evidence, observation)
-            : candidate.countQuietWindows() <= MAX_QUIET_WINDOWS
+            : conclusion.countQuietWindows(candidate) <= MAX_QUIET_WINDOWS
                 && (kind == Kind.SWITCH || !isTiedWithFault);
     return isPublished
         ? Optional.of(new LocatedConclusion(conclusion.withKind(kind), location, canAlarm))

@@ -6,6 +6,7 @@ import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.PortCheck;
 import io.waveline.detector.rounds.Statistic;
+import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.detector.topology.TopologyChange;
 import java.util.Arrays;
 import java.util.NavigableMap;
@@ -26,6 +27,9 @@ public final class PortProfile {
 
   /** By switch with a recent failed check: its decayed counters of {@link PortCheck}. */
   private final TreeMap<Integer, float[]> countsBySwitch = new TreeMap<>();
+
+  /** Has a section of its own in the checkpoint. */
+  public StaleIfindexes staleIfindexes = new StaleIfindexes();
 
   public void learnWindow(CounterMap statistics, int switchCount) {
     for (int device = 0; device < switchCount; device++) {
@@ -53,7 +57,8 @@ public final class PortProfile {
   }
 
   /**
-   * Returns the contradicted switches, each with the highest share of records that fail a check.
+   * Returns the contradicted switches, each with the highest share of records that fail a check. It
+   * is 0 if only interface names contradict the inventory.
    */
   public NavigableMap<Integer, Double> findContradictedSwitches() {
     TreeMap<Integer, Double> shares = new TreeMap<>();
@@ -70,6 +75,7 @@ public final class PortProfile {
             }
           }
         });
+    staleIfindexes.getMistracedSwitches().forEach(device -> shares.putIfAbsent(device, 0.0));
     return shares;
   }
 

@@ -5,6 +5,7 @@ import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.PortCheck;
 import io.waveline.detector.rounds.Statistic;
 import io.waveline.detector.topology.ParallelLinks;
+import io.waveline.detector.topology.StaleIfindexes;
 import io.waveline.fabric.EcmpHash;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.forwarding.RoutingView;
@@ -34,6 +35,7 @@ public final class Positions {
   private final PossiblePaths paths;
   private final HostAttachments hosts;
   private final CounterMap statistics;
+  private final StaleIfindexes staleIfindexes;
 
   /**
    * The switches whose learned hash has just failed, so that recent traces through them are wrong.
@@ -54,6 +56,7 @@ public final class Positions {
     topology = routing.getTopology();
     paths = new PossiblePaths(routing);
     contradictedSwitches = ports.findContradictedSwitches();
+    staleIfindexes = ports.staleIfindexes;
     this.refutedSwitches = refutedSwitches;
   }
 
@@ -99,6 +102,14 @@ public final class Positions {
         location,
         IntStream.concat(ownGroups, findAlternatives(evidence, this::listUncontradictedHops)),
         "the interfaces that switches report contradict links.csv, the routes or a learned hash (see 'waveline doctor'), so the link is uncertain");
+  }
+
+  /** Returns {@code location} with the links whose ports {@code link} may have been taken for. */
+  public Location addConfusedLinks(Location location, int link) {
+    return addLinks(
+        location,
+        staleIfindexes.listConfusedLinks(link, topology),
+        "a switch gives its interfaces other ifindexes than links.csv (see 'waveline doctor'), so the link is uncertain");
   }
 
   /** Returns whether the slow flows of a host link may have taken a link that is not listed. */
@@ -167,9 +178,13 @@ public final class Positions {
    */
   public void addProblems(InputProblem.Collector problems) {
     contradictedSwitches.forEach(
-        (device, share) ->
+        (device, share) -> {
+          if (share > 0) {
             problems.addSubject(
-                InputProblem.Kind.CONTRADICTED_PORTS, topology.getDeviceName(device), share));
+                InputProblem.Kind.CONTRADICTED_PORTS, topology.getDeviceName(device), share);
+          }
+        });
+    staleIfindexes.addProblems(problems);
     hosts.addProblems(problems, topology);
     for (int device : UplinkOrders.findIrregularSwitches(topology)) {
       problems.addSubject(InputProblem.Kind.IRREGULAR_UPLINKS, topology.getDeviceName(device), 0);

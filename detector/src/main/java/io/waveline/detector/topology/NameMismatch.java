@@ -48,8 +48,15 @@ public record NameMismatch(int device, InterfaceName reported, List<Integer> lin
         : Optional.of(new NameMismatch(device, reported, links));
   }
 
-  /** Returns the mismatches in the sFlow {@code messages}, or else in all others. */
-  public static List<NameMismatch> listInMessages(
+  /** Of the sFlow among a window's {@code messages}, only {@code sflowMessages} count. */
+  public static List<NameMismatch> listInWindow(
+      Topology topology, MessageList messages, MessageList sflowMessages) {
+    List<NameMismatch> mismatches = listInMessages(topology, messages, /* isSflow= */ false);
+    mismatches.addAll(listInMessages(topology, sflowMessages, /* isSflow= */ true));
+    return mismatches;
+  }
+
+  private static List<NameMismatch> listInMessages(
       Topology topology, MessageList messages, boolean isSflow) {
     List<NameMismatch> mismatches = new ArrayList<>();
     FlowMessage message = new FlowMessage();

@@ -33,6 +33,8 @@ public final class StaleIfindexes {
   /** For the latest window's topology. */
   private final SortedMap<Integer, SortedSet<Integer>> linksBySwitch = new TreeMap<>();
 
+  private final Set<Integer> mistracedSwitches = new TreeSet<>();
+
   /** Adds a window's {@code mismatches}, in any order. */
   public void advanceWindow(List<NameMismatch> mismatches, Topology topology, long timeMs) {
     mismatches.stream()
@@ -55,10 +57,18 @@ public final class StaleIfindexes {
                       .addAll(mismatch.links()),
               entries::remove);
     }
+    mistracedSwitches.clear();
+    linksBySwitch.forEach(
+        (device, links) -> {
+          if (!links.stream().allMatch(topology::isHostLink)) {
+            mistracedSwitches.add(device);
+          }
+        });
   }
 
-  public Set<Integer> getSwitches() {
-    return linksBySwitch.keySet();
+  /** Returns the switches with a mismatch on a link to another switch, which misleads traces. */
+  public Set<Integer> getMistracedSwitches() {
+    return mistracedSwitches;
   }
 
   /**
@@ -86,10 +96,6 @@ public final class StaleIfindexes {
                 InputProblem.Kind.STALE_IFINDEXES,
                 port.switchName() + " " + report.interfaceName(),
                 (double) Integer.toUnsignedLong(port.ifindex())));
-  }
-
-  public boolean isEmpty() {
-    return reports.isEmpty();
   }
 
   public void writeTo(BinaryWriter writer) {

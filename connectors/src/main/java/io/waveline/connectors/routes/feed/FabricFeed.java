@@ -1,6 +1,5 @@
 package io.waveline.connectors.routes.feed;
 
-import io.waveline.common.InvalidInputException;
 import io.waveline.common.IpAddress;
 import io.waveline.common.Metrics;
 import io.waveline.fabric.Device;
@@ -86,7 +85,7 @@ public final class FabricFeed {
    */
   public Optional<RouteBatch> takeBatch(long confirmedMs) {
     if (confirmedMs + MAX_CLOCK_STEP_MS < watermarkMs) {
-      throw new InvalidInputException(
+      throw new IllegalStateException(
           "the clock has stepped back by at least %d ms".formatted(watermarkMs - confirmedMs));
     }
     long unknownCount = switches.size() - countSwitches(SwitchState.KNOWN);
