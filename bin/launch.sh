@@ -62,10 +62,10 @@ launch_waveline() {
         ;;
       # More collector threads would mostly spin, and what survives once lives for a window: see journal/decisions/efficiency.md.
       analyze | doctor | decode)
-        options+=(-XX:+UseSerialGC -XX:MaxTenuringThreshold=1 -XX:MaxHeapFreeRatio=100)
-        options+=(-XX:InitialRAMPercentage=5 -XX:MetaspaceSize=128m)
-        # In a small heap, this limit would leave no room for the old generation.
-        if [[ ! ${WAVELINE_JAVA_OPTIONS:-} =~ -Xmx[0-9]{1,3}[mM] ]]; then options+=(-XX:MaxNewSize=256m); fi
+        options+=(-XX:+UseSerialGC -XX:MaxTenuringThreshold=1 -XX:SurvivorRatio=30 -XX:MaxHeapFreeRatio=100)
+        options+=(-XX:MetaspaceSize=128m)
+        # The nursery holds a whole window's garbage, which the analysis collects before the next window.
+        if [[ $1 == decode ]]; then options+=(-XX:InitialRAMPercentage=0.5); else options+=(-XX:InitialRAMPercentage=10); fi
         ;;
       *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac

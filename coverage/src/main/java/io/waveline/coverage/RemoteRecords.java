@@ -6,8 +6,9 @@ import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.IntStream;
 
 /** By rack switch: the sampled records of other switches that have one of its hosts at an end. */
 public final class RemoteRecords {
@@ -25,17 +26,20 @@ public final class RemoteRecords {
   record Sample(int count, long minKey) {
     static final Sample EMPTY = new Sample(0, Long.MAX_VALUE);
 
-    Sample merge(Sample other) {
-      return new Sample(count + other.count, Math.min(minKey, other.minKey));
-    }
-
     /** Returns the exporter of a pseudorandom one of the records. */
     int selectExporter() {
       return (int) minKey;
     }
   }
 
-  private final Int2ObjectMap<Sample> samples = new Int2ObjectOpenHashMap<>();
+  /** By rack: the count and the least key of its {@link Sample}. */
+  private long[] samples = {};
+
+  // By row of the records that are being added.
+  private int[] sources = {};
+  private int[] destinations = {};
+  private long[] lookupWords = {};
+
   private long totalCount;
 
   final RemoteVolumes volumes = new RemoteVolumes();
@@ -44,14 +48,35 @@ public final class RemoteRecords {
    * Adds {@code records}, which are a sample of {@code recordCount} of the switch {@code exporter}.
    */
   public void addRecords(Topology topology, int exporter, RecordColumns records, long recordCount) {
+    sources = IntArrays.grow(sources, records.size);
+    destinations = IntArrays.grow(destinations, records.size);
+    lookupWords = LongArrays.grow(lookupWords, records.size);
+    findRacks(topology, exporter, records.sourceHigh, records.sourceLow, records.size, sources);
+    findRacks(
+        topology,
+        exporter,
+        records.destinationHigh,
+        records.destinationLow,
+        records.size,
+        destinations);
+    boolean isRack = topology.getTier(exporter) == 1;
     for (int row = 0; row < records.size; row++) {
       long seed = HashCommon.murmurHash3(records.endUs[row]) + row;
-      long weight = isAnswered(records, row) ? computeWeight(row, records.size, recordCount) : 0;
-      int source = topology.findHost(records.sourceHigh[row], records.sourceLow[row]);
-      int destination =
-          topology.findHost(records.destinationHigh[row], records.destinationLow[row]);
-      addRecord(topology, exporter, source, seed, weight);
-      addRecord(topology, exporter, destination, seed, weight);
+      long weight =
+          isRack && isAnswered(records, row) ? computeWeight(row, records.size, recordCount) : 0;
+      addRecord(exporter, sources[row], seed, weight);
+      addRecord(exporter, destinations[row], seed, weight);
+    }
+  }
+
+  /**
+   * Finds each address's switch, or {@link Topology#NONE} if that is unknown or {@code exporter}.
+   */
+  private void findRacks(
+      Topology topology, int exporter, long[] highs, long[] lows, int rowCount, int[] racks) {
+    topology.getHostIndex().findDevices(highs, lows, rowCount, racks, lookupWords);
+    for (int row = 0; row < rowCount; row++) {
+      racks[row] = findRemoteRack(topology, exporter, racks[row]);
     }
   }
 
@@ -70,28 +95,46 @@ public final class RemoteRecords {
     return (row + 1) * recordCount / sampleSize - row * recordCount / sampleSize;
   }
 
-  void addRecord(Topology topology, int exporter, int host, long seed, long weight) {
-    if (host != Topology.NONE && topology.getAttachedSwitch(host) != exporter) {
+  static int findRemoteRack(Topology topology, int exporter, int host) {
+    return host != Topology.NONE && topology.getAttachedSwitch(host) != exporter
+        ? topology.getAttachedSwitch(host)
+        : Topology.NONE;
+  }
+
+  /** {@code rack} is a result of {@link #findRemoteRack}. */
+  void addRecord(int exporter, int rack, long seed, long weight) {
+    if (rack != Topology.NONE) {
       long hash = HashCommon.murmurHash3(seed + HashCommon.murmurHash3((long) exporter));
-      addSample(topology.getAttachedSwitch(host), new Sample(1, hash << Integer.SIZE | exporter));
-      if (topology.getTier(exporter) == 1 && weight > 0) {
-        volumes.addRecord(topology.getAttachedSwitch(host), weight);
-      }
+      addSample(rack, 1, hash << Integer.SIZE | exporter);
+      volumes.addRecord(rack, weight);
     }
   }
 
   public void addAll(RemoteRecords other) {
-    other.samples.forEach(this::addSample);
+    other
+        .listRacks()
+        .forEach(rack -> addSample(rack, other.samples[2 * rack], other.samples[2 * rack + 1]));
     volumes.addAll(other.volumes);
   }
 
-  private void addSample(int rack, Sample sample) {
-    samples.merge(rack, sample, Sample::merge);
-    totalCount += sample.count;
+  private void addSample(int rack, long count, long minKey) {
+    if (2 * rack + 2 > samples.length) {
+      samples = LongArrays.grow(samples, 2 * rack + 2);
+    }
+    samples[2 * rack + 1] =
+        samples[2 * rack] == 0 ? minKey : Math.min(minKey, samples[2 * rack + 1]);
+    samples[2 * rack] += count;
+    totalCount += count;
+  }
+
+  private IntStream listRacks() {
+    return IntStream.range(0, samples.length / 2).filter(rack -> samples[2 * rack] > 0);
   }
 
   Sample getSample(int rack) {
-    return samples.getOrDefault(rack, Sample.EMPTY);
+    return rack < 0 || rack >= samples.length / 2 || samples[2 * rack] == 0
+        ? Sample.EMPTY
+        : new Sample((int) samples[2 * rack], samples[2 * rack + 1]);
   }
 
   long getTotalCount() {
@@ -99,8 +142,8 @@ public final class RemoteRecords {
   }
 
   public void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(samples.size());
-    for (int rack : samples.keySet().intStream().sorted().toArray()) {
+    writer.writeVarLong(listRacks().count());
+    for (int rack : listRacks().toArray()) {
       Sample sample = getSample(rack);
       writer.writeVarLong(rack).writeVarLong(sample.count).writeLong(sample.minKey);
     }
@@ -110,7 +153,7 @@ public final class RemoteRecords {
   public static RemoteRecords readFrom(BinaryReader reader) {
     RemoteRecords records = new RemoteRecords();
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      records.addSample(reader.readVarInt(), new Sample(reader.readVarInt(), reader.readLong()));
+      records.addSample(reader.readVarInt(), reader.readVarInt(), reader.readLong());
     }
     records.volumes.readVolumes(reader);
     return records;

@@ -2,8 +2,8 @@ package io.waveline.coverage;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.IntStream;
 
 /**
  * By rack switch: the estimated number of other racks' answered records with one of its hosts at an
@@ -13,28 +13,42 @@ final class RemoteVolumes {
   /** The sums of the sampled records' weights and of their squares. */
   record Volume(long recordCount, long variance) {
     static final Volume EMPTY = new Volume(0, 0);
-
-    Volume merge(Volume other) {
-      return new Volume(recordCount + other.recordCount, variance + other.variance);
-    }
   }
 
-  private final Int2ObjectMap<Volume> volumes = new Int2ObjectOpenHashMap<>();
+  /** By rack: the two sums of its {@link Volume}. */
+  private long[] sums = {};
+
   private long totalCount;
 
   /** Adds a sampled record that stands for {@code weight} records. */
   void addRecord(int rack, long weight) {
-    volumes.merge(rack, new Volume(weight, weight * weight), Volume::merge);
+    addSums(rack, weight, weight * weight);
     totalCount += weight;
   }
 
   void addAll(RemoteVolumes other) {
-    other.volumes.forEach((rack, volume) -> volumes.merge((int) rack, volume, Volume::merge));
+    other
+        .listRacks()
+        .forEach(rack -> addSums(rack, other.sums[2 * rack], other.sums[2 * rack + 1]));
     totalCount += other.totalCount;
   }
 
+  private void addSums(int rack, long recordCount, long variance) {
+    if (2 * rack + 2 > sums.length) {
+      sums = LongArrays.grow(sums, 2 * rack + 2);
+    }
+    sums[2 * rack] += recordCount;
+    sums[2 * rack + 1] += variance;
+  }
+
+  private IntStream listRacks() {
+    return IntStream.range(0, sums.length / 2).filter(rack -> sums[2 * rack] > 0);
+  }
+
   Volume getVolume(int rack) {
-    return volumes.getOrDefault(rack, Volume.EMPTY);
+    return rack < 0 || rack >= sums.length / 2
+        ? Volume.EMPTY
+        : new Volume(sums[2 * rack], sums[2 * rack + 1]);
   }
 
   long getTotalCount() {
@@ -42,8 +56,8 @@ final class RemoteVolumes {
   }
 
   void writeTo(BinaryWriter writer) {
-    writer.writeVarLong(volumes.size());
-    for (int rack : volumes.keySet().intStream().sorted().toArray()) {
+    writer.writeVarLong(listRacks().count());
+    for (int rack : listRacks().toArray()) {
       Volume volume = getVolume(rack);
       writer.writeVarLong(rack).writeVarLong(volume.recordCount).writeVarLong(volume.variance);
     }
@@ -52,7 +66,7 @@ final class RemoteVolumes {
 
   void readVolumes(BinaryReader reader) {
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      volumes.put(reader.readVarInt(), new Volume(reader.readVarLong(), reader.readVarLong()));
+      addSums(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
     }
     totalCount = reader.readVarLong();
   }

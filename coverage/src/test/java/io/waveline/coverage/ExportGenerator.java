@@ -229,11 +229,12 @@ final class ExportGenerator {
             || peerRandom.nextDouble() < globalShare) {
           remaining--;
           records.addRecord(
-              topology,
               exporter,
-              host,
+              RemoteRecords.findRemoteRack(topology, exporter, host),
               peerRandom.nextLong(),
-              RemoteRecords.computeWeight(remaining, sampleSize, tally.recordCount));
+              topology.getTier(exporter) == 1
+                  ? RemoteRecords.computeWeight(remaining, sampleSize, tally.recordCount)
+                  : 0);
         }
       }
     }

@@ -5,13 +5,12 @@ import io.waveline.common.LittleEndian;
 /** Appends bits to an array, lowest first. It overwrites up to 8 bytes after the last one. */
 final class BitWriter {
   private final byte[] buffer;
-  private int offset;
+  private int position;
   private long pendingBits;
-  private int pendingCount;
 
   BitWriter(byte[] buffer, int offset) {
     this.buffer = buffer;
-    this.offset = offset;
+    position = Byte.SIZE * offset;
   }
 
   /** Appends {@code value}, which must fit {@code width} bits, 0 to 64. */
@@ -39,16 +38,23 @@ final class BitWriter {
 
   /** Returns the offset after the last byte that holds a written bit. */
   int getEndOffset() {
-    return offset + ((pendingCount + 7) >>> 3);
+    return (position + 7) >>> 3;
   }
 
   /** Appends at most {@link MessageLayout#MAX_SINGLE_ACCESS_BITS} bits. */
   void writeShortRun(long value, int width) {
-    long bits = pendingBits | value << pendingCount;
-    int bitCount = pendingCount + width;
-    LittleEndian.putLong(buffer, offset, bits);
-    offset += bitCount >>> 3;
-    pendingBits = bits >>> (bitCount & ~7);
-    pendingCount = bitCount & 7;
+    pendingBits = storeRun(buffer, position, pendingBits, value, width);
+    position += width;
+  }
+
+  /**
+   * Does {@link #writeShortRun} at bit {@code position}, for a loop that keeps the state in local
+   * variables. Returns the bits of the last incomplete byte, which are the next {@code
+   * pendingBits}.
+   */
+  static long storeRun(byte[] buffer, int position, long pendingBits, long value, int width) {
+    long bits = pendingBits | value << (position & 7);
+    LittleEndian.putLong(buffer, position >>> 3, bits);
+    return bits >>> (((position & 7) + width) & ~7);
   }
 }

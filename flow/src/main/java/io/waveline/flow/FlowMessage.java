@@ -294,6 +294,11 @@ public final class FlowMessage {
    * state.
    */
   public ContentHash hashContent() {
+    return hashContent(new BinaryWriter(getLength()));
+  }
+
+  /** Like {@link #hashContent()}, with a reused {@code scratch} buffer. */
+  public ContentHash hashContent(BinaryWriter scratch) {
     int senderStateFlags =
         UNCONFIRMED_TEMPLATE | PARTIAL_DROP_COUNT | (hasLeaseToken() ? 0 : RECENT_REDEFINITION);
     boolean hasOptionalField =
@@ -301,9 +306,14 @@ public final class FlowMessage {
     if ((getFlags() & senderStateFlags) == 0 && !hasOptionalField) {
       return ContentHash.of(data, offset + 1, getLength() - 1);
     }
-    byte[] confirmed = hasOptionalField ? copyWithoutUptimeField() : toByteArray();
-    confirmed[FLAGS_OFFSET] &= (byte) ~senderStateFlags;
-    return new FlowMessage().wrap(confirmed, 0).hashContent();
+    int restOffset = getUptimeOffset() + (hasOptionalField ? Integer.BYTES : 0);
+    scratch.clear();
+    scratch.writeRaw(data, offset, getUptimeOffset() - offset);
+    scratch.writeRaw(data, restOffset, offset + getLength() - restOffset);
+    byte[] content = scratch.getBuffer();
+    LittleEndian.putInt(content, 0, scratch.size() << 8);
+    content[FLAGS_OFFSET] &= (byte) ~(senderStateFlags | (hasOptionalField ? HAS_UPTIME : 0));
+    return ContentHash.of(content, 1, scratch.size() - 1);
   }
 
   /** Compares identities without allocating. */
@@ -393,22 +403,21 @@ public final class FlowMessage {
 
   /** Appends {@link #getRowCount} rows to {@code columns}, which grow as needed. */
   public void appendRecords(RecordColumns columns) {
-    int rowCount = getRowCount();
-    if (rowCount == 0) {
-      return;
-    }
-    columns.reserveRows(rowCount);
-    int basesOffset = getBasesOffset();
-    int addressOffset = basesOffset + Long.BYTES;
-    RowReader rows = new RowReader(data, getRecordSectionOffset(), rowCount, columns);
-    rows.readAddresses(
-        readAddressHigh(addressOffset, IPV6_ADDRESS_BASE),
-        readAddressLow(addressOffset, IPV6_ADDRESS_BASE));
-    rows.readAttributes(LittleEndian.getLong(data, basesOffset));
-    rows.readInterfaces();
-    rows.readNumbers(basesOffset);
-    rows.readTimes(getExportTimeMs());
-    columns.size += rowCount;
+    RecordUnpacker unpacker = columns.startUnpacking(getRowCount());
+    unpacker.addMessage(this);
+    unpacker.finishRows();
+  }
+
+  long getAttributeBase() {
+    return LittleEndian.getLong(data, getBasesOffset());
+  }
+
+  long getAddressBaseHigh() {
+    return readAddressHigh(getBasesOffset() + Long.BYTES, IPV6_ADDRESS_BASE);
+  }
+
+  long getAddressBaseLow() {
+    return readAddressLow(getBasesOffset() + Long.BYTES, IPV6_ADDRESS_BASE);
   }
 
   /** Returns false if the message has neither {@link SampleDetails} nor drop notifications. */
@@ -477,16 +486,6 @@ public final class FlowMessage {
     return rows;
   }
 
-  private byte[] copyWithoutUptimeField() {
-    int ageOffset = getUptimeOffset() - offset;
-    byte[] copy = Arrays.copyOfRange(data, offset, offset + getLength() - Integer.BYTES);
-    System.arraycopy(
-        data, getUptimeOffset() + Integer.BYTES, copy, ageOffset, copy.length - ageOffset);
-    LittleEndian.putInt(copy, 0, copy.length << 8 | VERSION);
-    copy[FLAGS_OFFSET] &= (byte) ~HAS_UPTIME;
-    return copy;
-  }
-
   /**
    * A count includes the drops of datagrams that its sender missed, so the least complete one is
    * best, and otherwise the greatest. A sender that omits the uptime marks no count as partial.
@@ -508,7 +507,7 @@ public final class FlowMessage {
     return hasCounters() && data[offset] > MessageLayout.EXTENDED_VERSION;
   }
 
-  private int getRecordSectionOffset() {
+  int getRecordSectionOffset() {
     int end = getDropsEnd();
     return hasDropSection() ? end + CounterSection.NAMES.readLength(data, end) : end;
   }
@@ -545,7 +544,7 @@ public final class FlowMessage {
         + ((getFlags() & HAS_REVERSE_ROWS) == 0 ? 0 : Short.BYTES);
   }
 
-  private int getBasesOffset() {
+  int getBasesOffset() {
     return offset + getLength() - Long.BYTES - getAddressLength(getFlags(), IPV6_ADDRESS_BASE);
   }
 

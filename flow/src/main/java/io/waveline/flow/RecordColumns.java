@@ -33,6 +33,8 @@ public final class RecordColumns {
   public int[] samplingInterval = {};
   public int[] flags = {};
 
+  private final RecordUnpacker unpacker = new RecordUnpacker(this);
+
   public RecordColumns() {
     this(1024);
   }
@@ -43,6 +45,13 @@ public final class RecordColumns {
 
   public void clear() {
     size = 0;
+  }
+
+  /** Begins to append messages that have at most {@code maxRowCount} rows in all. */
+  public RecordUnpacker startUnpacking(int maxRowCount) {
+    reserveRows(maxRowCount);
+    unpacker.startRows(maxRowCount);
+    return unpacker;
   }
 
   public int getCapacity() {

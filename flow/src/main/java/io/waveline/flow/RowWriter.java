@@ -9,6 +9,7 @@ import static io.waveline.flow.MessageLayout.DURATION_EXPONENT;
 import static io.waveline.flow.MessageLayout.EGRESS;
 import static io.waveline.flow.MessageLayout.FIELD_COUNT;
 import static io.waveline.flow.MessageLayout.INGRESS;
+import static io.waveline.flow.MessageLayout.MAX_SINGLE_ACCESS_BITS;
 import static io.waveline.flow.MessageLayout.OCTETS_EXPONENT;
 import static io.waveline.flow.MessageLayout.PACKETS_EXPONENT;
 import static io.waveline.flow.MessageLayout.PORTS;
@@ -27,31 +28,37 @@ import java.util.Arrays;
 /** Stages the records of one message, and packs them once the width of each field is known. */
 final class RowWriter {
   // The staged words of a row. The narrow fields share a word, each at a multiple of 8 bits.
+  // Until convertNumbers, the age, the mantissas and the exponents hold the end, the start and the
+  // resolution.
   private static final int SOURCE_WORD = 0;
   private static final int DESTINATION_WORD = 1;
   private static final int ATTRIBUTES_WORD = 2;
   private static final int AGE_WORD = 3;
   private static final int PORTS_AND_EXPONENTS_WORD = 4;
   private static final int INTERFACES_WORD = 5;
-  private static final int SOURCE_HIGH_WORD = 6;
-  private static final int DESTINATION_HIGH_WORD = 7;
-  private static final int TCP_SEQUENCE_WORD = 8;
-  private static final int FIRST_NUMBER_WORD = 9;
-  private static final int WORD_COUNT = 12;
 
-  // The bits that each word uses in any row. Unlike an array, fields cannot alias the words.
-  private long portsAndExponentsBits;
-  private long sourceBits;
-  private long destinationBits;
-  private long attributesBits;
-  private long ageBits;
-  private long interfacesBits;
+  /** All three mantissas above their width in one byte, if that is at most 56 bits. */
+  private static final int MANTISSAS_WORD = 6;
+
+  private static final int OCTETS_WORD = 7;
+  private static final int PACKETS_WORD = 8;
+  private static final int WORD_COUNT = 9;
+
+  // The words that most rows lack, at the same offset of another array.
+  private static final int SOURCE_HIGH_WORD = 0;
+  private static final int DESTINATION_HIGH_WORD = 1;
+  private static final int TCP_SEQUENCE_WORD = 2;
+  private static final int FIRST_WIDE_MANTISSA_WORD = 3;
+
+  // The bits that each of the rare fields uses in any row.
   private long sourceHighBits;
   private long destinationHighBits;
   private long tcpSequenceBits;
 
   private long[] words = new long[64 * WORD_COUNT];
+  private long[] rareWords = new long[words.length];
   private int rowCount;
+  private int convertedRowCount;
   private int reverseRowCount;
   private int recordFlags;
   private long exportTimeMs;
@@ -61,34 +68,59 @@ final class RowWriter {
 
   void start(long exportTimeMs) {
     this.exportTimeMs = exportTimeMs;
+    if ((sourceHighBits | destinationHighBits | tcpSequenceBits) != 0) {
+      Arrays.fill(rareWords, 0, rowCount * WORD_COUNT, 0);
+    }
     rowCount = 0;
     reverseRowCount = 0;
     recordFlags = 0;
-    portsAndExponentsBits = 0;
-    sourceBits = 0;
-    destinationBits = 0;
-    attributesBits = 0;
-    ageBits = 0;
-    interfacesBits = 0;
+    convertedRowCount = 0;
     sourceHighBits = 0;
     destinationHighBits = 0;
     tcpSequenceBits = 0;
   }
 
+  /** Only copies the fields, so that it stays below the JIT compiler's size limit for inlining. */
   void addRecord(FlowRecord record) {
-    // The parts are separate methods to stay below the JIT compiler's size limit for inlining.
     int row = rowCount++ * WORD_COUNT;
     if (row == words.length) {
-      words = Arrays.copyOf(words, 2 * row);
+      growArrays();
     }
-    long attributes = packAttributes(record) | stageTimes(row, record) << RESOLUTION_SHIFT;
     if (row == 0) {
       baseHigh = record.sourceHigh;
       baseLow = record.sourceLow;
-      attributeBase = attributes;
     }
-    attributesBits |= stageWord(row, ATTRIBUTES_WORD, attributes ^ attributeBase);
-    stageIntegers(row, record);
+
+    long[] words = this.words;
+    words[row + PACKETS_WORD] = record.packets;
+    words[row + SOURCE_WORD] = record.sourceLow ^ baseLow;
+    words[row + DESTINATION_WORD] = record.destinationLow ^ baseLow;
+    words[row + ATTRIBUTES_WORD] = packAttributes(record);
+    words[row + AGE_WORD] = record.endUs;
+    words[row + PORTS_AND_EXPONENTS_WORD] =
+        (record.sourcePort & 0xffffL)
+            | (record.destinationPort & 0xffffL) << 16
+            | (long) record.timeResolutionUs << 32;
+    words[row + INTERFACES_WORD] =
+        Integer.toUnsignedLong(record.ingressIfindex) | (long) record.egressIfindex << 32;
+    words[row + MANTISSAS_WORD] = record.startUs;
+    words[row + OCTETS_WORD] = record.octets;
+    if (((record.sourceHigh ^ baseHigh)
+            | (record.destinationHigh ^ baseHigh)
+            | record.tcpSequence
+            | record.sampleDetails)
+        != 0) {
+      stageRareWords(
+          row,
+          record.sourceHigh ^ baseHigh,
+          record.destinationHigh ^ baseHigh,
+          Integer.toUnsignedLong(record.tcpSequence) | (long) record.sampleDetails << Integer.SIZE);
+    }
+  }
+
+  private void growArrays() {
+    words = Arrays.copyOf(words, 2 * words.length);
+    rareWords = Arrays.copyOf(rareWords, words.length);
   }
 
   int getRowCount() {
@@ -121,12 +153,72 @@ final class RowWriter {
 
   /** Returns an upper bound on the bytes that {@link #writeTo} overwrites. */
   int getMaxLength() {
-    return FIELD_COUNT + (rowCount * WORD_COUNT + 1) * Long.BYTES;
+    return FIELD_COUNT + (2 * rowCount * WORD_COUNT + 1) * Long.BYTES;
   }
 
   /** Writes the widths, the rows and the mantissas, and returns the offset after them. */
   int writeTo(byte[] buffer, int offset) {
+    for (int row = convertedRowCount; row < rowCount; row++) {
+      convertNumbers(words, row * WORD_COUNT);
+    }
+    convertedRowCount = rowCount;
     writeWidths(buffer, offset);
+    boolean isNarrow =
+        !hasRareFields(buffer, offset)
+            && sumWidths(buffer, offset + SOURCE_LOW) <= MAX_SINGLE_ACCESS_BITS
+            && sumWidths(buffer, offset + AGE) <= MAX_SINGLE_ACCESS_BITS;
+    return writeMantissas(
+        buffer, isNarrow ? writeNarrowRows(buffer, offset) : writeWideRows(buffer, offset));
+  }
+
+  /** Returns the width of three consecutive fields. */
+  private static int sumWidths(byte[] buffer, int offset) {
+    return buffer[offset] + buffer[offset + 1] + buffer[offset + 2];
+  }
+
+  /** Writes each row with three stores, and returns the offset after the rows. */
+  private int writeNarrowRows(byte[] buffer, int offset) {
+    long[] words = this.words;
+    int destinationShift = buffer[offset + SOURCE_LOW];
+    int attributesShift = destinationShift + buffer[offset + DESTINATION_LOW];
+    int keysWidth = sumWidths(buffer, offset + SOURCE_LOW);
+    int interfacesShift = buffer[offset + AGE];
+    int ageAndInterfacesWidth = sumWidths(buffer, offset + AGE);
+    long interfacesMask =
+        getMask(buffer, offset + INGRESS) | getMask(buffer, offset + EGRESS) << 32;
+    long portsMask =
+        getMask(buffer, offset + PORTS)
+            | getMask(buffer, offset + OCTETS_EXPONENT) << 32
+            | getMask(buffer, offset + PACKETS_EXPONENT) << 40
+            | getMask(buffer, offset + DURATION_EXPONENT) << 48;
+    int portsWidth = Long.bitCount(portsMask);
+
+    int position = Byte.SIZE * (offset + FIELD_COUNT);
+    long pending = 0;
+    for (int row = 0, end = rowCount * WORD_COUNT; row < end; row += WORD_COUNT) {
+      long run =
+          words[row + SOURCE_WORD]
+              | words[row + DESTINATION_WORD] << destinationShift
+              | (words[row + ATTRIBUTES_WORD] ^ attributeBase) << attributesShift;
+      pending = BitWriter.storeRun(buffer, position, pending, run, keysWidth);
+      position += keysWidth;
+      run =
+          words[row + AGE_WORD]
+              | Long.compress(words[row + INTERFACES_WORD], interfacesMask) << interfacesShift;
+      pending = BitWriter.storeRun(buffer, position, pending, run, ageAndInterfacesWidth);
+      position += ageAndInterfacesWidth;
+      run = Long.compress(words[row + PORTS_AND_EXPONENTS_WORD], portsMask);
+      pending = BitWriter.storeRun(buffer, position, pending, run, portsWidth);
+      position += portsWidth;
+    }
+    return (position + 7) >>> 3;
+  }
+
+  private static long getMask(byte[] buffer, int widthOffset) {
+    return (1L << buffer[widthOffset]) - 1;
+  }
+
+  private int writeWideRows(byte[] buffer, int offset) {
     BitWriter output = new BitWriter(buffer, offset + FIELD_COUNT);
     long[] words = this.words;
     int end = rowCount * WORD_COUNT;
@@ -147,7 +239,7 @@ final class RowWriter {
           sourceWidth,
           words[row + DESTINATION_WORD],
           destinationWidth,
-          words[row + ATTRIBUTES_WORD],
+          words[row + ATTRIBUTES_WORD] ^ attributeBase,
           attributesWidth);
       long interfaces = words[row + INTERFACES_WORD];
       output.writeBits(
@@ -166,40 +258,65 @@ final class RowWriter {
           portsAndExponentsWidth);
       if (hasRareFields) {
         output.writeBits(
-            words[row + SOURCE_HIGH_WORD],
+            rareWords[row + SOURCE_HIGH_WORD],
             buffer[offset + SOURCE_HIGH],
-            words[row + DESTINATION_HIGH_WORD],
+            rareWords[row + DESTINATION_HIGH_WORD],
             buffer[offset + DESTINATION_HIGH],
-            words[row + TCP_SEQUENCE_WORD],
+            rareWords[row + TCP_SEQUENCE_WORD],
             buffer[offset + TCP_SEQUENCE]);
       }
-    }
-    return writeMantissas(buffer, output.getEndOffset());
-  }
-
-  private int writeMantissas(byte[] buffer, int offset) {
-    BitWriter output = new BitWriter(buffer, offset);
-    long[] words = this.words;
-    for (int row = 0, end = rowCount * WORD_COUNT; row < end; row += WORD_COUNT) {
-      long octets = words[row + FIRST_NUMBER_WORD];
-      long packets = words[row + FIRST_NUMBER_WORD + 1];
-      long duration = words[row + FIRST_NUMBER_WORD + 2];
-      int octetsExponent = getExponent(octets);
-      int packetsExponent = getExponent(packets);
-      int durationExponent = getExponent(duration);
-      output.writeBits(
-          octets ^ 1L << octetsExponent,
-          octetsExponent,
-          packets ^ 1L << packetsExponent,
-          packetsExponent,
-          duration ^ 1L << durationExponent,
-          durationExponent);
     }
     return output.getEndOffset();
   }
 
+  private int writeMantissas(byte[] buffer, int offset) {
+    long[] words = this.words;
+    int position = Byte.SIZE * offset;
+    long pending = 0;
+    for (int row = 0, end = rowCount * WORD_COUNT; row < end; row += WORD_COUNT) {
+      long mantissas = words[row + MANTISSAS_WORD];
+      int width = (int) mantissas & 0xff;
+      if (width <= MAX_SINGLE_ACCESS_BITS) {
+        pending = BitWriter.storeRun(buffer, position, pending, mantissas >>> Byte.SIZE, width);
+        position += width;
+        continue;
+      }
+      for (int number = 0; number < 3; number++) {
+        long mantissa = rareWords[row + FIRST_WIDE_MANTISSA_WORD + number];
+        int exponent = (int) (words[row + PORTS_AND_EXPONENTS_WORD] >>> (32 + 8 * number)) & 0xff;
+        int lowWidth = Math.min(exponent, Integer.SIZE);
+        pending = BitWriter.storeRun(buffer, position, pending, mantissa & 0xffffffffL, lowWidth);
+        pending =
+            BitWriter.storeRun(
+                buffer,
+                position + lowWidth,
+                pending,
+                mantissa >>> Integer.SIZE,
+                exponent - lowWidth);
+        position += exponent;
+      }
+    }
+    return (position + 7) >>> 3;
+  }
+
   private void writeWidths(byte[] buffer, int offset) {
-    long portsAndExponents = portsAndExponentsBits;
+    long[] words = this.words;
+    attributeBase = words[ATTRIBUTES_WORD];
+    long sourceBits = 0;
+    long destinationBits = 0;
+    long attributesBits = 0;
+    long ageBits = 0;
+    long portsAndExponents = 0;
+    long interfacesBits = 0;
+    for (int row = 0, end = rowCount * WORD_COUNT; row < end; row += WORD_COUNT) {
+      sourceBits |= words[row + SOURCE_WORD];
+      destinationBits |= words[row + DESTINATION_WORD];
+      attributesBits |= words[row + ATTRIBUTES_WORD] ^ attributeBase;
+      ageBits |= words[row + AGE_WORD];
+      portsAndExponents |= words[row + PORTS_AND_EXPONENTS_WORD];
+      interfacesBits |= words[row + INTERFACES_WORD];
+    }
+
     buffer[offset + SOURCE_LOW] = getWidth(sourceBits);
     buffer[offset + DESTINATION_LOW] = getWidth(destinationBits);
     buffer[offset + ATTRIBUTES] = getWidth(attributesBits);
@@ -235,70 +352,77 @@ final class RowWriter {
             << SAMPLING_SHIFT;
   }
 
-  /** Returns the code of the time unit. */
-  private long stageTimes(int row, FlowRecord record) {
+  /** Replaces the times of a row with its age, its time unit, its exponents and its mantissas. */
+  private void convertNumbers(long[] words, int row) {
+    long endUs = words[row + AGE_WORD];
+    long startUs = words[row + MANTISSAS_WORD];
+    long ports = words[row + PORTS_AND_EXPONENTS_WORD];
     long unitCode = 0;
     long age = 0;
     long duration = 0;
     // A start after the end, beyond rounding, means that the times are exchanged or invalid.
-    int resolutionUs =
-        record.startUs - record.endUs > FlowRecord.MILLISECONDS ? 0 : record.timeResolutionUs;
+    int resolutionUs = startUs - endUs > FlowRecord.MILLISECONDS ? 0 : (int) (ports >>> 32);
     if (resolutionUs == FlowRecord.MILLISECONDS) {
       unitCode = 2;
-      age = exportTimeMs - record.endUs / 1000;
-      duration = record.endUs / 1000 - record.startUs / 1000;
+      age = exportTimeMs - endUs / 1000;
+      duration = endUs / 1000 - startUs / 1000;
     } else if (resolutionUs == FlowRecord.MICROSECONDS) {
       unitCode = 1;
-      age = exportTimeMs * 1000 - record.endUs;
-      duration = record.endUs - record.startUs;
+      age = exportTimeMs * 1000 - endUs;
+      duration = endUs - startUs;
     } else if (resolutionUs == FlowRecord.SECONDS) {
       unitCode = 3;
-      age = exportTimeMs / 1000 - record.endUs / 1_000_000;
-      duration = record.endUs / 1_000_000 - record.startUs / 1_000_000;
+      age = exportTimeMs / 1000 - endUs / 1_000_000;
+      duration = endUs / 1_000_000 - startUs / 1_000_000;
     }
-    ageBits |= stageWord(row, AGE_WORD, (age << 1) ^ (age >> 63));
-    stageNumbers(row, record, Math.max(0, duration) + 1);
-    return unitCode;
+
+    long exponents =
+        stageMantissas(
+            row,
+            getSuccessor(words[row + OCTETS_WORD]),
+            getSuccessor(words[row + PACKETS_WORD]),
+            Math.max(0, duration) + 1);
+    words[row + ATTRIBUTES_WORD] |= unitCode << RESOLUTION_SHIFT;
+    words[row + AGE_WORD] = (age << 1) ^ (age >> 63);
+    words[row + PORTS_AND_EXPONENTS_WORD] = (ports & 0xffffffffL) | exponents << 32;
   }
 
-  /** Numbers are staged plus one, so that each has a highest set bit. */
-  private void stageNumbers(int row, FlowRecord record, long duration) {
-    long octets = (record.octets < 0 ? Long.MAX_VALUE : record.octets) + 1;
-    long packets = (record.packets < 0 ? Long.MAX_VALUE : record.packets) + 1;
-    words[row + FIRST_NUMBER_WORD] = octets;
-    words[row + FIRST_NUMBER_WORD + 1] = packets;
-    words[row + FIRST_NUMBER_WORD + 2] = duration;
-    long exponents = getExponent(octets) | getExponent(packets) << 8 | getExponent(duration) << 16;
-    portsAndExponentsBits |=
-        stageWord(
-            row,
-            PORTS_AND_EXPONENTS_WORD,
-            (record.sourcePort & 0xffffL)
-                | (record.destinationPort & 0xffffL) << 16
-                | exponents << 32);
+  /** Numbers are stored plus one, so that each has a highest set bit. */
+  private static long getSuccessor(long counter) {
+    return (counter < 0 ? Long.MAX_VALUE : counter) + 1;
   }
 
-  private void stageIntegers(int row, FlowRecord record) {
-    sourceBits |= stageWord(row, SOURCE_WORD, record.sourceLow ^ baseLow);
-    destinationBits |= stageWord(row, DESTINATION_WORD, record.destinationLow ^ baseLow);
-    interfacesBits |=
-        stageWord(
-            row,
-            INTERFACES_WORD,
-            Integer.toUnsignedLong(record.ingressIfindex) | (long) record.egressIfindex << 32);
-    sourceHighBits |= stageWord(row, SOURCE_HIGH_WORD, record.sourceHigh ^ baseHigh);
-    destinationHighBits |= stageWord(row, DESTINATION_HIGH_WORD, record.destinationHigh ^ baseHigh);
-    tcpSequenceBits |=
-        stageWord(
-            row,
-            TCP_SEQUENCE_WORD,
-            Integer.toUnsignedLong(record.tcpSequence)
-                | (long) record.sampleDetails << Integer.SIZE);
+  /** Returns the exponents, one in each byte. */
+  private int stageMantissas(int row, long octets, long packets, long duration) {
+    int octetsExponent = getExponent(octets);
+    int packetsExponent = getExponent(packets);
+    int durationExponent = getExponent(duration);
+    int width = octetsExponent + packetsExponent + durationExponent;
+    // Each subtraction cancels the highest bit of the number below it.
+    long mantissas =
+        octets
+            + ((packets - 1 + ((duration - 1) << packetsExponent)) << octetsExponent)
+            - (1L << width);
+    words[row + MANTISSAS_WORD] = mantissas << Byte.SIZE | width;
+    if (width > MAX_SINGLE_ACCESS_BITS) {
+      stageWideMantissas(row, octets, packets, duration);
+    }
+    return octetsExponent | packetsExponent << 8 | durationExponent << 16;
   }
 
-  private long stageWord(int row, int wordIndex, long value) {
-    words[row + wordIndex] = value;
-    return value;
+  private void stageWideMantissas(int row, long octets, long packets, long duration) {
+    rareWords[row + FIRST_WIDE_MANTISSA_WORD] = octets ^ Long.highestOneBit(octets);
+    rareWords[row + FIRST_WIDE_MANTISSA_WORD + 1] = packets ^ Long.highestOneBit(packets);
+    rareWords[row + FIRST_WIDE_MANTISSA_WORD + 2] = duration ^ Long.highestOneBit(duration);
+  }
+
+  private void stageRareWords(int row, long sourceHigh, long destinationHigh, long sampleFields) {
+    rareWords[row + SOURCE_HIGH_WORD] = sourceHigh;
+    rareWords[row + DESTINATION_HIGH_WORD] = destinationHigh;
+    rareWords[row + TCP_SEQUENCE_WORD] = sampleFields;
+    sourceHighBits |= sourceHigh;
+    destinationHighBits |= destinationHigh;
+    tcpSequenceBits |= sampleFields;
   }
 
   private static int getExponent(long successor) {

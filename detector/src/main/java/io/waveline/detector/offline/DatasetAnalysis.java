@@ -24,11 +24,11 @@ public final class DatasetAnalysis implements Closeable {
   public static final int DEFAULT_THREAD_COUNT =
       Math.min(4, Runtime.getRuntime().availableProcessors());
 
-  private static final long RECORDS_PER_COLLECTION = 10_000_000;
+  private static final long MIN_GARBAGE_BYTES = 256 << 20;
 
   private final RouteFeedReader routes;
   private final FeedAnalysis feed;
-  private long uncollectedRecordCount;
+
   private long liveBytes;
 
   /** {@code warnings} receives the problems of capture files, possibly on another thread. */
@@ -79,7 +79,7 @@ public final class DatasetAnalysis implements Closeable {
   public @Nullable AnalyzedWindow analyzeNextWindow() throws IOException {
     AnalyzedWindow window = feed.analyzeNextWindow();
     if (window != null) {
-      collectGarbage(window.verdict().window().recordCount());
+      collectGarbage();
     }
     while (window == null && routes.readBatch() != null) {
       // An invalid line after the last window also refuses the dataset.
@@ -88,15 +88,12 @@ public final class DatasetAnalysis implements Closeable {
   }
 
   /**
-   * Little is live between windows, so a full collection is short. Left alone, the parallel
-   * collector grows the heap to its limit first, and touching new pages costs far more
+   * Little is live between windows, so a full collection is short, whereas one within a window
+   * copies its working state. It also keeps the resident size near that of one window
    * (journal/decisions/analyze-speed.md).
    */
-  private void collectGarbage(long recordCount) {
-    uncollectedRecordCount += recordCount;
-    if (uncollectedRecordCount >= RECORDS_PER_COLLECTION
-        && getUsedHeapBytes() > liveBytes + liveBytes / 4) {
-      uncollectedRecordCount = 0;
+  private void collectGarbage() {
+    if (getUsedHeapBytes() > liveBytes + Math.max(MIN_GARBAGE_BYTES, liveBytes / 4)) {
       System.gc();
       liveBytes = getUsedHeapBytes();
     }

@@ -106,11 +106,9 @@ public final class FabricLayout {
     return CACHE.computeIfAbsent(topology, FabricLayout::new);
   }
 
-  /** Returns the {@link HostProfile} of a directed host link; 0 in a topology without hosts. */
-  public long getHostProfile(int directedLink, byte[] hostOffsets) {
-    return hostProfiles.length == 0
-        ? 0
-        : HostProfile.withOffset(hostProfiles[directedLink >> 1], hostOffsets[directedLink]);
+  /** Returns the {@link HostProfile} of a host link, without an offset. */
+  public long getHostProfile(int link) {
+    return hostProfiles[link];
   }
 
   /** Returns an identifier that switches with the same first upper neighbor share. */

@@ -31,7 +31,7 @@ public final class HostProfile {
         | (long) speedClass << SPEED_CLASS_SHIFT;
   }
 
-  static long withOffset(long profile, byte offset) {
+  public static long withOffset(long profile, byte offset) {
     return profile | (offset & 0xff);
   }
 

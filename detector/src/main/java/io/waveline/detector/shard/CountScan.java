@@ -45,6 +45,7 @@ public final class CountScan {
   private final MeteringPoints points;
   private final TracedRecords traced;
   private final FlowBatch batch;
+  private final HostProfileTable profiles;
   private final HopCounters counters;
   private final HopEncoder encoder;
   private final ExportTally tally;
@@ -58,7 +59,7 @@ public final class CountScan {
   private final CableScan cables;
   private final OutsideScan outside;
   private final TrafficSample trafficSample = new TrafficSample();
-  private final RepetitionScan repetitions = new RepetitionScan();
+  private final RepetitionScan repetitions;
 
   /** By row: what a record adds to its host links. All zero for one that does not count. */
   private final HopIncrements recordIncrements = new HopIncrements();
@@ -73,6 +74,8 @@ public final class CountScan {
   private final int[] evidenceCounts = new int[CAPACITY];
 
   private final int[] ackOnlyCounts = new int[CAPACITY];
+  private final int[] sourceHops = new int[CAPACITY];
+  private final int[] destinationHops = new int[CAPACITY];
   private final int[] longRows = new int[CAPACITY];
 
   private boolean isSummarized;
@@ -83,6 +86,7 @@ public final class CountScan {
     labels = new LabelScan(context, query.hashing());
     Int2ObjectMap<ExporterCorrection> corrections = query.corrections();
     tally = new ExportTally(context.topology().getSwitchCount(), corrections);
+    repetitions = new RepetitionScan(context.topology().getSwitchCount());
     sampleFilter = new SampleFilter(context.topology(), corrections, tally);
     chunks =
         new RecordChunks(
@@ -99,7 +103,8 @@ public final class CountScan {
     BitSet fullyTracedHosts =
         MaskedFlows.findNearbyHostLinks(context.topology(), query.maskedLinks());
     fullyTracedHosts.or(query.watchedLinks());
-    counters = new HopCounters(context.topology(), query.hostOffsets(), fullyTracedHosts, pool);
+    profiles = new HostProfileTable(context.topology(), query.hostOffsets(), fullyTracedHosts);
+    counters = new HopCounters(context.topology(), pool);
     encoder = new HopEncoder(context.topology(), counters, traced.tracer);
     retained = new RetainedRecords(context.topology(), traced.tracer, groups, pool);
     masked = new MaskedFlows(context.topology(), query.maskedLinks(), scorer, traced);
@@ -134,6 +139,7 @@ public final class CountScan {
   /** Ends the scan. */
   public CountSummary createSummary() {
     chunks.flushChunk();
+    repetitions.countRepetitions(tally);
     CounterMap statistics = interfaces.addStatistics(tally.finishStatistics());
     trafficSample.addStatistics(statistics);
     outside.addStatistics(statistics);
@@ -173,8 +179,8 @@ public final class CountScan {
     int rowCount = columns.size;
     traits.classifyChunk();
 
-    counters.readHostProfiles(traits.senderLinks, rowCount, scorer.senderProfiles);
-    counters.readHostProfiles(traits.receiverLinks, rowCount, scorer.receiverProfiles);
+    profiles.readProfiles(traits.senderLinks, rowCount, scorer.senderProfiles);
+    profiles.readProfiles(traits.receiverLinks, rowCount, scorer.receiverProfiles);
     scorer.scoreChunk();
     points.classifyChunk(tally);
     traced.traceChunk();
@@ -190,22 +196,36 @@ public final class CountScan {
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
       labels.addRecords(columns, chunks.exporters, chunks.exportTimesMs);
       trafficSample.addChunk(chunks, traits);
-      repetitions.scanChunk(chunks, traits, tally);
+      repetitions.scanChunk(chunks, traits);
       interfaces.scanChunk();
     }
     checkPaths(batch.size());
     packCounts(rowCount);
     countLongRecords(selectLongRecords(rowCount));
-    masked.maskFlows(counters);
+
     outliers.recordOutliers(counters, recordIncrements, loadCounts);
     weighIncrements(batch.size());
     excluded.clearCounts(flowIncrements);
     recordIncrements.packLoads(rowCount);
     flowIncrements.packLoads(batch.size());
-    counters.addRecords(traced.senderHops, rowCount, recordIncrements);
-    counters.addRecords(traced.receiverHops, rowCount, recordIncrements);
+    orientHostHops(rowCount);
+    counters.addRecords(sourceHops, rowCount, recordIncrements);
+    counters.addRemoteRecords(destinationHops, rowCount, recordIncrements);
     counters.addCoreHops(batch.getDataPaths(), 0, ackOnlyCounts, flowIncrements);
     counters.addCoreHops(batch.getAckPaths(), 1, ackOnlyCounts, flowIncrements);
+    // The counters of their hops are now in the cache.
+    masked.maskFlows(counters);
+  }
+
+  /** A record's source is usually in its exporter's rack, whether it has data or ACKs. */
+  private void orientHostHops(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int sender = traced.senderHops[row];
+      int receiver = traced.receiverHops[row];
+      int swap = (sender ^ receiver) & -traits.testTrait(row, ACK_ONLY);
+      sourceHops[row] = sender ^ swap;
+      destinationHops[row] = receiver ^ swap;
+    }
   }
 
   private void sketchFlows(int rowCount) {

@@ -5,14 +5,12 @@ import static io.waveline.detector.shard.HopIncrements.PACKED_LOAD_MASK;
 
 import io.waveline.detector.rounds.CounterMap;
 import io.waveline.detector.rounds.LinkRows;
-import io.waveline.detector.scoring.FabricLayout;
-import io.waveline.detector.scoring.HostProfile;
 import io.waveline.fabric.Topology;
 import io.waveline.fabric.tracing.PathColumns;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counters by hop: a directed link, or a bundle of possible links behind an opaque hash. A hop has
@@ -23,10 +21,11 @@ final class HopCounters {
   private static final int DATA_WORD = 0;
   private static final int LOAD_WORD = 1;
 
-  /** A host link has no ACK counts; this word holds its profile. */
   private static final int ACK_WORD = 2;
 
   private static final int WORD_COUNT = 3;
+  private static final int CACHE_LINE_WORDS = 8;
+  private static final int MAX_CACHED_HOST_LINKS = 1 << PartitionedIncrements.RANGE_BITS;
 
   /** A key of the carries is a hop, followed by a column in this many bits. */
   private static final int COLUMN_BITS = 4;
@@ -40,7 +39,10 @@ final class HopCounters {
 
   private final CounterPool pool;
   private final int directedLinkCount;
-  private final int firstCoreLink;
+
+  /** Null if the counters of all host links fit the cache. */
+  private final @Nullable PartitionedIncrements remoteIncrements;
+
   private final CounterMap carries = new CounterMap();
   private long[] words;
 
@@ -50,13 +52,17 @@ final class HopCounters {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private long prefetchSum;
 
-  HopCounters(Topology topology, byte[] hostOffsets, BitSet hostsNearMasks, CounterPool pool) {
+  HopCounters(Topology topology, CounterPool pool) {
     this.pool = pool;
     directedLinkCount = topology.getDirectedLinkCount();
-    firstCoreLink = 2 * topology.getHostLinkCount();
+
     // A record with an unknown host adds zero to hop 0, which must therefore exist.
     words = pool.borrowWords((directedLinkCount + 1) * WORD_COUNT);
-    writeHostProfiles(topology, hostOffsets, hostsNearMasks);
+    // The hop of a multihomed host can be a bundle, whose number has no bound.
+    remoteIncrements =
+        topology.getHostLinkCount() > MAX_CACHED_HOST_LINKS && !topology.hasMultihomedHosts()
+            ? new PartitionedIncrements(2 * topology.getHostLinkCount(), this)
+            : null;
   }
 
   void ensureBundleCapacity(int bundleCount) {
@@ -66,16 +72,42 @@ final class HopCounters {
     }
   }
 
-  /** Also brings the links' counters into the cache: only a loop this short overlaps the misses. */
-  void readHostProfiles(int[] hostLinks, int rowCount, long[] profiles) {
-    long[] words = this.words;
-    long sum = 0;
+  /** Like {@link #addRecords}, for links in random order. */
+  void addRemoteRecords(int[] hostLinks, int rowCount, HopIncrements increments) {
+    if (remoteIncrements == null) {
+      prefetchWords(hostLinks, rowCount, DATA_WORD);
+      addRecords(hostLinks, rowCount, increments);
+      return;
+    }
+    remoteIncrements.addRecords(hostLinks, rowCount, increments);
     for (int row = 0; row < rowCount; row++) {
-      int offset = hostLinks[row] * WORD_COUNT;
-      sum += words[offset + DATA_WORD];
-      profiles[row] = words[offset + ACK_WORD];
+      long remainder = increments.loadWords[row] & ~PartitionedIncrements.LOAD_MASK;
+      if (remainder != 0) {
+        addWords(words, hostLinks[row], 0, 0, remainder);
+      }
+    }
+    for (int row = 0; increments.hasExcessLoad && row < rowCount; row++) {
+      addExcessLoad(hostLinks[row], increments, row);
+    }
+  }
+
+  /** Must precede {@link #takeBlock}. */
+  void drainIncrements() {
+    if (remoteIncrements != null) {
+      remoteIncrements.drainBuffers(1);
+    }
+  }
+
+  /** Brings the counters of {@code hopCount} hops into the cache, and returns all words. */
+  long[] prefetchRange(int firstHop, int hopCount) {
+    long[] words = this.words;
+    int end = Math.min(words.length, (firstHop + hopCount) * WORD_COUNT);
+    long sum = 0;
+    for (int offset = firstHop * WORD_COUNT; offset < end; offset += CACHE_LINE_WORDS) {
+      sum += words[offset];
     }
     prefetchSum = sum;
+    return words;
   }
 
   void addRecords(int[] hostLinks, int rowCount, HopIncrements increments) {
@@ -163,21 +195,8 @@ final class HopCounters {
     return rowMask;
   }
 
-  private void writeHostProfiles(Topology topology, byte[] hostOffsets, BitSet hostsNearMasks) {
-    FabricLayout layout = FabricLayout.of(topology);
-    for (int hop = 0; hop < firstCoreLink; hop++) {
-      words[hop * WORD_COUNT + ACK_WORD] = layout.getHostProfile(hop, hostOffsets);
-    }
-    for (int link : hostsNearMasks.get(0, topology.getHostLinkCount()).stream().toArray()) {
-      // Records read the profiles of a host's first link.
-      int uplink = topology.getUplink(topology.getSourceDevice(2 * link));
-      words[uplink * WORD_COUNT + ACK_WORD] |= 1L << HostProfile.NEAR_MASK_SHIFT;
-      words[(uplink ^ 1) * WORD_COUNT + ACK_WORD] |= 1L << HostProfile.NEAR_MASK_SHIFT;
-    }
-  }
-
   /** {@code words} is the field, which the caller's loop would otherwise load in each iteration. */
-  private void addWords(long[] words, int hop, int role, long countWord, long loadWord) {
+  void addWords(long[] words, int hop, int role, long countWord, long loadWord) {
     int offset = hop * WORD_COUNT;
     long loads = words[offset + LOAD_WORD] + loadWord;
     words[offset + LOAD_WORD] = loads;
@@ -232,7 +251,7 @@ final class HopCounters {
     long rowMask = carryMask;
     for (int hop = firstHop; hop < endHop; hop++) {
       int offset = hop * WORD_COUNT;
-      long bits = words[offset + DATA_WORD] | words[offset + LOAD_WORD] | getAckWord(hop);
+      long bits = words[offset + DATA_WORD] | words[offset + LOAD_WORD] | words[offset + ACK_WORD];
       rowMask |= -bits >>> 63 << (hop - firstHop);
     }
     int row = 0;
@@ -241,16 +260,12 @@ final class HopCounters {
       int offset = hop * WORD_COUNT;
       blockWords[DATA_WORD][row] = words[offset + DATA_WORD];
       blockWords[LOAD_WORD][row] = words[offset + LOAD_WORD];
-      blockWords[ACK_WORD][row] = getAckWord(hop);
+      blockWords[ACK_WORD][row] = words[offset + ACK_WORD];
       words[offset + DATA_WORD] = 0;
       words[offset + LOAD_WORD] = 0;
-      words[offset + ACK_WORD] ^= getAckWord(hop);
+      words[offset + ACK_WORD] = 0;
     }
     return rowMask;
-  }
-
-  private long getAckWord(int hop) {
-    return hop < firstCoreLink ? 0 : words[hop * WORD_COUNT + ACK_WORD];
   }
 
   private static void unpackColumn(long[] words, PackedField field, int rowCount, long[] values) {

@@ -29,6 +29,7 @@ final class HopEncoder {
 
   /** Moves the counts into a summary, so that a later one has only what was added since. */
   CountSummary createSummary(CounterMap statistics, GroupHistograms histograms) {
+    counters.drainIncrements();
     int rowCount = tracer.getBundleCount() == 0 ? 0 : directedLinkCount - firstUncertainLink;
     long[] weighted = new long[rowCount * LinkRows.STRIDE];
     long[] squared = new long[weighted.length];

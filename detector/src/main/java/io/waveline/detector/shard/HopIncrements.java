@@ -5,6 +5,7 @@ import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 import io.waveline.detector.scoring.Severity;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What each record or flow of a chunk adds to a count word and a load word of its hops. */
 final class HopIncrements {
@@ -19,6 +20,12 @@ final class HopIncrements {
 
   /** By band. */
   static final List<PackedField> OUTLIERS = List.of(MILD, MEDIUM, SEVERE, STALLED);
+
+  /** The bits that the count word of one unweighted record can have. */
+  static final long SINGLE_RECORD_BITS =
+      Stream.concat(Stream.of(RECORDS, UNSCORED, NON_ARRIVALS), OUTLIERS.stream())
+          .mapToLong(field -> field.packValue(1))
+          .sum();
 
   // The fields of a load word, in KiB and in square MiB.
   static final PackedField LOAD = new PackedField(0, 32);

@@ -2,10 +2,14 @@ package io.waveline.detector.shard;
 
 import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
 
+import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordColumns;
+import io.waveline.flow.RecordUnpacker;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** Decodes messages into columns, in chunks of as many rows as a batch of flows. */
 final class RecordChunks {
@@ -25,42 +29,69 @@ final class RecordChunks {
   /** The records of a message that is larger than a chunk. */
   private final RecordColumns largeMessage = new RecordColumns(0);
 
+  /** The messages of the present chunk, and unused instances after {@link #messageCount}. */
+  private final List<MessageRows> messages = new ArrayList<>();
+
+  private int messageCount;
+  private RecordUnpacker unpacker = columns.startUnpacking(CAPACITY);
+
   RecordChunks(RecordNormalizer normalizer, Runnable chunkConsumer) {
     this.normalizer = normalizer;
     this.chunkConsumer = chunkConsumer;
   }
 
   void addMessage(FlowMessage message, int exporter, boolean isSampled) {
+    normalizer.checkUndecodedData(message, exporter);
     int rowCount = message.getRowCount();
     if (columns.size + rowCount > CAPACITY) {
       flushChunk();
     }
-    if (rowCount <= CAPACITY) {
+    if (rowCount > CAPACITY) {
+      addLargeMessage(message, exporter, isSampled);
+    } else if (rowCount > 0) {
       int firstRow = columns.size;
-      message.appendRecords(columns);
+      unpacker.addMessage(message);
       describeRows(firstRow, message, exporter, isSampled);
-      return;
-    }
-    largeMessage.clear();
-    message.appendRecords(largeMessage);
-    for (int firstRow = 0; firstRow < rowCount; firstRow += CAPACITY) {
-      columns.setRows(largeMessage, firstRow, Math.min(CAPACITY, rowCount - firstRow));
-      describeRows(0, message, exporter, isSampled);
-      flushChunk();
     }
   }
 
   /** Passes the rows so far to the consumer. */
   void flushChunk() {
     if (columns.size > 0) {
-      chunkConsumer.run();
-      columns.clear();
-      sampledRows.clear();
+      unpacker.finishRows();
+      consumeChunk();
     }
   }
 
+  private void addLargeMessage(FlowMessage message, int exporter, boolean isSampled) {
+    largeMessage.clear();
+    message.appendRecords(largeMessage);
+    for (int firstRow = 0; firstRow < largeMessage.size; firstRow += CAPACITY) {
+      columns.setRows(largeMessage, firstRow, Math.min(CAPACITY, largeMessage.size - firstRow));
+      describeRows(0, message, exporter, isSampled);
+      consumeChunk();
+    }
+  }
+
+  private void consumeChunk() {
+    normalizer.normalizeChunk(columns, messages.subList(0, messageCount), exportTimesMs);
+    chunkConsumer.run();
+    columns.clear();
+    sampledRows.clear();
+    messageCount = 0;
+    unpacker = columns.startUnpacking(CAPACITY);
+  }
+
   private void describeRows(int firstRow, FlowMessage message, int exporter, boolean isSampled) {
-    normalizer.normalizeRows(columns, firstRow, message, exporter);
+    if (messageCount == messages.size()) {
+      messages.add(new MessageRows());
+    }
+    MessageRows rows = messages.get(messageCount++);
+    rows.firstRow = firstRow;
+    rows.endRow = columns.size;
+    rows.exporter = exporter;
+    rows.exportUs = 1000 * message.getExportTimeMs();
+    rows.isSflow = message.getProtocol() == ExportProtocol.SFLOW5;
     Arrays.fill(exporters, firstRow, columns.size, exporter);
     Arrays.fill(exportTimesMs, firstRow, columns.size, message.getExportTimeMs());
     if (isSampled) {

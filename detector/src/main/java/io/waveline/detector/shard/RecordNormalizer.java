@@ -1,5 +1,7 @@
 package io.waveline.detector.shard;
 
+import static io.waveline.fabric.tracing.FlowBatch.CAPACITY;
+
 import io.waveline.common.IpAddress;
 import io.waveline.detector.rounds.ExporterCorrection;
 import io.waveline.detector.rounds.ExporterCounts;
@@ -7,12 +9,12 @@ import io.waveline.detector.rounds.SliceSample;
 import io.waveline.detector.rounds.UnknownLoad;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.fabric.Topology;
-import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.RecordColumns;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
 
 /**
  * Rewrites decoded rows as a conforming switch would have exported them: it removes impossible
@@ -67,6 +69,8 @@ final class RecordNormalizer {
   private final ExportTally tally;
   private final UnknownLoadScan unknownLoads;
   private final double maxOctetsPerUs;
+  private final long[] margins = new long[CAPACITY];
+  private final int[] selectedRows = new int[CAPACITY];
 
   /** A record with at most this many octets has a possible rate, whatever its duration. */
   private final long maxUncheckedOctets;
@@ -82,43 +86,108 @@ final class RecordNormalizer {
     maxUncheckedOctets = (long) (maxOctetsPerUs * DURATION_TOLERANCE_US);
   }
 
-  /** Normalizes the rows from {@code firstRow} on, which are one message of {@code exporter}. */
-  void normalizeRows(RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
+  void checkUndecodedData(FlowMessage message, int exporter) {
     if (message.getUndecodedBytes() > 0) {
       tally.addUnknownLoad(exporter, UnknownLoad.UNDECODED_DATA, Double.POSITIVE_INFINITY);
     }
-    unknownLoads.scanRows(columns, firstRow, exporter);
-    if (message.getProtocol() != ExportProtocol.SFLOW5) {
-      markIncompleteRecords(columns, firstRow, exporter);
-      countSharedEnds(columns, firstRow, message, exporter);
+  }
+
+  /** Vectorized loops over the whole chunk find the few rows that need their message. */
+  void normalizeChunk(RecordColumns columns, List<MessageRows> messages, long[] exportTimesMs) {
+    markMissingValues(columns, columns.size);
+    boolean hasMissingValues = combineMargins(columns.size) < 0;
+    for (MessageRows message : messages) {
+      boolean isOrdinary = unknownLoads.usesStatedIntervals(message.exporter);
+      for (int row = message.firstRow;
+          (hasMissingValues || !isOrdinary) && row < message.endRow;
+          row++) {
+        if (margins[row] < 0 || !isOrdinary) {
+          unknownLoads.scanRow(columns, row, message.exporter);
+          markIncompleteRecord(columns, message, row);
+        }
+      }
+      if (!message.isSflow) {
+        countSharedEnds(columns, message);
+      }
+      countMultipliedRecords(columns, message);
     }
 
-    countMultipliedRecords(columns, firstRow, exporter);
+    computeMargins(columns, columns.size, exportTimesMs);
+    int count = selectNegativeMargins(columns.size);
+    int position = 0;
+    for (MessageRows message : messages) {
+      for (; position < count && selectedRows[position] < message.endRow; position++) {
+        inspectRecord(columns, message, selectedRows[position]);
+      }
+      applyCorrection(columns, message);
+    }
+  }
 
-    long exportUs = 1000 * message.getExportTimeMs();
-    for (int row = firstRow; row < columns.size; row++) {
+  /** Gives a negative margin to each row that may be incomplete or of unknown size. */
+  private void markMissingValues(RecordColumns columns, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      margins[row] =
+          -(columns.flags[row] & UnknownLoadScan.DOUBT_FLAGS)
+              | (columns.timeResolutionUs[row] - 1)
+              | (columns.protocol[row] - 1)
+              | ((columns.sourcePort[row] | columns.destinationPort[row]) - 1);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      margins[row] |=
+          (columns.octets[row] - 1)
+              | ((columns.sourceLow[row] & 0xffffffffL) - 1)
+              | ((columns.destinationLow[row] & 0xffffffffL) - 1);
+    }
+  }
+
+  /** Gives a negative margin to each row that may be a slice or have an impossible value. */
+  private void computeMargins(RecordColumns columns, int rowCount, long[] exportTimesMs) {
+    for (int row = 0; row < rowCount; row++) {
+      long endUs = columns.endUs[row];
+      margins[row] =
+          (MIN_SLICE_US - (endUs - columns.startUs[row]))
+              | computeTimeMargins(endUs, 1000 * exportTimesMs[row]);
+    }
+    for (int row = 0; row < rowCount; row++) {
       long octets = columns.octets[row];
       long packets = columns.packets[row];
-      long margins =
-          (MIN_SLICE_US - (columns.endUs[row] - columns.startUs[row]))
-              | computeTimeMargins(columns.endUs[row], exportUs)
-              | (MAX_SAMPLING_INTERVAL - Integer.toUnsignedLong(columns.samplingInterval[row]))
+      margins[row] |=
+          (MAX_SAMPLING_INTERVAL - (long) columns.samplingInterval[row])
               | (maxUncheckedOctets - octets)
               | (octets - packets)
               | (packets - (octets >> MAX_PACKET_OCTET_BITS));
-      if (margins < 0) {
-        inspectRecord(columns, firstRow, row, exportUs, exporter);
-      }
     }
+  }
 
+  private long combineMargins(int rowCount) {
+    long bits = 0;
+    for (int row = 0; row < rowCount; row++) {
+      bits |= margins[row];
+    }
+    return bits;
+  }
+
+  private int selectNegativeMargins(int rowCount) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      selectedRows[count] = row;
+      count += (int) (margins[row] >>> 63);
+    }
+    return count;
+  }
+
+  private void applyCorrection(RecordColumns columns, MessageRows message) {
+    int exporter = message.exporter;
     ExporterCorrection correction = corrections.get(exporter);
-    for (int row = firstRow; correction.sliceSeconds() > 0 && row < columns.size; row++) {
+    for (int row = message.firstRow; correction.sliceSeconds() > 0 && row < message.endRow; row++) {
       if (correction.hasFlag(ExporterCorrection.HAS_TOTAL_COUNTERS)) {
         columns.flags[row] |= FlowRecord.CUMULATIVE_COUNTERS;
       }
       restoreSliceStart(columns, row, correction.sliceSeconds() * SECOND_US);
     }
-    for (int row = firstRow; correction.intervalFactor() < 1 && row < columns.size; row++) {
+    for (int row = message.firstRow;
+        correction.intervalFactor() < 1 && row < message.endRow;
+        row++) {
       if (correction.rescalesCounters()) {
         scaleCounters(columns, row, correction.intervalFactor());
       } else {
@@ -134,8 +203,9 @@ final class RecordNormalizer {
   }
 
   /** A switch multiplies all of its counters or none, so the count ends at the first other one. */
-  private void countMultipliedRecords(RecordColumns columns, int firstRow, int exporter) {
-    for (int row = firstRow; row < columns.size; row++) {
+  private void countMultipliedRecords(RecordColumns columns, MessageRows message) {
+    int exporter = message.exporter;
+    for (int row = message.firstRow; row < message.endRow; row++) {
       int interval = getStatedInterval(columns, row, exporter);
       if (interval <= 1
           || columns.packets[row] < interval
@@ -147,18 +217,17 @@ final class RecordNormalizer {
   }
 
   /** A switch ends all of its records at their export or none, so the count ends at another end. */
-  private void countSharedEnds(
-      RecordColumns columns, int firstRow, FlowMessage message, int exporter) {
-    for (int row = firstRow + 1;
-        row < columns.size && columns.endUs[row] == columns.endUs[firstRow];
+  private void countSharedEnds(RecordColumns columns, MessageRows message) {
+    for (int row = message.firstRow + 1;
+        row < message.endRow && columns.endUs[row] == columns.endUs[message.firstRow];
         row++) {
       long durationUs = columns.endUs[row] - columns.startUs[row];
-      if (columns.endUs[row] >= 1000 * message.getExportTimeMs()
+      if (columns.endUs[row] >= message.exportUs
           && columns.timeResolutionUs[row] < SECOND_US
           && durationUs > MAX_CLOCK_TICK_US
           && durationUs < MIN_SLICE_US
           && durationUs % SECOND_US != 0) {
-        tally.getExporterRow(exporter)[ExporterCounts.SHARED_END_RECORDS]++;
+        tally.getExporterRow(message.exporter)[ExporterCounts.SHARED_END_RECORDS]++;
       }
     }
   }
@@ -168,8 +237,9 @@ final class RecordNormalizer {
     return (exportUs + MAX_LEAD_US - endUs) | (endUs - exportUs + MAX_AGE_US);
   }
 
-  private static boolean isIncomplete(RecordColumns columns, int row) {
-    return (columns.octets[row] == 0 && !columns.isReverseRow(row + 1))
+  private static boolean isIncomplete(RecordColumns columns, MessageRows message, int row) {
+    return (columns.octets[row] == 0
+            && (row + 1 == message.endRow || !columns.isReverseRow(row + 1)))
         || columns.timeResolutionUs[row] == 0
         || lacksFlowKey(columns, row);
   }
@@ -185,17 +255,16 @@ final class RecordNormalizer {
             && (protocol == RecordTraits.TCP || protocol == UDP));
   }
 
-  private void markIncompleteRecords(RecordColumns columns, int firstRow, int exporter) {
-    for (int row = firstRow; row < columns.size; row++) {
-      if (isIncomplete(columns, row)) {
-        tally.addIncompleteRecord(exporter);
-      }
-      if (lacksFlowKey(columns, row)) {
-        unknownLoads.addKeylessRecord(columns, row, exporter);
-        discardCounters(columns, row);
-        columns.ingressIfindex[row] = 0;
-        columns.egressIfindex[row] = 0;
-      }
+  private void markIncompleteRecord(RecordColumns columns, MessageRows message, int row) {
+    if (message.isSflow || !isIncomplete(columns, message, row)) {
+      return;
+    }
+    tally.addIncompleteRecord(message.exporter);
+    if (lacksFlowKey(columns, row)) {
+      unknownLoads.addKeylessRecord(columns, row, message.exporter);
+      discardCounters(columns, row);
+      columns.ingressIfindex[row] = 0;
+      columns.egressIfindex[row] = 0;
     }
   }
 
@@ -220,12 +289,13 @@ final class RecordNormalizer {
     columns.packets[row] = Math.max(Long.signum(packets), Math.round(packets * factor));
   }
 
-  private void inspectRecord(
-      RecordColumns columns, int firstRow, int row, long exportUs, int exporter) {
+  private void inspectRecord(RecordColumns columns, MessageRows message, int row) {
+    int exporter = message.exporter;
+    long exportUs = message.exportUs;
     if (Integer.toUnsignedLong(columns.samplingInterval[row]) > MAX_SAMPLING_INTERVAL) {
       columns.samplingInterval[row] = 0;
       discardImpossibleCounters(columns, row, exporter);
-    } else if (hasImpossibleCounters(columns, firstRow, row, exporter)) {
+    } else if (hasImpossibleCounters(columns, message, row)) {
       discardImpossibleCounters(columns, row, exporter);
     }
 
@@ -257,8 +327,8 @@ final class RecordNormalizer {
   }
 
   /** A counter of 0 is one that the template lacks. */
-  private boolean hasImpossibleCounters(
-      RecordColumns columns, int firstRow, int row, int exporter) {
+  private boolean hasImpossibleCounters(RecordColumns columns, MessageRows message, int row) {
+    int exporter = message.exporter;
     long octets = columns.octets[row];
     long packets = columns.packets[row];
     if (octets > 0
@@ -268,7 +338,7 @@ final class RecordNormalizer {
     }
     long durationUs = columns.endUs[row] - columns.startUs[row];
     double maxOctets = maxOctetsPerUs * (durationUs + DURATION_TOLERANCE_US);
-    if (octets > maxOctets && !hasSubsecondDuration(columns, firstRow)) {
+    if (octets > maxOctets && !hasSubsecondDuration(columns, message)) {
       maxOctets = maxOctetsPerUs * (durationUs == 0 ? UNTIMED_DURATION_US : durationUs + SECOND_US);
     }
     if (octets <= maxOctets || octets > MAX_SCALE_FACTOR * maxOctets) {
@@ -279,8 +349,8 @@ final class RecordNormalizer {
   }
 
   /** Returns whether the message shows a clock that is finer than seconds. */
-  private static boolean hasSubsecondDuration(RecordColumns columns, int firstRow) {
-    for (int row = firstRow; row < columns.size; row++) {
+  private static boolean hasSubsecondDuration(RecordColumns columns, MessageRows message) {
+    for (int row = message.firstRow; row < message.endRow; row++) {
       if ((columns.endUs[row] - columns.startUs[row]) % SECOND_US != 0) {
         return true;
       }

@@ -10,6 +10,8 @@ final class UnknownLoadScan {
   /** After the scan, a record with one of these flags can stand for any number of bytes. */
   static final int UNKNOWN_SIZE_FLAGS = FlowRecord.UNDECODED_COUNTERS | FlowRecord.UNKNOWN_SAMPLING;
 
+  static final int DOUBT_FLAGS = UNKNOWN_SIZE_FLAGS | FlowRecord.VENDOR_VALUE;
+
   private static final double JUMBO_FRAME_OCTETS = 9216;
 
   private final FabricLayout layout;
@@ -20,17 +22,19 @@ final class UnknownLoadScan {
     this.tally = tally;
   }
 
-  /** Scans the rows from {@code firstRow} on, which are from the switch {@code exporter}. */
-  void scanRows(RecordColumns columns, int firstRow, int exporter) {
-    boolean isOrdinary =
-        layout.hasSamplingInterval(exporter) && !layout.isSamplingVerified(exporter);
-    for (int row = firstRow; row < columns.size; row++) {
-      if (!isOrdinary
-          || (columns.flags[row] & (UNKNOWN_SIZE_FLAGS | FlowRecord.VENDOR_VALUE)) != 0
-          || columns.octets[row] == 0) {
-        resolveSampling(columns, row, exporter);
-        checkCounters(columns, row, exporter);
-      }
+  /**
+   * Returns whether {@link #scanRow} changes no row that has octets and no {@link #DOUBT_FLAGS}.
+   */
+  boolean usesStatedIntervals(int exporter) {
+    return layout.hasSamplingInterval(exporter) && !layout.isSamplingVerified(exporter);
+  }
+
+  void scanRow(RecordColumns columns, int row, int exporter) {
+    if (!usesStatedIntervals(exporter)
+        || (columns.flags[row] & DOUBT_FLAGS) != 0
+        || columns.octets[row] == 0) {
+      resolveSampling(columns, row, exporter);
+      checkCounters(columns, row, exporter);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.waveline.detector.step;
 
+import io.waveline.common.BinaryWriter;
 import io.waveline.common.ContentHash;
 import io.waveline.common.Windows;
 import io.waveline.coverage.RemoteRecords;
@@ -9,8 +10,10 @@ import io.waveline.detector.step.AgentLeases.Novelty;
 import io.waveline.fabric.Topology;
 import io.waveline.flow.FlowMessage;
 import io.waveline.flow.RecordColumns;
+import io.waveline.flow.RecordUnpacker;
 import io.waveline.window.MessageList;
 import io.waveline.window.WindowContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +45,8 @@ final class Deduplicator {
   private final Map<Integer, DecodingConflict> conflicts = new HashMap<>();
 
   private final RecordColumns sampledRecords = new RecordColumns();
+  private final IntArrayList sampledIndexes = new IntArrayList();
+  private final BinaryWriter hashBuffer = new BinaryWriter();
   private ContentHash digest = new ContentHash(0, 0);
 
   Deduplicator(WindowContext context) {
@@ -165,18 +170,23 @@ final class Deduplicator {
     if (domain.exporterSwitch == Topology.NONE) {
       return;
     }
-    sampledRecords.clear();
+    sampledIndexes.clear();
+    int rowCount = 0;
     int[] indexes = domain.listMessageIndexes();
     // Every prefix of the bit-reversed order is spread evenly over the window.
     int bitCount = Integer.SIZE - Integer.numberOfLeadingZeros(indexes.length);
-    for (int rank = 0;
-        rank < 1 << bitCount && sampledRecords.size < RemoteRecords.SAMPLE_SIZE;
-        rank++) {
+    for (int rank = 0; rank < 1 << bitCount && rowCount < RemoteRecords.SAMPLE_SIZE; rank++) {
       int position = indexes.length - 1 - (Integer.reverse(rank) >>> (Integer.SIZE - bitCount));
       if (position >= 0 && isCounted.test(indexes[position])) {
-        getMessage(indexes[position]).appendRecords(sampledRecords);
+        sampledIndexes.add(indexes[position]);
+        rowCount += getMessage(indexes[position]).getRowCount();
       }
     }
+
+    sampledRecords.clear();
+    RecordUnpacker unpacker = sampledRecords.startUnpacking(rowCount);
+    sampledIndexes.forEach((int index) -> unpacker.addMessage(getMessage(index)));
+    unpacker.finishRows();
     remoteRecords.addRecords(
         context.topology(), domain.exporterSwitch, sampledRecords, domain.countRecords(isCounted));
   }
@@ -241,8 +251,8 @@ final class Deduplicator {
     return domain;
   }
 
-  private static ContentHash addHash(ContentHash sum, FlowMessage message, int sign) {
-    ContentHash hash = message.hashContent();
+  private ContentHash addHash(ContentHash sum, FlowMessage message, int sign) {
+    ContentHash hash = message.hashContent(hashBuffer);
     return new ContentHash(sum.high() + sign * hash.high(), sum.low() + sign * hash.low());
   }
 }

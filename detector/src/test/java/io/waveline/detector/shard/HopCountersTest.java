@@ -2,43 +2,53 @@ package io.waveline.detector.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.IpAddress;
 import io.waveline.detector.rounds.LinkRows;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.SamplingMode;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
 import io.waveline.fabric.tracing.FlowBatch;
 import io.waveline.window.StarFabric;
-import java.util.BitSet;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HopCountersTest {
   private static final int HOP_COUNT = 2;
 
   private final Topology topology = new StarFabric(2).createContext(0).topology();
-  private final HopCounters counters =
-      new HopCounters(
-          topology, new byte[2 * topology.getHostCount()], new BitSet(), new CounterPool());
+  private final HopCounters counters = new HopCounters(topology, new CounterPool());
   private final long[][] columns = new long[LinkRows.COLUMN_COUNT][LinkRows.BLOCK_ROWS];
   private final HopIncrements increments = new HopIncrements();
 
-  @Test
-  void sumsExactlyBeyondTheWidthOfEveryField() {
+  /** The larger fabric has {@link PartitionedIncrements}. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 17_000})
+  void sumsExactlyBeyondTheWidthOfEveryField(int hostCount) {
+    HopCounters counters = new HopCounters(createRack(hostCount), new CounterPool());
+    int firstHop = 2 * hostCount - HOP_COUNT;
     Random random = new Random(1);
     long[][] expected = new long[HOP_COUNT][LinkRows.COLUMN_COUNT];
     for (int chunk = 0; chunk < 40; chunk++) {
-      int[] hops = random.ints(FlowBatch.CAPACITY, 0, HOP_COUNT).toArray();
+      int[] hops = random.ints(FlowBatch.CAPACITY, firstHop, firstHop + HOP_COUNT).toArray();
       for (int row = 0; row < hops.length; row++) {
-        drawRecord(random, row, expected[hops[row]]);
+        drawRecord(random, row, expected[hops[row] - firstHop]);
       }
       increments.packLoads(hops.length);
-      counters.addRecords(hops, hops.length, increments);
+      counters.addRemoteRecords(hops, hops.length, increments);
     }
+    counters.drainIncrements();
 
-    assertThat(counters.takeBlock(0, HOP_COUNT, columns)).isEqualTo(0b11);
+    assertThat(counters.takeBlock(firstHop, firstHop + HOP_COUNT, columns)).isEqualTo(0b11);
     assertThat(getRow(0)).isEqualTo(expected[0]);
     assertThat(getRow(1)).isEqualTo(expected[1]);
-    assertThat(counters.takeBlock(0, HOP_COUNT, columns)).isZero();
+    assertThat(counters.takeBlock(firstHop, firstHop + HOP_COUNT, columns)).isZero();
   }
 
   @Test
@@ -48,6 +58,17 @@ class HopCountersTest {
 
     assertThat(counters.takeBlock(0, HOP_COUNT, columns)).isEqualTo(0b10);
     assertThat(columns[LinkRows.SCORED][0]).isEqualTo(count);
+  }
+
+  private static Topology createRack(int hostCount) {
+    TopologyBuilder builder = new TopologyBuilder();
+    builder.addDevice(
+        new Device("rack", "tor", "", null, EcmpHash.OPAQUE, 0, SamplingMode.NONE, 0));
+    for (int host = 1; host <= hostCount; host++) {
+      builder.addDevice(Device.ofHost("h" + host, "", IpAddress.ofIpv4(host)));
+      builder.addLink(new Link("L" + host, "h" + host, 1, "rack", host, 10));
+    }
+    return builder.build();
   }
 
   private void drawRecord(Random random, int row, long[] sums) {
