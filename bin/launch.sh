@@ -63,9 +63,9 @@ launch_waveline() {
       # More collector threads would mostly spin, and what survives once lives for a window: see journal/decisions/efficiency.md.
       analyze | doctor | decode)
         options+=(-XX:+UseSerialGC -XX:MaxTenuringThreshold=1 -XX:SurvivorRatio=30 -XX:MaxHeapFreeRatio=100)
-        options+=(-XX:MetaspaceSize=128m)
-        # The nursery holds a whole window's garbage, which the analysis collects before the next window.
-        if [[ $1 == decode ]]; then options+=(-XX:InitialRAMPercentage=0.5); else options+=(-XX:InitialRAMPercentage=10); fi
+        # The nursery is left large, so that most garbage is collected between windows.
+        options+=(-XX:InitialRAMPercentage=5 -XX:MetaspaceSize=128m)
+        if [[ $1 == decode ]]; then options+=(-XX:MaxNewSize=32m); fi
         ;;
       *) options+=(-XX:+UseParallelGC -XX:GCTimeRatio=12 -XX:InitialRAMPercentage=0.5) ;;
     esac

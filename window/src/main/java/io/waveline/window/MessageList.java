@@ -19,6 +19,15 @@ public final class MessageList {
     return polledIndexes.toIntArray();
   }
 
+  private boolean mayHaveSampleDetails;
+
+  /**
+   * Returns whether {@link FlowMessage#mayHaveSampleDetails} for any message, without reading them.
+   */
+  public boolean mayHaveSampleDetails() {
+    return mayHaveSampleDetails;
+  }
+
   public int size() {
     return offsets.size();
   }
@@ -31,12 +40,14 @@ public final class MessageList {
     batches.add(message.getData());
     offsets.add(message.getOffset());
     exporterSwitches.add(exporterSwitch);
+    mayHaveSampleDetails |= message.mayHaveSampleDetails();
   }
 
   /** Replaces message {@code index} by another {@code copy} of it. */
   public void replaceMessage(int index, FlowMessage copy) {
     batches.set(index, copy.getData());
     offsets.set(index, copy.getOffset());
+    mayHaveSampleDetails |= copy.mayHaveSampleDetails();
   }
 
   /** Points {@code flyweight} at message {@code index} and returns it. */

@@ -90,7 +90,7 @@ public final class HeaderScan {
   private static void selectMessages(
       MessageList messages, boolean isSflow, List<SwitchMessage> selected) {
     FlowMessage message = new FlowMessage();
-    for (int index = 0; index < messages.size(); index++) {
+    for (int index = 0; messages.mayHaveSampleDetails() && index < messages.size(); index++) {
       int exporter = messages.getExporterSwitch(index);
       messages.getMessage(index, message);
       if (exporter != Topology.NONE

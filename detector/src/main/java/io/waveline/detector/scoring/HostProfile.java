@@ -31,7 +31,7 @@ public final class HostProfile {
         | (long) speedClass << SPEED_CLASS_SHIFT;
   }
 
-  public static long withOffset(long profile, byte offset) {
+  public static long withOffset(long profile, int offset) {
     return profile | (offset & 0xff);
   }
 

@@ -23,8 +23,8 @@ public record LevelSteps(int shift, int median, int[] steps) {
   /** For a group that has no healthy distribution yet. */
   public static final LevelSteps NONE = new LevelSteps(0, 0, new int[0]);
 
-  private static final int LEVEL_BITS = 3;
-  private static final int LEVEL_MASK = (1 << LEVEL_BITS) - 1;
+  public static final int LEVEL_BITS = 3;
+  public static final int LEVEL_MASK = (1 << LEVEL_BITS) - 1;
 
   /** The least distance of each level from the median, in octaves, however narrow the group is. */
   private static final double[] MIN_DEPTHS = {0, 0.35, 0.55, 0.75, 0.9, 1.05, 1.2};
@@ -121,9 +121,14 @@ public record LevelSteps(int shift, int median, int[] steps) {
    */
   public int findLevel(int value, int measuredValue) {
     int level = findLevel(value);
-    return level > 0 && measuredValue < median + shift - MIN_PACED_DEPTH
+    return level > 0 && measuredValue < getPacedThreshold()
         ? Math.min(level, findLevel(measuredValue))
         : level;
+  }
+
+  /** Returns the measured throughput below which {@link #findLevel(int, int)} ranks that too. */
+  public int getPacedThreshold() {
+    return median + shift - MIN_PACED_DEPTH;
   }
 
   int findLevel(int value) {

@@ -7,9 +7,11 @@ import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.LevelSteps;
 import io.waveline.detector.scoring.LogThroughput;
 import io.waveline.detector.scoring.ThresholdTable;
+import io.waveline.fabric.tracing.FlowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.util.Arrays;
 
@@ -40,7 +42,12 @@ final class GroupTable {
   private LevelSteps[] entries = {};
   private int[] firstThresholds = {};
 
+  private long[] stepSummaries = {};
   private int[] counts = {};
+
+  // Temporary columns.
+  private final int[] indexes = new int[FlowBatch.CAPACITY];
+  private final long[] words = new long[FlowBatch.CAPACITY];
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads.
   private int prefetchSum;
@@ -92,10 +99,53 @@ final class GroupTable {
   }
 
   /**
+   * Does {@link #findLevel} for the listed rows, which are below their first thresholds. Nearly all
+   * of them are above the third, so that a summary of one word decides without a branch.
+   */
+  void findLevels(
+      int[] groups, int[] values, int[] corrections, int[] rows, int count, int[] levels) {
+    for (int position = 0; position < count; position++) {
+      words[position] = stepSummaries[groups[rows[position]]];
+    }
+    int deepCount = 0;
+    for (int position = 0; position < count; position++) {
+      int row = rows[position];
+      long summary = words[position];
+      int value = values[row];
+      int isSecondStep = (value - (short) summary) >>> 31;
+      levels[row] = (int) (summary >>> (48 + Byte.SIZE * isSecondStep)) & LevelSteps.LEVEL_MASK;
+      indexes[deepCount] = row;
+      deepCount +=
+          ((value - (short) (summary >> 16)) | (value - corrections[row] - (short) (summary >> 32)))
+              >>> 31;
+    }
+    prefetchSteps(groups, indexes, deepCount);
+    for (int position = 0; position < deepCount; position++) {
+      int row = indexes[position];
+      levels[row] = findLevel(groups[row], values[row], corrections[row]);
+    }
+  }
+
+  /**
+   * Returns, from the lowest bits: the second, the third and the paced threshold in 16 bits each,
+   * and the levels of the first two steps in 8 bits each.
+   */
+  private static long summarizeSteps(LevelSteps entry) {
+    int[] steps = Arrays.copyOf(entry.steps(), 3);
+    Arrays.fill(
+        steps, Math.min(entry.steps().length, 3), 3, Short.MIN_VALUE << LevelSteps.LEVEL_BITS);
+    return (steps[1] >> LevelSteps.LEVEL_BITS & 0xffffL)
+        | (steps[2] >> LevelSteps.LEVEL_BITS & 0xffffL) << 16
+        | (entry.getPacedThreshold() & 0xffffL) << 32
+        | (long) (steps[0] & LevelSteps.LEVEL_MASK) << 48
+        | (long) (steps[1] & LevelSteps.LEVEL_MASK) << 56;
+  }
+
+  /**
    * Brings what {@link #findLevel} reads for the listed rows into the cache, with overlapping
    * misses.
    */
-  void prefetchSteps(int[] groups, int[] rows, int count) {
+  private void prefetchSteps(int[] groups, int[] rows, int count) {
     int sum = 0;
     for (int position = 0; position < count; position++) {
       sum += entries[groups[rows[position]]].steps().length;
@@ -169,6 +219,8 @@ final class GroupTable {
 
     counts = IntArrays.grow(counts, (group + 1) * BIN_COUNT);
     entries[group] = group == NO_GROUP ? LevelSteps.NONE : source.findEntry(key);
+    stepSummaries = LongArrays.grow(stepSummaries, group + 1);
+    stepSummaries[group] = summarizeSteps(entries[group]);
     firstThresholds[group] = entries[group].getFirstThreshold();
 
     return group;

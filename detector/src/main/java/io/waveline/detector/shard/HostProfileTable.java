@@ -3,6 +3,7 @@ package io.waveline.detector.shard;
 import io.waveline.detector.scoring.FabricLayout;
 import io.waveline.detector.scoring.HostProfile;
 import io.waveline.fabric.Topology;
+import io.waveline.fabric.tracing.FlowBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 
@@ -21,6 +22,9 @@ final class HostProfileTable {
 
   private final long[] runProfiles;
   private final byte[] hostOffsets;
+
+  /** By row: first its run, and then its offset. */
+  private final int[] values = new int[FlowBatch.CAPACITY];
 
   HostProfileTable(Topology topology, byte[] hostOffsets, BitSet hostsNearMasks) {
     FabricLayout layout = FabricLayout.of(topology);
@@ -51,17 +55,26 @@ final class HostProfileTable {
     runProfiles = profiles.toLongArray();
   }
 
+  /** Each table has its own loop, because only a short loop overlaps many cache misses. */
   void readProfiles(int[] directedLinks, int rowCount, long[] profiles) {
-    long[] blocks = this.blocks;
-    long[] runProfiles = this.runProfiles;
-    byte[] hostOffsets = this.hostOffsets;
+    findRuns(directedLinks, rowCount);
     for (int row = 0; row < rowCount; row++) {
-      int directedLink = directedLinks[row];
-      long block = blocks[directedLink >> (BLOCK_BITS + 1)];
+      profiles[row] = runProfiles[values[row]];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = hostOffsets[directedLinks[row]];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      profiles[row] = HostProfile.withOffset(profiles[row], values[row]);
+    }
+  }
+
+  private void findRuns(int[] directedLinks, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int link = directedLinks[row] >> 1;
+      long block = blocks[link >> BLOCK_BITS];
       // The shift discards the bits of later links.
-      int run =
-          (int) (block >>> Integer.SIZE) + Integer.bitCount((int) block << ~(directedLink >> 1));
-      profiles[row] = HostProfile.withOffset(runProfiles[run], hostOffsets[directedLink]);
+      values[row] = (int) (block >>> Integer.SIZE) + Integer.bitCount((int) block << ~link);
     }
   }
 }

@@ -20,6 +20,11 @@ import java.util.Arrays;
  * Where on its path each record of a chunk was metered, as far as that is known without a trace.
  */
 final class MeteringPoints {
+  // The fields of a count word, each of which holds the rows of a chunk.
+  private static final PackedField DESCENDING = new PackedField(0, 16);
+  private static final PackedField OUTBOUND = DESCENDING.createNext(16);
+  private static final PackedField RESPONSES = OUTBOUND.createNext(16);
+
   /** A mask that keeps a sum of octets from overflowing. */
   private static final long MAX_OCTETS = (1L << 42) - 1;
 
@@ -44,6 +49,8 @@ final class MeteringPoints {
 
   // By row.
   private final int[] sourceSwitches = new int[CAPACITY];
+  private final long[] countWords = new long[CAPACITY];
+  private final long[] outboundOctets = new long[CAPACITY];
 
   /** 1 for a flow from the exporter's hosts to another switch that is no repetition, or else 0. */
   private final int[] outboundCounts = new int[CAPACITY];
@@ -76,10 +83,14 @@ final class MeteringPoints {
     }
     selectLaterRows(rowCount);
     countLaterRows(tally);
+    computeCounts(rowCount);
+    boolean hasUnknownSizes = (traits.getRecordFlags() & UnknownLoadScan.UNKNOWN_SIZE_FLAGS) != 0;
     for (int firstRow = 0; firstRow < rowCount; ) {
       long[] counts = tally.getExporterRow(exporters[firstRow]);
       int endRow = countExporterRows(firstRow, rowCount, counts);
-      countUnknownLongFlows(firstRow, endRow, tally);
+      if (hasUnknownSizes || corrections.get(exporters[firstRow]).intervalFactor() > 1) {
+        countUnknownLongFlows(firstRow, endRow, tally);
+      }
       if ((exporterFlags[exporters[firstRow] + 1] & ExporterCorrection.MAY_REPEAT_OWN_FLOWS) != 0) {
         sketchOwnFlows(firstRow, endRow, counts);
       }
@@ -184,7 +195,7 @@ final class MeteringPoints {
     for (int position = 0; position < laterRowCount; position++) {
       int row = laterRows[position];
       long[] counts = tally.getExporterRow(exporters[row]);
-      int column = ExporterCounts.DESCENDING_ADDRESSES * testDescending(row);
+      int column = ExporterCounts.DESCENDING_ADDRESSES * (int) testDescending(row);
       counts[column]--;
       if (!traits.hasTrait(row, KNOWN_HOSTS)) {
         continue;
@@ -201,25 +212,37 @@ final class MeteringPoints {
     }
   }
 
+  /** Computes what {@link #countExporterRows} sums, in loops that are vectorized. */
+  private void computeCounts(int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      countWords[row] = testDescending(row);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      countWords[row] |=
+          OUTBOUND.packValue(outboundCounts[row])
+              | RESPONSES.packValue(outboundCounts[row] & testResponse(row));
+    }
+    for (int row = 0; row < rowCount; row++) {
+      outboundOctets[row] = columns.octets[row] & -outboundCounts[row] & MAX_OCTETS;
+    }
+  }
+
   /** Counts the rows from {@code firstRow} on that have its exporter, and returns their end. */
   private int countExporterRows(int firstRow, int rowCount, long[] counts) {
-    int descendingCount = 0;
-    int recordCount = 0;
-    int responseCount = 0;
+    long packedCounts = 0;
     long octets = 0;
     long intervals = 0;
     int row = firstRow;
     for (int exporter = exporters[row]; row < rowCount && exporters[row] == exporter; row++) {
-      descendingCount += testDescending(row);
-      recordCount += outboundCounts[row];
-      octets += columns.octets[row] & -outboundCounts[row] & MAX_OCTETS;
-      responseCount += outboundCounts[row] & testResponse(row);
+      packedCounts += countWords[row];
+      octets += outboundOctets[row];
       intervals += traits.samplingIntervals[row] & -outboundCounts[row];
     }
+    long descendingCount = DESCENDING.unpackValue(packedCounts);
     counts[0] += row - firstRow - descendingCount;
     counts[ExporterCounts.DESCENDING_ADDRESSES] += descendingCount;
-    counts[ExporterCounts.OUTBOUND_RECORDS] += recordCount;
-    counts[ExporterCounts.OWN_RESPONSES] += responseCount;
+    counts[ExporterCounts.OUTBOUND_RECORDS] += OUTBOUND.unpackValue(packedCounts);
+    counts[ExporterCounts.OWN_RESPONSES] += RESPONSES.unpackValue(packedCounts);
     counts[ExporterCounts.OUTBOUND_OCTETS] += octets;
     counts[ExporterCounts.OUTBOUND_INTERVALS] += intervals;
     return row;
@@ -263,12 +286,13 @@ final class MeteringPoints {
   }
 
   /** Returns 1 if the source address is greater than the destination address, and otherwise 0. */
-  private int testDescending(int row) {
-    boolean hasSameHigh = columns.sourceHigh[row] == columns.destinationHigh[row];
-    long source = hasSameHigh ? columns.sourceLow[row] : columns.sourceHigh[row];
-    long destination = hasSameHigh ? columns.destinationLow[row] : columns.destinationHigh[row];
-    // The borrow of an unsigned subtraction.
-    return (int)
-        (((~destination & source) | (~(destination ^ source) & (destination - source))) >>> 63);
+  private long testDescending(int row) {
+    long borrow = computeBorrow(columns.destinationLow[row], columns.sourceLow[row], 0);
+    return computeBorrow(columns.destinationHigh[row], columns.sourceHigh[row], borrow);
+  }
+
+  /** Returns the borrow of the unsigned subtraction {@code left - right - borrow}. */
+  private static long computeBorrow(long left, long right, long borrow) {
+    return ((~left & right) | (~(left ^ right) & (left - right - borrow))) >>> 63;
   }
 }

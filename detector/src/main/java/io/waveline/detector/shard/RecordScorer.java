@@ -101,7 +101,7 @@ final class RecordScorer {
     rankThroughputs(rowCount);
     int slowCount = selectSlowRecords(rowCount);
     groups.incrementCounters(sizeCounters, rowCount);
-    findLevels(slowCount);
+    groups.findLevels(sizeGroups, values, corrections, slowRows, slowCount, levels);
     rankLongRecords(longCount);
   }
 
@@ -257,14 +257,6 @@ final class RecordScorer {
       slowCount += isSlow;
     }
     return slowCount;
-  }
-
-  private void findLevels(int slowCount) {
-    groups.prefetchSteps(sizeGroups, slowRows, slowCount);
-    for (int position = 0; position < slowCount; position++) {
-      int row = slowRows[position];
-      levels[row] = groups.findLevel(sizeGroups[row], values[row], corrections[row]);
-    }
   }
 
   private void rankLongRecords(int longCount) {

@@ -96,6 +96,7 @@ final class RecordTraits {
   final RecordColumns columns;
   private final int[] exporters;
   private final boolean isLonePacketStalled;
+  private int flags;
 
   RecordTraits(RoutingView routing, RecordChunks chunks, boolean isLonePacketStalled) {
     this.routing = routing;
@@ -114,7 +115,7 @@ final class RecordTraits {
     hashFlows(rowCount);
     readSamplings(rowCount);
     estimateLoads(rowCount);
-    int flags = combineBits(columns.flags, rowCount);
+    flags = combineBits(columns.flags, rowCount);
     if ((flags & FlowRecord.CUMULATIVE_COUNTERS) != 0) {
       scaleCumulativeLoads(rowCount);
     }
@@ -145,6 +146,11 @@ final class RecordTraits {
   /** Returns the part of the hash below {@link OutlierFlow#HASH_RANGE}. */
   int getFlowHash(int row) {
     return (int) hashes[row] & (OutlierFlow.HASH_RANGE - 1);
+  }
+
+  /** Returns the {@link FlowRecord#flags} that any record of the chunk has. */
+  int getRecordFlags() {
+    return flags;
   }
 
   boolean hasAnyTrait(int trait) {

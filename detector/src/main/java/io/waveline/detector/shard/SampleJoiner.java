@@ -73,7 +73,7 @@ public final class SampleJoiner {
   static MessageList selectPacketReports(MessageList messages) {
     FlowMessage message = new FlowMessage();
     MessageList reports = new MessageList();
-    IntStream.range(0, messages.size())
+    IntStream.range(0, messages.mayHaveSampleDetails() ? messages.size() : 0)
         .filter(
             index ->
                 messages.getMessage(index, message).hasSampleDetails()
