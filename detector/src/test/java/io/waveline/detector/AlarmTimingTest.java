@@ -25,7 +25,7 @@ class AlarmTimingTest {
   private final TestFabric fabric = new TestFabric().runWindows(12, HEALTHY);
 
   @ParameterizedTest
-  @MethodSource("listHarmsThatNoQueueCauses")
+  @MethodSource("listImpairmentsThatNoQueueCauses")
   void alarmsInTheFirstWindowIfNoQueueCouldCauseTheImpairment(
       String link, Consumer<Flow> impairment) {
     assertThat(fabric.runWindows(1, impairment).listAlarmChanges())
@@ -33,7 +33,7 @@ class AlarmTimingTest {
   }
 
   @ParameterizedTest
-  @MethodSource("listHarmsThatAQueueCauses")
+  @MethodSource("listImpairmentsThatAQueueCauses")
   void waitsOneActiveTimeoutIfAQueueCouldCauseTheImpairment(
       String link, Consumer<Flow> impairment) {
     assertThat(fabric.runWindows(ACTIVE_TIMEOUT_WINDOWS, impairment).listAlarmChanges()).isEmpty();

@@ -119,14 +119,23 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             delayMs,
             impairment.getValue(Parameter.MS_PER_MEGABYTE),
             impairment.getValue(Parameter.TIMEOUT_RATE),
-            fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0),
+            fault.getSymptom() == Symptom.LOSS ? QueueLoss.computeHeavyLossEvidence(fault) : 0,
+            fault.hasDistinctTimeouts()),
         BreadthMeasurement.measureBreadth(fault, isHostLink, candidate.getLocation().cables),
-        RoundTripMeasurement.measureRoundTrips(fault, onsetMs, observation.peers()),
+        RoundTripMeasurement.measureRoundTrips(
+            fault,
+            onsetMs,
+            observation.peers(),
+            direction -> observation.baselines().getMeanArrivalCount(2 * link + direction)),
         new FaultEvidence.Queues(
             watchlist.getQueueDepths().sumOtherWeights(link),
             watchlist
                 .getQueueDepths()
                 .sumSimilarWeights(link, delayMs, observation.capacities().getSpeedGbps(link))),
+        (isHostLink && !fault.blocksFlows())
+            ? new FaultEvidence.HostFactor(
+                fault.flows().model().findMedianHostFactor(), fault.computeFactorEvidence())
+            : FaultEvidence.HostFactor.NONE,
         (isHostLink && fault.blocksFlows())
             ? new HostActivity(fault.flows().model().getFlows()).computeEvidence()
             : 0,

@@ -8,6 +8,8 @@ import io.waveline.detector.policy.FaultEvidence.RoundTrips;
 import io.waveline.detector.scoring.GroupKey;
 import io.waveline.detector.scoring.PeerModel;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * Reads the signs of a queue from the durations of TCP flows. A fit does not show them reliably,
@@ -23,9 +25,14 @@ final class RoundTripMeasurement {
   private static final int MIN_SMALL_FLOW_COUNT = 20;
   private static final int MAX_LOCAL_DISTANCE_CLASS = 2;
 
+  /** A direction with fewer data flows than this multiple of the other's has only ACKs to shape. */
+  private static final double MIN_DIRECTION_RATIO = 0.01;
+
   private RoundTripMeasurement() {}
 
-  static RoundTrips measureRoundTrips(LinkFault fault, long onsetMs, PeerModel peers) {
+  /** {@code usualFlowCounts} gives the new data flows of each direction in a healthy window. */
+  static RoundTrips measureRoundTrips(
+      LinkFault fault, long onsetMs, PeerModel peers, IntToDoubleFunction usualFlowCounts) {
     List<LinkFlow> flows =
         fault.flows().listFlows().stream()
             .filter(flow -> flow.startMs() >= onsetMs && spansLocalRoundTrip(flow))
@@ -42,9 +49,16 @@ final class RoundTripMeasurement {
         undelayed.size(),
         sumWeights(undelayed) / Math.max(1, sumWeights(tested)),
         delayMs
-            * Math.min(
-                findMaxMegabytesPerMs(flows, LinkFlow.DATA_UP, delayMs),
-                findMaxMegabytesPerMs(flows, LinkFlow.DATA_DOWN, delayMs)));
+            * IntStream.range(0, 2)
+                .filter(
+                    direction ->
+                        usualFlowCounts.applyAsDouble(direction)
+                            >= MIN_DIRECTION_RATIO * usualFlowCounts.applyAsDouble(1 - direction))
+                .mapToDouble(
+                    direction ->
+                        findMaxMegabytesPerMs(flows, LinkFlow.DATA_UP << direction, delayMs))
+                .min()
+                .orElse(0));
   }
 
   private static boolean spansLocalRoundTrip(LinkFlow flow) {

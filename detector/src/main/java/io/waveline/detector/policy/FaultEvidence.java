@@ -81,6 +81,7 @@ public record FaultEvidence(
       Breadth breadth,
       RoundTrips roundTrips,
       Queues queues,
+      HostFactor hostFactor,
       double hostActivityEvidence,
       Map<String, Double> margins) {}
 
@@ -93,6 +94,8 @@ public record FaultEvidence(
    * @param msPerMegabyte the inverse of its throughput ceiling, or 0
    * @param timeoutRate the probability of a retransmission timeout for a flow of one packet
    * @param heavyLossEvidence for more timeouts than a loss of about 1% causes
+   * @param hasDistinctTimeouts whether a minority of the flows of every size waits for a long
+   *     timeout
    */
   public record Impairment(
       double evidence,
@@ -100,7 +103,8 @@ public record FaultEvidence(
       double delayMs,
       double msPerMegabyte,
       double timeoutRate,
-      double heavyLossEvidence) {}
+      double heavyLossEvidence,
+      boolean hasDistinctTimeouts) {}
 
   /**
    * The evidence for the impairment in parts of the flows.
@@ -120,7 +124,8 @@ public record FaultEvidence(
    * @param undelayedCount the small ones that are as fast as on a healthy link; if there are few
    *     small ones, the flows of any size that are
    * @param undelayedShare their share of the flows of those sizes
-   * @param windowMegabytes the most that a flow moved per fitted delay, in the slower direction
+   * @param windowMegabytes the most that a flow moved per fitted delay, in the slower of the
+   *     directions that carry data
    */
   public record RoundTrips(
       int smallFlowCount, int undelayedCount, double undelayedShare, double windowMegabytes) {}
@@ -132,4 +137,14 @@ public record FaultEvidence(
    * @param similarWeight the same for those that would add about the fitted delay to this link
    */
   public record Queues(double weight, double similarWeight) {}
+
+  /**
+   * The signs of a host that multiplies the durations of all its flows.
+   *
+   * @param knownFactor an earlier slowdown of the host that was divided out before the fit, or 1
+   * @param evidence for a further factor, against a healthy link
+   */
+  public record HostFactor(double knownFactor, double evidence) {
+    public static final HostFactor NONE = new HostFactor(1, 0);
+  }
 }

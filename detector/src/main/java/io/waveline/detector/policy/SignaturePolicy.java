@@ -73,6 +73,8 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
   /** At 100 Gbit/s, this takes a queue of 250 MB, which only external packet memory provides. */
   private static final double LONG_DELAY_MS = 20;
 
+  private static final double MAX_FACTOR_EVIDENCE_SHARE = 0.8;
+
   private static final int CONFIRMED_WIN_COUNT = 2;
 
   /** Sampling misses the flows that fill a link with a probability of e to minus their records. */
@@ -99,9 +101,11 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     FULL_LINK("the port's counters show a full link"),
     UNKNOWN_LOAD("the link may be full, since the records that would show its load are unreliable"),
     UNSEEN_LOAD("bulk transfers that the records do not show could fill the link"),
+    RECENT_LOAD("bulk transfers that the records do not show yet could fill the link"),
     HOST_QUEUE("a shaper or a full queue could slow the flows in the same way"),
     HOST_DROPS("a policer or a queue in the host could drop the packets too"),
     SLOW_HOST("sampled packets do not rule out a cause in the host"),
+    HOST_FACTOR("a busy host that slows all its flows by one factor fits nearly as well"),
     BURSTS("short bursts could overflow the link's queue"),
     CONNECTION_WAIT("a fixed wait in the host's new connections could do the same"),
     TENANT_LIMIT("a limit on some of the host's services could do the same"),
@@ -113,6 +117,11 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
 
     Doubt(String description) {
       this.description = description;
+    }
+
+    /** Returns whether further wins alone remove the doubt. */
+    boolean isWait() {
+      return this == RECENT_LOAD || this == UNSTABLE_FIT;
     }
 
     Optional<Doubt> keepUnless(boolean isRuledOut) {
@@ -140,7 +149,9 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
             .checkUnknownLoad()
             .or(() -> policy.findDoubt(signature))
             .or(policy::checkSampledSpans);
-    return createDecision(evidence, signature, doubt, state);
+    return doubt.filter(open -> !open.isWait()).isPresent()
+        ? createDecision(evidence, signature, doubt, state.addDoubt())
+        : createDecision(evidence, signature, doubt.or(policy::checkRepeatedObservations), state);
   }
 
   /**
@@ -216,6 +227,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
               .or(this::checkConnectionWait)
               .or(this::checkBreadth)
               .or(this::checkShallowShaper)
+              .or(this::checkHostFactor)
               .or(
                   () ->
                       hasOverwhelmingLoss()
@@ -224,6 +236,7 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
       case HOST_SLOWDOWN ->
           checkBulkFlows()
               .or(this::checkWindow)
+              .or(this::checkHostFactor)
               .or(this::checkBreadth)
               .or(
                   () ->
@@ -268,6 +281,14 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     if (load.portState() == PortState.FULL) {
       return Optional.of(Doubt.FULL_LINK);
     }
+    // A slowdown that was divided out may be a queue, and what it leaves fits timeouts.
+    boolean mayBeResidual =
+        flows.hostFactor().knownFactor() > 1
+            && load.flowSamplingInterval() > 1
+            && !flows.impairment().hasDistinctTimeouts();
+    if (mayBeResidual && load.portState() != PortState.SPARE_CAPACITY) {
+      return Optional.of(Doubt.UNSEEN_LOAD);
+    }
     if (load.portState() == PortState.SPARE_CAPACITY || hasHeavyLoss()) {
       return Optional.empty();
     }
@@ -277,9 +298,13 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
         load.flowSamplingInterval() == 1
             || bulkFlowCount / load.flowSamplingInterval() >= MIN_EXPECTED_BULK_RECORD_COUNT;
     boolean isUnlikeQueues =
-        flows.queues().similarWeight() <= MAX_SIMILAR_QUEUE_SHARE * flows.queues().weight()
-            && state.winCount() >= selectQueueWinCount();
-    return Doubt.UNSEEN_LOAD.keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues));
+        flows.queues().similarWeight() <= MAX_SIMILAR_QUEUE_SHARE * flows.queues().weight();
+    return Doubt.UNSEEN_LOAD
+        .keepUnless(load.isKnown() && (wouldBeExported || isUnlikeQueues))
+        .or(
+            () ->
+                Doubt.RECENT_LOAD.keepUnless(
+                    wouldBeExported || state.winCount() >= selectQueueWinCount()));
   }
 
   /** Returns the wins after which a delay that no other link has had is taken to be no queue. */
@@ -316,6 +341,15 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return (hasHeavyLoss() || isLoadExact) ? Optional.empty() : checkStability();
   }
 
+  /**
+   * Most flows consist of round trips, so a delay or short timeouts can fit their multiples a
+   * little better than the factor does, by a margin that grows with the number of flows.
+   */
+  private Optional<Doubt> checkHostFactor() {
+    return Doubt.HOST_FACTOR.keepUnless(
+        flows.hostFactor().evidence() <= MAX_FACTOR_EVIDENCE_SHARE * flows.impairment().evidence());
+  }
+
   private Optional<Doubt> checkConnectionWait() {
     return Doubt.CONNECTION_WAIT.keepUnless(
         flows.margins().getOrDefault(ConnectionOverhead.NAME, MIN_CONNECTION_WAIT_MARGIN)
@@ -343,6 +377,14 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
     return Doubt.HOST_QUEUE.keepUnless(
         impairment.delayMs() <= MAX_LOSS_DELAY_MS + RECOVERY_DELAY_MS * impairment.timeoutRate()
             || (hasOverwhelmingLoss() && !hasCeilingBeyondLoss));
+  }
+
+  /** Each further window of a doubted fault is a chance for a fit to pass the checks once. */
+  private Optional<Doubt> checkRepeatedObservations() {
+    long doubtedCount =
+        (evidence.windowEndMs() - state.firstWinMs()) / Windows.LENGTH_MS - state.clearCount();
+    return Doubt.UNSTABLE_FIT.keepUnless(
+        state.clearCount() > Math.min(LOAD_WIN_COUNT, doubtedCount / LOAD_WIN_COUNT));
   }
 
   private Optional<Doubt> checkRepeatedWins(int minWinCount) {

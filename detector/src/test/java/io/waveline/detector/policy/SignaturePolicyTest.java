@@ -38,6 +38,9 @@ class SignaturePolicyTest {
   private double windowMegabytes = 1;
   private double queueWeight = 20;
   private double similarQueueWeight = 15;
+  private boolean hasDistinctTimeouts;
+  private double knownFactor = 1;
+  private double factorEvidence;
   private double hostActivityEvidence;
   private IntPredicate isWin = _ -> true;
 
@@ -173,6 +176,42 @@ class SignaturePolicyTest {
     assertThat(findAlarmWindow()).isEmpty();
   }
 
+  @Test
+  void raisesNoAlarmForADelayThatAHostFactorFitsNearlyAsWell() {
+    isHostLink = true;
+    portState = PortState.SPARE_CAPACITY;
+    factorEvidence = 150;
+    assertThat(findAlarmWindow()).hasValue(1);
+    factorEvidence = 240;
+    assertThat(findAlarmWindow()).isEmpty();
+  }
+
+  @Test
+  void needsDistinctTimeoutsForLossBesideASlowdownThatMayBeAQueue() {
+    setHostLoss();
+    knownFactor = 50;
+    assertThat(findAlarmWindow()).isEmpty();
+    hasDistinctTimeouts = true;
+    assertThat(findAlarmWindow()).hasValue(4);
+  }
+
+  @Test
+  void raisesNoAlarmIfOneOfManyWinsPassesTheChecks() {
+    setHostLoss();
+    isWin =
+        window -> {
+          undelayedShare = window == 20 ? 0.7 : 0.02;
+          return true;
+        };
+    assertThat(findAlarmWindow()).isEmpty();
+    isWin =
+        window -> {
+          undelayedShare = window >= 20 ? 0.7 : 0.02;
+          return true;
+        };
+    assertThat(findAlarmWindow()).hasValue(23);
+  }
+
   private void setHostLoss() {
     isHostLink = true;
     symptom = Symptom.LOSS;
@@ -212,7 +251,8 @@ class SignaturePolicyTest {
         new FaultEvidence.Flows(
             500,
             /* isPacketSampled= */ false,
-            new FaultEvidence.Impairment(270, affectedShare, delayMs, 0, 0, heavyLossEvidence),
+            new FaultEvidence.Impairment(
+                270, affectedShare, delayMs, 0, 0, heavyLossEvidence, hasDistinctTimeouts),
             new FaultEvidence.Breadth(
                 directionEvidence,
                 serviceEvidences,
@@ -220,6 +260,7 @@ class SignaturePolicyTest {
             new FaultEvidence.RoundTrips(
                 100, (int) (100 * undelayedShare), undelayedShare, windowMegabytes),
             new FaultEvidence.Queues(queueWeight, similarQueueWeight),
+            new FaultEvidence.HostFactor(knownFactor, factorEvidence),
             hostActivityEvidence,
             Map.of()));
   }

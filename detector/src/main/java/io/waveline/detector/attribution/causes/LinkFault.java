@@ -45,6 +45,15 @@ public record LinkFault(FlowSelection flows, Fit fit, Fit pathFit, Outage outage
         && fit.impairment().getValue(DELAY_MS) >= PathImpairments.MIN_NOTABLE_DELAY_MS;
   }
 
+  public boolean hasDistinctTimeouts() {
+    return PathImpairments.hasDistinctTimeouts(fit.impairment());
+  }
+
+  /** Returns the evidence for a host that multiplies all durations, against a healthy link. */
+  public double computeFactorEvidence() {
+    return ScaledDurations.computeFactorEvidence(flows);
+  }
+
   public boolean blocksFlows() {
     return isEvident() && fit.impairment().getValue(BLOCKING) > 0;
   }

@@ -54,6 +54,12 @@ final class ScaledDurations {
               .withOptional(Parameter.NARROW_FACTOR)
               .withOptional(Parameter.SWITCHES_PER_SECOND));
 
+  private static final Mechanism ANY_FACTOR =
+      LinkFault.addModelError(
+          Mechanism.create(Scope.BOTH_DIRECTIONS)
+              .withRequired(FACTOR)
+              .withOptional(Parameter.NARROW_FACTOR));
+
   private ScaledDurations() {}
 
   /**
@@ -72,6 +78,11 @@ final class ScaledDurations {
     }
     return Optional.of(refined.addLogPrior(fault.fit().logPrior() - refined.logPrior()))
         .filter(scaled -> followsDistance || explainsFault(scaled, fault));
+  }
+
+  /** Returns the evidence for one factor on all of {@code flows}, against a healthy link. */
+  static double computeFactorEvidence(FlowSelection flows) {
+    return flows.fitMechanism(ANY_FACTOR).computeLogPosterior();
   }
 
   private static boolean hasSlowTail(LinkFault fault) {
