@@ -20,6 +20,7 @@ record MetricSchema(
   enum Preset {
     SNMP_EXPORTER,
     NODE_EXPORTER,
+    NODE_EXPORTER_DETAILED,
     GNMIC,
     TELEGRAF_GNMI;
 
@@ -36,16 +37,8 @@ record MetricSchema(
                 mapNames(
                     "if",
                     "HCInOctets HCInUcastPkts InDiscards InErrors HCOutOctets HCOutUcastPkts OutDiscards OutErrors HighSpeed OperStatus"));
-        case NODE_EXPORTER ->
-            new MetricSchema(
-                "instance",
-                "device",
-                false,
-                Byte.SIZE,
-                mapNames(
-                    "node_network_",
-                    "receive_bytes_total receive_packets_total receive_drop_total receive_frame_total transmit_bytes_total"
-                        + " transmit_packets_total transmit_drop_total transmit_errs_total speed_bytes up"));
+        case NODE_EXPORTER -> createNodeSchema("drop", "errs");
+        case NODE_EXPORTER_DETAILED -> createNodeSchema("dropped", "errors");
         case GNMIC ->
             new MetricSchema(
                 "source",
@@ -57,6 +50,25 @@ record MetricSchema(
             new MetricSchema(
                 "source", "name", false, 1, mapNames("ifcounters_", openConfigCounters));
       };
+    }
+
+    /**
+     * Only CRC errors are damaged frames: Linux's sums of receive errors include a host's own
+     * overruns.
+     */
+    private static MetricSchema createNodeSchema(String discards, String errors) {
+      String input =
+          "receive_bytes_total receive_packets_total receive_%s_total receive_crc_errors_total"
+              .formatted(discards);
+      String output =
+          "transmit_bytes_total transmit_packets_total transmit_%s_total transmit_%s_total"
+              .formatted(discards, errors);
+      return new MetricSchema(
+          "instance",
+          "device",
+          false,
+          Byte.SIZE,
+          mapNames("node_network_", input + " " + output + " speed_bytes up"));
     }
 
     private static Map<PortMetric, String> mapNames(String prefix, String suffixes) {

@@ -21,7 +21,7 @@ public record PrometheusConfig(
   public PrometheusConfig {
     if (preset == null) {
       throw new IllegalArgumentException(
-          "preset is missing; expected snmp_exporter, node_exporter, gnmic or telegraf_gnmi");
+          "preset is missing; expected snmp_exporter, node_exporter, node_exporter_detailed, gnmic or telegraf_gnmi");
     }
     Stream.concat(
             Stream.ofNullable(deviceLabel),
