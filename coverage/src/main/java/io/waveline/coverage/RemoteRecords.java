@@ -96,7 +96,7 @@ public final class RemoteRecords {
   }
 
   static int findRemoteRack(Topology topology, int exporter, int host) {
-    return host != Topology.NONE && topology.getAttachedSwitch(host) != exporter
+    return host != Topology.NONE && !topology.isAttached(host, exporter)
         ? topology.getAttachedSwitch(host)
         : Topology.NONE;
   }

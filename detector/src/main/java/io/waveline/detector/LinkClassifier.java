@@ -5,6 +5,7 @@ import io.waveline.detector.baseline.LinkBaselines;
 import io.waveline.detector.localization.Positions;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.scoring.Severity;
+import io.waveline.detector.topology.ParallelLinks;
 import io.waveline.fabric.Topology;
 import io.waveline.window.WindowContext;
 import io.waveline.window.verdict.Diagnostics.RecordCounts;
@@ -140,6 +141,12 @@ final class LinkClassifier {
     Map<Cause, BitSet> linksByCause = new EnumMap<>(Cause.class);
     for (int link = 0; link < topology.getLinkCount(); link++) {
       Cause cause = findCause(link);
+      if ((cause == Cause.STOPPED_RECORDS || cause == Cause.ONE_DIRECTION) && isStandby(link)) {
+        cause =
+            getObservedCount(2 * link) + getObservedCount(2 * link + 1) > 0
+                ? null
+                : Cause.UNROUTED_LINKS;
+      }
       if (cause != null) {
         linksByCause.computeIfAbsent(cause, _ -> new BitSet()).set(link);
       }
@@ -213,6 +220,23 @@ final class LinkClassifier {
       return Cause.UNCOVERED_LINKS;
     }
     return positions.isIndistinguishable(link) ? Cause.LINK_SETS : null;
+  }
+
+  /** Returns whether hosts may have chosen other links, which have records in both directions. */
+  private boolean isStandby(int link) {
+    return topology.hasMultihomedHosts()
+        && topology.getTier(topology.getSourceDevice(2 * link)) <= 1
+        && ParallelLinks.hasSet(topology, link)
+        && IntStream.of(2 * link, 2 * link + 1)
+            .allMatch(
+                own ->
+                    IntStream.of(ParallelLinks.of(topology).getSet(own))
+                        .anyMatch(
+                            parallel ->
+                                getObservedCount(parallel) > 0
+                                    || (!stoppedLinks.get(parallel)
+                                        && !lacksRecords(parallel)
+                                        && getMeanCount(parallel) > 0)));
   }
 
   /** Flows that cross a link in maintenance leave only their load on the other links. */

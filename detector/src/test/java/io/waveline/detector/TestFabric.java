@@ -418,17 +418,24 @@ final class TestFabric {
     return messages;
   }
 
-  private FlowRecord createRecord(Flow flow, int egressIfindex) {
-    FlowRecord record = new FlowRecord().setAddresses(flow.key.source(), flow.key.destination());
-    record.sourcePort = flow.key.sourcePort();
-    record.destinationPort = flow.key.destinationPort();
-    record.protocol = flow.key.protocol();
-    record.tcpFlags = flow.isStalled ? 0x02 : 0x1b;
-    record.octets = flow.isStalled ? 180 : flow.octets;
-    record.packets = flow.isStalled ? 3 : 2 + flow.octets / 1450;
+  static FlowRecord createRecord(
+      FlowKey key, boolean isStalled, long octets, double durationMs, long endMs) {
+    FlowRecord record = new FlowRecord().setAddresses(key.source(), key.destination());
+    record.sourcePort = key.sourcePort();
+    record.destinationPort = key.destinationPort();
+    record.protocol = key.protocol();
+    record.tcpFlags = isStalled ? 0x02 : 0x1b;
+    record.octets = isStalled ? 180 : octets;
+    record.packets = isStalled ? 3 : 2 + octets / 1450;
     record.timeResolutionUs = FlowRecord.MICROSECONDS;
-    record.endUs = flow.endMs * 1000;
-    record.startUs = record.endUs - (long) (1000 * (flow.isStalled ? 3000 : flow.durationMs));
+    record.endUs = endMs * 1000;
+    record.startUs = record.endUs - (long) (1000 * (isStalled ? 3000 : durationMs));
+    return record;
+  }
+
+  private FlowRecord createRecord(Flow flow, int egressIfindex) {
+    FlowRecord record =
+        createRecord(flow.key, flow.isStalled, flow.octets, flow.durationMs, flow.endMs);
     record.ingressIfindex = ingressIfindex.applyAsInt(flow);
     record.egressIfindex = reportsInterfaces ? egressIfindex : 0;
     return record;

@@ -308,12 +308,13 @@ class ExporterVariantsTest {
     sendPayload(
         buildIpfix(
             buildIpfixTemplate(256, 352, 4, 10, 4, 252, 4, 253, 4),
-            buildSet(256, encode(4, 1518, 0, 1, 49, 64, 7, 1, 50))));
+            buildSet(256, encode(4, 1518, 0, 1, 49, 64, 7, 1, 50, 96, 7, 0, 0))));
     assertThat(sink.records)
         .extracting("octets", "ingressIfindex", "egressIfindex", "flags")
         .containsExactly(
             tuple(1518L, 1, 49, FlowRecord.TAGGED_FRAMES),
-            tuple(64L, 7, 50, FlowRecord.TAGGED_FRAMES));
+            tuple(64L, 1, 50, FlowRecord.TAGGED_FRAMES),
+            tuple(96L, 7, 0, FlowRecord.TAGGED_FRAMES));
   }
 
   @ParameterizedTest

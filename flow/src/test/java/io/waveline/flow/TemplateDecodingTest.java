@@ -195,6 +195,20 @@ class TemplateDecodingTest {
   }
 
   @Test
+  void findsTheIntervalOfABundleOrOfItsMember() {
+    send(
+        buildNetflow9(
+            0,
+            buildSet(1, encode(2, 300, 4, 4, 2, 4, 34, 4, 0)),
+            buildSet(300, encode(4, 500, 100, 6, 200)),
+            buildNetflow9Template(256, 10, 4, 252, 4),
+            buildSet(256, encode(4, 500, 5, 501, 6))));
+    assertThat(sink.records)
+        .extracting("samplingInterval", "ingressIfindex")
+        .containsExactly(tuple(100, 5), tuple(200, 6));
+  }
+
+  @Test
   void highBitIsEnterpriseBitInIpfixOnly() {
     byte[] enterpriseTemplate = buildSet(2, encode(2, 256, 2, 0x8001, 4, 0, 9, 1, 4));
     assertThat(decodeRecord(buildIpfix(enterpriseTemplate, DATA)).octets).isEqualTo(3);

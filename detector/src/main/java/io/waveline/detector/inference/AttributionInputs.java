@@ -94,7 +94,8 @@ final class AttributionInputs {
         change.computeExcessEvidence(),
         spreadEvidence,
         episode.getImpairedMs(),
-        computeStalledShare());
+        computeStalledShare(),
+        candidate.getLocation().cables.computeDirectionEvidence());
   }
 
   /** A stalled request on a mostly idle connection is no outlier, so all records count in part. */

@@ -12,6 +12,7 @@ import io.waveline.detector.candidate.Watchlist;
 import io.waveline.detector.conclusion.Conclusion;
 import io.waveline.detector.conclusion.LocatedConclusion;
 import io.waveline.detector.conclusion.Measurement;
+import io.waveline.detector.localization.CableComparison;
 import io.waveline.detector.measurement.PortLoad;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.policy.FaultEvidence;
@@ -40,7 +41,7 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             : endMs - candidate.getEpisode().getWindowCount() * Windows.LENGTH_MS,
         conclusion.onsetMs(),
         located.canAlarm(),
-        topology.isHostLink(candidate.getLink()) && !candidate.getLocation().cables.isIsolated(),
+        topology.isHostLink(candidate.getLink()) && !rulesOutHost(assessment),
         conclusion.measurement().map(Measurement::source).orElse(Source.FLOW_DURATIONS),
         conclusion.measurement().map(Measurement::lossRate).orElse(0.0),
         conclusion.symptom(),
@@ -51,8 +52,22 @@ record FaultEvidenceFactory(Watchlist watchlist, Observation observation) {
             .orElse(null));
   }
 
-  private FaultEvidence.Load describeLoad(Assessment assessment, Conclusion conclusion) {
+  /**
+   * A healthy second link leaves only the causes that a link between switches has, and one receive
+   * queue of the link's own port, which has at most half of its inbound flows.
+   */
+  private static boolean rulesOutHost(Assessment assessment) {
+    CableComparison cables = assessment.candidate().getLocation().cables;
+    return cables.isIsolatedUpward()
+        || (cables.isIsolated()
+            && assessment
+                .attribution()
+                .map(Attribution::fault)
+                .filter(fault -> fault.blocksFlows() || fault.affectsMostFlows())
+                .isPresent());
+  }
 
+  private FaultEvidence.Load describeLoad(Assessment assessment, Conclusion conclusion) {
     int link = assessment.candidate().getLink();
 
     return new FaultEvidence.Load(

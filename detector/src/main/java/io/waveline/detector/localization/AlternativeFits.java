@@ -241,7 +241,8 @@ final class AlternativeFits {
    * such flows.
    */
   private double estimateConcentration(WindowEvidence evidence, WindowEvidence alternative) {
-    if (computeInterRegionShare(evidence) < COVERING_SHARE) {
+    if (observation.getTopology().isMultihomedLink(evidence.link)
+        || computeInterRegionShare(evidence) < COVERING_SHARE) {
       return 1;
     }
     return 1 / Math.max(MIN_INTER_REGION_SHARE, computeInterRegionShare(alternative));

@@ -13,6 +13,7 @@ import io.waveline.detector.scoring.FastLog;
 import io.waveline.detector.scoring.Severity;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -43,11 +44,22 @@ public final class CableComparison {
   /** By direction and statistic: the counts that the candidate would have without an impairment. */
   private final float[] expectedCounts = new float[2 * CableStatistic.COUNT];
 
+  /**
+   * By member and direction: the records that it lacks against its baseline, and its siblings have
+   * not gained.
+   */
+  private float[] missingCounts = {};
+
+  // By direction, of all flows that may cross the candidate.
+  private final float[] stallCounts = new float[2];
+  private final float[] expectedStallCounts = new float[2];
+
   void addWindow(WindowEvidence evidence, Observation observation) {
     CableCounts window = evidence.cables;
     if (!Arrays.equals(window.links, sums.links)) {
       clearSums();
       sums = new CableCounts(window.links);
+      missingCounts = new float[2 * window.links.length];
     }
     if (sums.links.length == 0) {
       return;
@@ -64,6 +76,13 @@ public final class CableComparison {
         expectedCounts[getIndex(direction, OUTLIERS)] += count;
         expectedCounts[getIndex(direction, DEEP_OUTLIERS)] += band > Severity.MILD ? count : 0;
       }
+      stallCounts[direction] +=
+          observation.counts().getOutlierCount(link, direction, Severity.STALLED);
+      expectedStallCounts[direction] +=
+          (float)
+              (observation.counts().getExposure(link, direction, Severity.STALLED)
+                  * observation.model().getRate(link, direction, Severity.STALLED));
+      addMissingRecords(direction, weight, observation);
     }
   }
 
@@ -95,54 +114,128 @@ public final class CableComparison {
         && sums.sumCounts(1, TESTED) > 0;
   }
 
+  /** Returns whether the fault is on a sibling, whose replies may slow this cable's flows too. */
+  boolean isRuledOut() {
+    return IntStream.range(0, sums.links.length)
+        .anyMatch(member -> member != ownMember && rulesOut(member, ownMember));
+  }
+
+  /**
+   * Returns whether the flows that the host sends show the isolation, which no receive queue can
+   * cause.
+   */
+  public boolean isIsolatedUpward() {
+    return isIsolated() && computeContrast(ownMember, 0) >= MIN_ISOLATION_EVIDENCE;
+  }
+
   /** Returns the siblings on which the fault could be instead. */
   IntStream findTiedLinks() {
     return IntStream.range(0, sums.links.length)
-        .filter(member -> member != ownMember && !isRuledOut(member))
+        .filter(member -> member != ownMember && !rulesOut(ownMember, member))
         .map(member -> sums.links[member]);
   }
 
   void clearSums() {
     sums = CableCounts.NONE;
-    Arrays.fill(expectedCounts, 0);
+    listArrays().forEach(counts -> Arrays.fill(counts, 0));
   }
 
   void halveSums() {
     sums.addCounts(sums, -0.5);
-    for (int index = 0; index < expectedCounts.length; index++) {
-      expectedCounts[index] /= 2;
+    for (float[] counts : listArrays()) {
+      for (int index = 0; index < counts.length; index++) {
+        counts[index] /= 2;
+      }
     }
   }
 
-  private boolean isRuledOut(int sibling) {
-    double siblingMargin = computeMargin(sibling, ownMember);
+  private List<float[]> listArrays() {
+    return List.of(expectedCounts, missingCounts, stallCounts, expectedStallCounts);
+  }
+
+  private void addMissingRecords(int direction, double weight, Observation observation) {
+    double[] counts =
+        Arrays.stream(sums.links)
+            .mapToDouble(
+                link -> observation.counts().getExposure(link, direction, Severity.STALLED))
+            .toArray();
+    double[] usualCounts =
+        Arrays.stream(sums.links)
+            .mapToDouble(
+                link ->
+                    observation.baselines().getMeanExposure(2 * link + direction, Severity.STALLED))
+            .toArray();
+    double total = Arrays.stream(counts).reduce(0, Double::sum);
+    double usualTotal = Arrays.stream(usualCounts).reduce(0, Double::sum);
+    for (int member = 0; member < counts.length; member++) {
+      double siblingRatio = (total - counts[member] + 1) / (usualTotal - usualCounts[member] + 1);
+      if (observation.coverage().isCovered(sums.links[member])) {
+        missingCounts[2 * member + direction] +=
+            (float)
+                (weight
+                    * Math.min(
+                        siblingRatio * usualCounts[member] - counts[member], usualTotal - total));
+      }
+    }
+  }
+
+  /**
+   * A blackhole on a host's uplink drops flows before any switch meters them. If flows of the other
+   * direction stall, the missing ones therefore count as stalled too.
+   */
+  private double getCount(int member, int direction, CableStatistic statistic) {
+    double missingCount =
+        missingCounts[2 * member + direction]
+            - CONFIDENCE_DEVIATIONS * Math.sqrt(sums.sumCounts(direction, TESTED) + 1);
+    return sums.getCount(member, direction, statistic)
+        + ((missingCount > 0 && hasStalls(1 - direction)) ? missingCount : 0);
+  }
+
+  private double sumCounts(int direction, CableStatistic statistic) {
+    double sum = 0;
+    for (int member = 0; member < sums.links.length; member++) {
+      sum += getCount(member, direction, statistic);
+    }
+    return sum;
+  }
+
+  private boolean hasStalls(int direction) {
+    return stallCounts[direction]
+        > computeUpperBound(RATE_TOLERANCE * expectedStallCounts[direction]);
+  }
+
+  private boolean rulesOut(
+      int member,
+      int sibling) { // Only the bound that favors the sibling gets an allowance for noise.
+    double siblingMargin = computeMargin(sibling, member, DoubleUnaryOperator.identity());
     return siblingMargin < MIN_SIBLING_MARGIN
-        && computeMargin(ownMember, sibling) - siblingMargin >= MIN_SIBLING_MARGIN;
+        && computeMargin(member, sibling, CableComparison::computeUpperBound) - siblingMargin
+            >= MIN_SIBLING_MARGIN;
   }
 
   /**
    * A fault of {@code sibling} reaches the flows of {@code member} only by their replies. So it
    * slows them no more often than its own flows, and no more often than replies cross it.
    */
-  private double computeMargin(int member, int sibling) {
+  private double computeMargin(int member, int sibling, DoubleUnaryOperator boundShare) {
     double margin = 0;
     for (int direction = 0; direction < 2; direction++) {
-      double ownCount = sums.getCount(member, direction, TESTED);
+      double ownCount = getCount(member, direction, TESTED);
       double evidence = 0;
       for (CableStatistic statistic : OUTLIER_STATISTICS) {
-        double slowCount = sums.getCount(member, direction, statistic);
+        double slowCount = getCount(member, direction, statistic);
         double maxCount =
             ownCount
                 * (getHealthyRate(direction, statistic)
-                    + estimateMaxReplyRate(sibling, 1 - direction));
+                    + estimateMaxReplyRate(sibling, 1 - direction, boundShare));
         evidence =
             Math.max(
                 evidence,
                 compareRates(
                     slowCount,
                     ownCount,
-                    sums.getCount(sibling, direction, statistic),
-                    sums.getCount(sibling, direction, TESTED),
+                    getCount(sibling, direction, statistic),
+                    getCount(sibling, direction, TESTED),
                     RATE_TOLERANCE));
         evidence =
             Math.max(
@@ -160,29 +253,26 @@ public final class CableComparison {
    * Returns an upper bound of the share of the replies in {@code direction} that a fault of {@code
    * member} slows.
    */
-  private double estimateMaxReplyRate(int member, int direction) {
-    double totalCount = sums.sumCounts(direction, TESTED);
-    if (totalCount == 0) {
-      return RATE_TOLERANCE * estimateReplyShare(member, direction);
+  private double estimateMaxReplyRate(int member, int direction, DoubleUnaryOperator boundShare) {
+    double totalCount = sumCounts(direction, TESTED);
+    // The flows of a blackhole that began before the baseline are not known to be missing.
+    if (totalCount == 0
+        || (hasStalls(1 - direction)
+            && 2 * sums.links.length * getCount(member, direction, TESTED) < totalCount)) {
+      // A member that alone has the other direction may be the only active one.
+      return RATE_TOLERANCE
+          * Math.max(1.0 / sums.links.length, sums.estimateShare(member, 1 - direction));
     }
-    double testedCount = sums.getCount(member, direction, TESTED);
+    double testedCount = getCount(member, direction, TESTED);
     double healthyCount = testedCount * getHealthyRate(1 - direction, OUTLIERS);
     double maxSlowCount =
         Math.max(
-            computeUpperBound(sums.getCount(member, direction, OUTLIERS)) - healthyCount,
-            computeUpperBound(sums.getCount(member, direction, DEEP_OUTLIERS)));
-    return Math.min(computeUpperBound(testedCount), MAX_DIRECTION_RATIO * maxSlowCount)
+            computeUpperBound(getCount(member, direction, OUTLIERS)) - healthyCount,
+            computeUpperBound(getCount(member, direction, DEEP_OUTLIERS)));
+    return Math.min(
+            RATE_TOLERANCE * boundShare.applyAsDouble(testedCount + 1),
+            MAX_DIRECTION_RATIO * maxSlowCount)
         / totalCount;
-  }
-
-  /**
-   * Without records of {@code direction}, a member that alone has the other may be the only active
-   * one.
-   */
-  private double estimateReplyShare(int member, int direction) {
-    return sums.sumCounts(direction, TESTED) > 0
-        ? sums.estimateShare(member, direction)
-        : Math.max(1.0 / sums.links.length, sums.estimateShare(member, 1 - direction));
   }
 
   private double computeContrast(int member) {
@@ -191,18 +281,18 @@ public final class CableComparison {
 
   /** Returns the evidence that {@code member} has more slow flows than the others together. */
   private double computeContrast(int member, int direction) {
-    double ownCount = sums.getCount(member, direction, TESTED);
+    double ownCount = getCount(member, direction, TESTED);
     double evidence = 0;
     for (CableStatistic statistic : OUTLIER_STATISTICS) {
-      double slowCount = sums.getCount(member, direction, statistic);
+      double slowCount = getCount(member, direction, statistic);
       evidence =
           Math.max(
               evidence,
               compareRates(
                   slowCount,
                   ownCount,
-                  sums.sumCounts(direction, statistic) - slowCount,
-                  sums.sumCounts(direction, TESTED) - ownCount,
+                  sumCounts(direction, statistic) - slowCount,
+                  sumCounts(direction, TESTED) - ownCount,
                   RATE_TOLERANCE));
     }
     return evidence;
@@ -270,7 +360,8 @@ public final class CableComparison {
   void writeTo(BinaryWriter writer) {
     sums.writeTo(writer);
     if (sums.links.length > 0) {
-      Codecs.writeFloats(writer.writeVarLong(ownMember), expectedCounts);
+      writer.writeVarLong(ownMember);
+      listArrays().forEach(counts -> Codecs.writeFloats(writer, counts));
     }
   }
 
@@ -278,7 +369,8 @@ public final class CableComparison {
     sums = CableCounts.readFrom(reader);
     if (sums.links.length > 0) {
       ownMember = reader.readVarInt();
-      Codecs.readFloats(reader, expectedCounts);
+      missingCounts = new float[2 * sums.links.length];
+      listArrays().forEach(counts -> Codecs.readFloats(reader, counts));
     }
   }
 }

@@ -146,6 +146,9 @@ public final class Explainer {
   }
 
   private static double getStrength(WindowEvidence evidence) {
+    if (evidence.hasFaultySibling) { // Selected last, so that the sibling explains its flows first.
+      return Math.min(CAUSE_COST, evidence.conditionalEvidence);
+    }
     return evidence.candidate.getPriority()
         + evidence.conditionalEvidence
         + (!evidence.candidate.hasAlarm() ? 0 : ALARM_STRENGTH);

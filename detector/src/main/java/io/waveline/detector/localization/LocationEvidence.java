@@ -190,7 +190,7 @@ public final class LocationEvidence {
           links,
           0,
           cables.hasSlowSibling()
-              ? "these cables share the same traffic and are slow alike"
+              ? "the cables that share this traffic do not clearly differ"
               : "the records do not show which of these cables the slow flows took");
     }
     if (sums.isEmpty()) {

@@ -199,8 +199,13 @@ public final class Positions {
     }
   }
 
-  /** Returns whether no hash or reported interface tells an uplink's flows from its siblings'. */
+  /** Returns whether no hash or reported interface tells a link's flows from its siblings'. */
   public boolean isIndistinguishable(int link) {
+    if (topology.getBundles().findBundle(2 * link) != Topology.NONE
+        && !reportsMembers(topology.getSourceDevice(2 * link))
+        && !reportsMembers(topology.getTargetDevice(2 * link))) {
+      return true;
+    }
     return !topology.isHostLink(link)
         && !isConfirmed(2 * link)
         && topology.getDevice(topology.getSourceDevice(2 * link)).ecmpHash() == EcmpHash.OPAQUE
@@ -225,6 +230,10 @@ public final class Positions {
       }
     }
     return false;
+  }
+
+  private boolean reportsMembers(int device) {
+    return statistics.get(Statistic.REPORTED_MEMBERS.getKey(device)) > 0;
   }
 
   private boolean reportsEgress(int device) {
@@ -257,6 +266,8 @@ public final class Positions {
       WindowEvidence evidence, Function<Member, IntStream> trustedHops) {
     List<int[]> linksByMember =
         PossiblePaths.sampleSlowMembers(evidence).stream()
+            // The choice of a host or a bundle leaves alternatives, whatever the routes are.
+            .filter(member -> member.weight == 1 || !topology.hasCableChoices())
             .map(
                 member ->
                     paths.findAlternatives(evidence, member, trustedHops.apply(member)).toArray())

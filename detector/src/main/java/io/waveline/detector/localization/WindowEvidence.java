@@ -100,6 +100,9 @@ public final class WindowEvidence {
   /** The counts of the link and of the other cables of its bundle or its host. */
   CableCounts cables = CableCounts.NONE;
 
+  /** See {@link CableComparison#isRuledOut}. */
+  boolean hasFaultySibling;
+
   /** The link's gain when it was compared, which later exchanges of causes can change. */
   double comparedGain;
 
@@ -277,6 +280,7 @@ public final class WindowEvidence {
   /** Fits the link as the only cause, which also gives the shape of its excess over the bands. */
   void fitAlone(ReportedHops reportedHops) {
     cables = reportedHops.countCables(link);
+    hasFaultySibling = !candidate.hasAlarm() && candidate.getLocation().cables.isRuledOut();
     computeScales();
     if (isOpaque()) {
       applyReportedHops(reportedHops);
@@ -461,7 +465,7 @@ public final class WindowEvidence {
 
   /** A host link has no ACK channels, so the flows whose ACKs may cross it get its data rates. */
   private void addRatesToSiblingFlows(double[] cellRates, int sign) {
-    if (!observation.getTopology().isMultihomedLink(link)) {
+    if (hasFaultySibling || !observation.getTopology().isMultihomedLink(link)) {
       return;
     }
     int channel =
@@ -470,7 +474,11 @@ public final class WindowEvidence {
             ? 0
             : 1;
     for (int direction = 0; direction < 2; direction++) {
-      double share = cables.estimateShare(cables.findMember(link), direction);
+      // The flows of a blocked uplink are not metered, so only its baseline has its share.
+      double share =
+          Math.max(
+              cables.estimateShare(cables.findMember(link), direction),
+              computeUsualShare(direction));
       for (SlowFlow flow : tunnels.listHostFlows(2 * link + direction)) {
         addRatesToFlow(
             flow,
@@ -488,6 +496,14 @@ public final class WindowEvidence {
    */
   public boolean isIdleCable(int link) {
     return cables.containsLink(link) && cables.isIdle(cables.findMember(link));
+  }
+
+  private double computeUsualShare(int direction) {
+    double total = 1;
+    for (int cable : cables.links) {
+      total += observation.baselines().getMeanExposure(2 * cable + direction, Severity.MILD);
+    }
+    return observation.baselines().getMeanExposure(2 * link + direction, Severity.MILD) / total;
   }
 
   private static void addRatesToFlow(

@@ -58,7 +58,9 @@ public enum Statistic {
   /** Outliers that a rack switch off their path exported, by the link of each possible host. */
   UNLISTED_HOST_SWITCH,
   /** By {@link UnknownLoad#getCounterIndex}. */
-  UNKNOWN_LOAD_BYTES;
+  UNKNOWN_LOAD_BYTES,
+  /** Outliers that name a member of a bundle, by exporter. */
+  REPORTED_MEMBERS;
 
   @SuppressWarnings("EnumOrdinal")
   public long getKey(int index) {

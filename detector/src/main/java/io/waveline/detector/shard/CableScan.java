@@ -49,7 +49,7 @@ final class CableScan {
 
   /**
    * Call this after the masked flows are found, and before the scores of redundant outliers are
-   * discarded.
+   * discarded, or those of a cable in maintenance, which would then seem healthy.
    */
   void scanChunk() {
     for (int flow = 0; words.length > 0 && flow < traced.batch.size(); flow++) {

@@ -189,10 +189,14 @@ public final class CountScan {
     computeIncrements(rowCount);
     tally.recordCount += rowCount;
     countLaterRecords();
-    excluded.excludeRecords(rowCount, evidenceCounts, counters);
     masked.findMaskedFlows();
     if (!isSummarized) {
       cables.scanChunk();
+    }
+    excluded.excludeRecords(rowCount, evidenceCounts, counters);
+
+    if (!isSummarized) {
+
       deficits.addRecords(columns, chunks.exporters, traits.hashes);
       labels.addRecords(columns, chunks.exporters, chunks.exportTimesMs);
       trafficSample.addChunk(chunks, traits);

@@ -32,14 +32,14 @@ final class HopEncoder {
     counters.drainIncrements();
     int rowCount = tracer.getBundleCount() == 0 ? 0 : directedLinkCount - firstUncertainLink;
     long[] weighted = new long[rowCount * LinkRows.STRIDE];
-    long[] squared = new long[weighted.length];
+    long[] squared = new long[2 * rowCount];
     spreadBundles(weighted, squared);
     return new CountSummary(
         statistics,
         histograms,
         encodeExactRows(),
         encodeUncertainRows(weighted),
-        encodeUncertainRows(squared));
+        encodeSquares(squared));
   }
 
   static int getWeight(LinkBundle bundle, int member) {
@@ -77,13 +77,28 @@ final class HopEncoder {
     return rows.toByteArray();
   }
 
+  /** {@code squares} has two elements for each link: of data and of ACKs. */
+  private byte[] encodeSquares(long[] squares) {
+    LinkRows rows = new LinkRows();
+    long[] row = new long[COLUMN_COUNT];
+    for (int index = 0; index < squares.length / 2; index++) {
+      row[LinkRows.SCORED] = squares[2 * index];
+      row[LinkRows.ACK_SCORED] = squares[2 * index + 1];
+      if ((squares[2 * index] | squares[2 * index + 1]) != 0) {
+        rows.moveRow(firstUncertainLink + index, row, 0);
+      }
+    }
+    return rows.toByteArray();
+  }
+
   private void spreadRow(long[] row, LinkBundle bundle, long[] weighted, long[] squared) {
     for (int member = 0; member < bundle.directedLinks().length; member++) {
-      int offset = (bundle.directedLinks()[member] - firstUncertainLink) * LinkRows.STRIDE;
+      int index = bundle.directedLinks()[member] - firstUncertainLink;
+      int offset = index * LinkRows.STRIDE;
       int weight = getWeight(bundle, member);
       int squaredWeight = Math.ceilDiv(weight * weight, LinkRows.FULL_WEIGHT);
-      squared[offset + LinkRows.SCORED] += squaredWeight * row[LinkRows.SCORED];
-      squared[offset + LinkRows.ACK_SCORED] += squaredWeight * row[LinkRows.ACK_SCORED];
+      squared[2 * index] += squaredWeight * row[LinkRows.SCORED];
+      squared[2 * index + 1] += squaredWeight * row[LinkRows.ACK_SCORED];
       for (int column = 0; column < COLUMN_COUNT; column++) {
         weighted[offset + column] += weight * row[column];
       }

@@ -32,6 +32,9 @@ final class InterfaceScan {
   /** By {@link PortCheck#getIndex}. */
   private final int[] checkCounts;
 
+  /** By exporter: {@link Statistic#REPORTED_MEMBERS}. Empty without bundles. */
+  private final int[] memberCounts;
+
   InterfaceScan(
       Topology topology,
       RecordChunks chunks,
@@ -51,6 +54,7 @@ final class InterfaceScan {
     hasOpaqueSwitch =
         topology.hasCableChoices()
             || IntStream.range(0, topology.getSwitchCount()).anyMatch(traced.tracer::isOpaque);
+    memberCounts = new int[topology.getBundles().isEmpty() ? 0 : topology.getSwitchCount()];
     checkCounts = new int[topology.getSwitchCount() * PortCheck.COUNTER_COUNT];
   }
 
@@ -62,6 +66,10 @@ final class InterfaceScan {
       int row = traced.rows[flow];
       if (chunks.exporters[row] != Topology.NONE) {
         checkPorts(flow, row, chunks.exporters[row]);
+        if (memberCounts.length > 0
+            && (isMember(traced.findEgressCable(row)) || isMember(traced.findIngressCable(row)))) {
+          memberCounts[chunks.exporters[row]]++;
+        }
       }
     }
     for (int flow = 0; hasOpaqueSwitch && flow < traced.batch.size(); flow++) {
@@ -81,6 +89,11 @@ final class InterfaceScan {
     for (int index = 0; index < checkCounts.length; index++) {
       if (checkCounts[index] > 0) {
         statistics.add(Statistic.PORT_CHECK.getKey(index), checkCounts[index]);
+      }
+    }
+    for (int device = 0; device < memberCounts.length; device++) {
+      if (memberCounts[device] > 0) {
+        statistics.add(Statistic.REPORTED_MEMBERS.getKey(device), memberCounts[device]);
       }
     }
     attachments.addStatistics(statistics);
@@ -159,6 +172,11 @@ final class InterfaceScan {
       checkCounts[
           PortCheck.CORE_INGRESS.getIndex(exporter, containsBundle(paths, flow, ingressLink))]++;
     }
+  }
+
+  private boolean isMember(int directedLink) {
+    return directedLink != Topology.NONE
+        && topology.getBundles().findBundle(directedLink) != Topology.NONE;
   }
 
   private boolean hasAlternatives(int directedLink) {

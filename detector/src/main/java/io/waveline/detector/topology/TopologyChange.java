@@ -62,6 +62,13 @@ public record TopologyChange(Topology previous, Topology current) {
   /** Returns the link that leaves the same device by the same interface for the same neighbor. */
   public int mapDirectedLink(int directedLink) {
     int source = mapDevice(previous.getSourceDevice(directedLink));
+    if (source != Topology.NONE
+        && previous.isHost(previous.getSourceDevice(directedLink))
+        && (previous.isMultihomedLink(directedLink >> 1) || current.getPortCount(source) > 1)) {
+      // The links of a host need not have distinct ifindexes.
+      int downlink = mapDirectedLink(directedLink ^ 1);
+      return downlink == Topology.NONE ? Topology.NONE : downlink ^ 1;
+    }
     int target =
         source == Topology.NONE
             ? Topology.NONE

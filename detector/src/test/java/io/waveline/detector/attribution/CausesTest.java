@@ -176,7 +176,7 @@ class CausesTest {
   @ParameterizedTest
   @CsvSource({"0.5, SILENT_HOST", "0.02, HOST"})
   void tellsACrashFromADrainByTheRemainingDemand(double stalledShare, Category expected) {
-    link.counts = new AttributionInput.Counts(100, 100, 100, 100, 12_000, stalledShare);
+    link.counts = new AttributionInput.Counts(100, 100, 100, 100, 12_000, stalledShare, 0);
     assertOnlyCause(link.impairFlows(CausesTest::silenceHost), new SilentHost(), expected);
   }
 
@@ -292,7 +292,7 @@ class CausesTest {
       double excess,
       double spread,
       long impairedMs) {
-    link.counts = new AttributionInput.Counts(chance, change, excess, spread, impairedMs, 0.5);
+    link.counts = new AttributionInput.Counts(chance, change, excess, spread, impairedMs, 0.5, 0);
     assertOnlyCause(fillCoreQueue(), expected, Category.UNSPECIFIC);
   }
 

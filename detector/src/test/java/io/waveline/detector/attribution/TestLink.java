@@ -52,7 +52,7 @@ final class TestLink {
   double usualUtilization = 0.05;
   double downwardUtilization = 0.05;
   double downwardArrivalRatio = 1;
-  AttributionInput.Counts counts = new AttributionInput.Counts(100, 100, 100, 100, 12_000, 0.5);
+  AttributionInput.Counts counts = new AttributionInput.Counts(100, 100, 100, 100, 12_000, 0.5, 0);
   List<SiblingGroup> siblings = List.of();
   Optional<NearbyQueue> nearbyQueue = Optional.empty();
   final QueueDepths queueDepths = new QueueDepths();

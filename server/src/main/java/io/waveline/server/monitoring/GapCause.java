@@ -76,8 +76,8 @@ public enum GapCause {
       "an operator closed the alarms of these links, and they have not recovered",
       "Repair or drain them; otherwise their alarms are raised again when the mutes end."),
   LINK_SETS(
-      "links behind an opaque hash get only an advisory for the whole group",
-      "State the switches' ecmp_hash and ecmp_seed, or export their egress interfaces.");
+      "links behind an opaque hash, or in a bundle whose members are not reported, get only an advisory for the whole group",
+      "State the switches' ecmp_hash and ecmp_seed, or export their egress interfaces. For a bundle, export the physical ports: IPFIX elements 252 and 253.");
 
   private final String summary;
   private final String remedy;

@@ -37,6 +37,8 @@ public record AttributionInput(
    * @param impairedMs the time that the slow flows cover
    * @param stalledShare this window's unanswered and severely slow flows over the link's usual
    *     flows
+   * @param directionEvidence that both directions are slower than those of the link's sibling
+   *     cables
    */
   public record Counts(
       double chanceEvidence,
@@ -44,7 +46,8 @@ public record AttributionInput(
       double excessEvidence,
       double spreadEvidence,
       long impairedMs,
-      double stalledShare) {}
+      double stalledShare,
+      double directionEvidence) {}
 
   /**
    * The link's load.

@@ -37,7 +37,8 @@ public final class CollidingFlows implements Cause {
   public Optional<Comparison> compareWithFault(AttributionInput input, LinkFault fault) {
     if (input.isHostLink()
         || fault.flows().isPacketSampled()
-        || input.load().samplingInterval() == 1) {
+        || input.load().samplingInterval() == 1
+        || isRuledOut(input.counts().directionEvidence())) {
       return Optional.empty();
     }
     Impairment impairment = fault.pathFit().impairment();

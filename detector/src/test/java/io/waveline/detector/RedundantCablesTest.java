@@ -1,0 +1,152 @@
+package io.waveline.detector;
+
+import static io.waveline.detector.RedundantFabric.HEALTHY;
+import static io.waveline.detector.RedundantFabric.blockLink;
+import static io.waveline.detector.RedundantFabric.delayLink;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waveline.window.Maintenance;
+import io.waveline.window.verdict.AlarmChange;
+import io.waveline.window.verdict.InputProblem;
+import io.waveline.window.verdict.UnmonitoredLinks;
+import io.waveline.window.verdict.Verdict;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RedundantCablesTest {
+  private static final int HEALTHY_WINDOWS = 14;
+
+  @ParameterizedTest
+  @CsvSource({
+    "2, -1, h7-1, Host h7 would keep 1 of its 2 links",
+    "2, 1, h7-0, Host h7 would keep 1 of its 2 links",
+    "2, 1, h7-1, Host h7 would keep 1 of its 2 links",
+    "1, -1, h7-1, Host h7 would keep 1 of its 2 links",
+    "1, -1, t2-s1-1, The bundle would keep 1 of its 2 links",
+    "2, -1, t3-s0-0, The bundle would keep 1 of its 2 links"
+  })
+  void namesTheSlowCableAndNoSibling(
+      int leavesPerRack, int activeCable, String link, String drainReason) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.activeCable = activeCable;
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink(link));
+    assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised");
+    assertThat(getFirstAlarm(fabric).drainReason()).startsWith(drainReason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, h7-0", "1, h7-1 up", "2, h7-1", "2, h7-0 up"})
+  void namesABlackholeWhoseOwnFlowsAreNeverMetered(int leavesPerRack, String blockedLink) {
+    RedundantFabric fabric =
+        new RedundantFabric(leavesPerRack)
+            .runWindows(HEALTHY_WINDOWS, HEALTHY)
+            .runUntilAlarmChange(blockLink(blockedLink));
+    assertThat(fabric.listAlarmChanges())
+        .containsExactly(blockedLink.replace(" up", "") + " raised");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aHostThatIsSlowOnBothCablesGetsNoAlarm(int leavesPerRack) {
+    RedundantFabric fabric =
+        new RedundantFabric(leavesPerRack)
+            .runWindows(HEALTHY_WINDOWS, HEALTHY)
+            .runWindows(16, delayLink("h7-"));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listAdvisories()).containsExactly("HOST_OR_LINK [h7-0, h7-1]");
+  }
+
+  @Test
+  void unreportedMembersGetOneAdvisory() {
+    RedundantFabric fabric = new RedundantFabric(2);
+    fabric.reportsMembers = false;
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY);
+    assertThat(listUnmonitoredCauses(fabric)).containsExactly(UnmonitoredLinks.Cause.LINK_SETS);
+    fabric.runWindows(12, delayLink("t2-s1-1"));
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listAdvisories()).containsExactly("LINK_SET [t2-s1-0, t2-s1-1]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"t2-s1-1, t2-s1-0", "h7-1, h7-0"})
+  void aShutDownCableEndsItsAlarmAndLeavesNoSpareCapacity(String link, String sibling) {
+    RedundantFabric fabric =
+        new RedundantFabric(1)
+            .runWindows(HEALTHY_WINDOWS, HEALTHY)
+            .runUntilAlarmChange(delayLink(link));
+    fabric.downLinks.add(link);
+    fabric.runWindows(10, HEALTHY);
+    assertThat(fabric.listAlarmChanges()).containsExactly(link + " raised", link + " DRAINED");
+    fabric.runUntilAlarmChange(delayLink(sibling));
+    assertThat(fabric.listAlarmChanges()).hasSize(3).endsWith(sibling + " raised");
+    assertThat(listAlarms(fabric).getLast().drainReason()).doesNotContain("of its 2 links");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, h7-0", "2, h7-0", "1, t2-s1-1"})
+  void maintenanceOfACableRaisesNothingOnItsSibling(int leavesPerRack, String link) {
+    RedundantFabric fabric =
+        new RedundantFabric(leavesPerRack).runWindows(HEALTHY_WINDOWS, HEALTHY);
+    long startMs = fabric.getWindowStartMs();
+    fabric.maintenance.add(
+        new Maintenance("", link, null, null, "test", startMs, startMs + 80_000));
+    fabric.runWindows(15, delayLink(link)).runWindows(8, HEALTHY);
+    assertThat(fabric.listAlarmChanges()).isEmpty();
+    assertThat(fabric.listAdvisories()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, -1", "2, -1", "2, 0", "2, 1"})
+  void aHealthyFabricHasNoInputProblem(int leavesPerRack, int activeCable) {
+    RedundantFabric fabric = new RedundantFabric(leavesPerRack);
+    fabric.activeCable = activeCable;
+    Verdict verdict = fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).verdicts.getLast();
+    assertThat(verdict.window().coverage()).isEqualTo(1);
+    assertThat(verdict.details().diagnostics().inputProblems())
+        .extracting(InputProblem::kind)
+        .isSubsetOf(InputProblem.Kind.UNCONFIRMED_ECMP_ORDER);
+    assertThat(listUnmonitoredCauses(fabric)).isEmpty();
+  }
+
+  @Test
+  void anAlarmSurvivesTheRenumberingOfCables() {
+    RedundantFabric fabric = new RedundantFabric(1);
+    fabric.downLinks.add("h2-0");
+    fabric.unlistedLinks.add("h2-0");
+    fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runUntilAlarmChange(delayLink("h7-1"));
+    fabric.downLinks.clear();
+    fabric.unlistedLinks.clear();
+    fabric.runWindows(4, delayLink("h7-1")).runUntilAlarmChange(HEALTHY);
+    assertThat(fabric.listAlarmChanges()).containsExactly("h7-1 raised", "h7-1 RECOVERED");
+  }
+
+  @Test
+  void verdictsDoNotDependOnTheWorkers() {
+    RedundantFabric whole = new RedundantFabric(2);
+    RedundantFabric split = new RedundantFabric(2);
+    split.workerCount = 3;
+    for (RedundantFabric fabric : List.of(whole, split)) {
+      fabric.runWindows(HEALTHY_WINDOWS, HEALTHY).runWindows(8, delayLink("h7-1"));
+    }
+    assertThat(split.verdicts)
+        .extracting(Verdict::window)
+        .isEqualTo(whole.verdicts.stream().map(Verdict::window).toList());
+  }
+
+  private static AlarmChange getFirstAlarm(RedundantFabric fabric) {
+    return listAlarms(fabric).getFirst();
+  }
+
+  private static List<AlarmChange> listAlarms(RedundantFabric fabric) {
+    return fabric.verdicts.stream().flatMap(verdict -> verdict.alarmChanges().stream()).toList();
+  }
+
+  private static List<UnmonitoredLinks.Cause> listUnmonitoredCauses(RedundantFabric fabric) {
+    return fabric.verdicts.getLast().details().diagnostics().unmonitored().groups().stream()
+        .map(UnmonitoredLinks.Group::cause)
+        .toList();
+  }
+}

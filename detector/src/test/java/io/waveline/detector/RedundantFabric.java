@@ -1,0 +1,342 @@
+package io.waveline.detector;
+
+import io.waveline.common.IpAddress;
+import io.waveline.common.Windows;
+import io.waveline.detector.offline.WindowAnalyzer;
+import io.waveline.detector.step.WindowResult;
+import io.waveline.fabric.Device;
+import io.waveline.fabric.EcmpHash;
+import io.waveline.fabric.Link;
+import io.waveline.fabric.Prefix;
+import io.waveline.fabric.SamplingMode;
+import io.waveline.fabric.Topology;
+import io.waveline.fabric.TopologyBuilder;
+import io.waveline.fabric.derivation.ShortestPathRoutes;
+import io.waveline.fabric.forwarding.Ecmp;
+import io.waveline.fabric.forwarding.FlowKey;
+import io.waveline.fabric.forwarding.RoutingHistory;
+import io.waveline.fabric.routes.RouteBatch;
+import io.waveline.flow.FlowMessageWriter;
+import io.waveline.flow.FlowRecord;
+import io.waveline.window.AnalysisSettings;
+import io.waveline.window.Maintenance;
+import io.waveline.window.WindowContext;
+import io.waveline.window.WindowMaintenance;
+import io.waveline.window.verdict.Verdict;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * A leaf-spine fabric in which each host has two cables and each uplink two members. Its cables are
+ * named {@code hHOST-CABLE} and {@code tLEAF-sSPINE-MEMBER}.
+ */
+final class RedundantFabric {
+  static final Consumer<Flow> HEALTHY = _ -> {};
+
+  private static final int RACK_COUNT = 3;
+  private static final int HOSTS_PER_RACK = 6;
+  private static final int HOST_COUNT = RACK_COUNT * HOSTS_PER_RACK;
+  private static final int SPINE_COUNT = 2;
+  private static final int FLOWS_PER_WINDOW = 700;
+  private static final int FIRST_UPLINK_IFINDEX = 100;
+  private static final int FIRST_LAG_IFINDEX = 1000;
+  private static final long START_MS = 1_800_000_000_000L;
+
+  /** Whether records have the ifindex of the member, and not of its LAG. */
+  boolean reportsMembers = true;
+
+  /** The cable on which all hosts send, or -1 for both. */
+  int activeCable = -1;
+
+  int workerCount = 1;
+
+  /** Cables that no hash selects. */
+  final Set<String> downLinks = new HashSet<>();
+
+  /** Cables that the inventory lacks. */
+  final Set<String> unlistedLinks = new HashSet<>();
+
+  final List<Maintenance> maintenance = new ArrayList<>();
+  final List<Verdict> verdicts = new ArrayList<>();
+
+  private final int leavesPerRack;
+  private final Random random = new Random(11);
+  private final StreamedWindows streamedWindows = new StreamedWindows();
+  private final RoutingHistory history = new RoutingHistory();
+  private final long[] sequences = new long[2 * RACK_COUNT];
+  private byte[] checkpoint = {};
+  private Topology previousTopology;
+
+  /** One direction of a flow. Its links are cable ids followed by " up" or " down". */
+  record Path(int leaf, int ingressIfindex, int egressIfindex, List<String> links) {}
+
+  /** A flow that a test can change before it is exported. */
+  final class Flow {
+    final int source = random.nextInt(HOST_COUNT);
+    final int destination = (source + 1 + random.nextInt(HOST_COUNT - 1)) % HOST_COUNT;
+    final FlowKey key = createKey(source, destination);
+    final Path data = tracePath(source, destination, key);
+    final Path acks = tracePath(/* sender= */ destination, /* receiver= */ source, key.reverse());
+    final long octets = (long) (200_000 * Math.exp(random.nextGaussian()));
+    final long endMs = getWindowStartMs() + random.nextInt(5000) - 1000;
+    double durationMs = (0.2 + (double) octets / 125_000) * Math.exp(0.3 * random.nextGaussian());
+    boolean isStalled;
+    boolean isExported = true;
+
+    /**
+     * Returns whether the data or the ACKs take a directed link that starts with {@code prefix}.
+     */
+    boolean crossesLink(String prefix) {
+      return data.links.stream().anyMatch(link -> link.startsWith(prefix))
+          || acks.links.stream().anyMatch(link -> link.startsWith(prefix));
+    }
+  }
+
+  /** With one leaf in a rack, the cables of a host are a bundle. */
+  RedundantFabric(int leavesPerRack) {
+    this.leavesPerRack = leavesPerRack;
+    previousTopology = createTopology();
+    history.apply(RouteBatch.of(new ShortestPathRoutes(previousTopology).deriveUpdates(0), 0));
+  }
+
+  /** Adds 20 ms to each round trip over the directed links that start with {@code prefix}. */
+  static Consumer<Flow> delayLink(String prefix) {
+    return flow ->
+        flow.durationMs +=
+            flow.crossesLink(prefix)
+                ? 20 * (2 + Math.getExponent(1 + (double) flow.octets / 14_500))
+                : 0;
+  }
+
+  static Consumer<Flow> blockLink(String prefix) {
+    return flow -> {
+      flow.isStalled = flow.crossesLink(prefix);
+      flow.isExported = !flow.data.links.getFirst().startsWith(prefix);
+    };
+  }
+
+  long getWindowStartMs() {
+    return START_MS + verdicts.size() * Windows.LENGTH_MS;
+  }
+
+  /** Returns each alarm change so far, as the link followed by "raised" or the reason. */
+  List<String> listAlarmChanges() {
+    return verdicts.stream()
+        .flatMap(verdict -> verdict.alarmChanges().stream())
+        .map(change -> change.link() + " " + (change.reason() == null ? "raised" : change.reason()))
+        .toList();
+  }
+
+  /** Returns each raised advisory, as its cause followed by its sorted links. */
+  List<String> listAdvisories() {
+    return verdicts.stream()
+        .flatMap(verdict -> verdict.advisoryChanges().stream())
+        .filter(change -> change.reason() == null)
+        .map(change -> change.cause() + " " + change.links().stream().sorted().toList())
+        .toList();
+  }
+
+  RedundantFabric runWindows(int windowCount, Consumer<Flow> impairment) {
+    for (int window = 0; window < windowCount; window++) {
+      List<Flow> flows = IntStream.range(0, FLOWS_PER_WINDOW).mapToObj(_ -> new Flow()).toList();
+      flows.forEach(impairment);
+      analyzeWindow(flows);
+    }
+    return this;
+  }
+
+  /** Runs up to two minutes, until two windows after the next alarm change. */
+  RedundantFabric runUntilAlarmChange(Consumer<Flow> impairment) {
+    int changeCount = listAlarmChanges().size();
+    for (int window = 0; window < 22 && listAlarmChanges().size() == changeCount; window++) {
+      runWindows(1, impairment);
+    }
+    return runWindows(2, impairment);
+  }
+
+  private void analyzeWindow(List<Flow> flows) {
+    List<List<byte[]>> batches =
+        IntStream.range(0, workerCount).<List<byte[]>>mapToObj(_ -> new ArrayList<>()).toList();
+    for (int leaf = 0; leaf < leavesPerRack * RACK_COUNT; leaf++) {
+      for (int second = 0; second < 5; second++) {
+        exportSecond(
+            leaf, getWindowStartMs() + 1000L * second, flows, batches.get(leaf % workerCount));
+      }
+    }
+    AnalysisSettings settings = AnalysisSettings.DEFAULT;
+    history.apply(RouteBatch.of(List.of(), settings.getRoutingToMs(getWindowStartMs())));
+    // The detector caches its tables for each instance.
+    Topology stated = createTopology();
+    Topology topology =
+        stated.getContentHash().equals(previousTopology.getContentHash())
+            ? previousTopology
+            : stated;
+    WindowContext context =
+        WindowContext.create(
+                getWindowStartMs(),
+                topology,
+                verdicts.isEmpty() ? topology : previousTopology,
+                history,
+                settings)
+            .withMaintenance(
+                WindowMaintenance.selectPeriods(maintenance, getWindowStartMs(), settings));
+    WindowResult result =
+        workerCount == 1
+            ? WindowAnalyzer.analyze(context, checkpoint, batches.getFirst())
+            : streamedWindows.analyzeWindow(context, history, checkpoint, batches);
+    previousTopology = context.topology();
+    checkpoint = result.checkpoint();
+    verdicts.add(result.verdict());
+  }
+
+  private void exportSecond(int leaf, long exportTimeMs, List<Flow> flows, List<byte[]> messages) {
+    FlowMessageWriter writer = new FlowMessageWriter();
+    writer.start(TestFabric.getExporterAddress(leaf), 0, sequences[leaf], exportTimeMs);
+    for (Flow flow : flows) {
+      if (flow.isExported
+          && flow.data.leaf == leaf
+          && flow.endMs / 1000 + 1 == exportTimeMs / 1000) {
+        FlowRecord record =
+            TestFabric.createRecord(
+                flow.key, flow.isStalled, flow.octets, flow.durationMs, flow.endMs);
+        record.ingressIfindex = flow.data.ingressIfindex;
+        record.egressIfindex = flow.data.egressIfindex;
+        writer.addRecord(record);
+      }
+    }
+    sequences[leaf] += writer.getRecordCount();
+    if (writer.getRecordCount() > 0) {
+      messages.add(writer.finish().toByteArray());
+    }
+  }
+
+  private FlowKey createKey(int source, int destination) {
+    IntFunction<IpAddress> getAddress =
+        random.nextBoolean()
+            ? TestFabric::getHostAddress
+            : host -> getPodAddress(host, random.nextInt(100));
+    return new FlowKey(
+        getAddress.apply(source),
+        getAddress.apply(destination),
+        1024 + random.nextInt(30_000),
+        TestFabric.SERVICE_PORTS[random.nextInt(TestFabric.SERVICE_PORTS.length)],
+        6);
+  }
+
+  private Path tracePath(int sender, int receiver, FlowKey key) {
+    int cable = selectCable("h" + sender, activeCable < 0 ? random.nextInt(2) : activeCable);
+    int leaf = getLeaf(sender, cable);
+    List<String> links = new ArrayList<>(List.of("h%d-%d up".formatted(sender, cable)));
+    int lastLeaf = leaf;
+    int egressIfindex = 0;
+    if (sender / HOSTS_PER_RACK != receiver / HOSTS_PER_RACK) {
+      int spine = Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, leaf, key), SPINE_COUNT);
+      lastLeaf =
+          getLeaf(receiver, Ecmp.selectMember(Ecmp.computeHash(EcmpHash.MURMUR3, ~spine, key), 2));
+      String uplink = "t%d-s%d".formatted(leaf, spine);
+      String downlink = "t%d-s%d".formatted(lastLeaf, spine);
+      int member = selectCable(uplink, random.nextInt(2));
+      links.add(uplink + "-" + member + " up");
+      links.add(downlink + "-" + selectCable(downlink, random.nextInt(2)) + " down");
+      egressIfindex = reportIfindex(FIRST_UPLINK_IFINDEX + 2 * spine + member);
+    }
+    int lastCable =
+        leavesPerRack == 2 ? lastLeaf % 2 : selectCable("h" + receiver, random.nextInt(2));
+    links.add("h%d-%d down".formatted(receiver, lastCable));
+    return new Path(
+        leaf,
+        reportIfindex(getHostIfindex(sender, cable)),
+        egressIfindex == 0 ? reportIfindex(getHostIfindex(receiver, lastCable)) : egressIfindex,
+        links);
+  }
+
+  private int selectCable(String name, int preferred) {
+    return downLinks.contains(name + "-" + preferred) ? 1 - preferred : preferred;
+  }
+
+  private int reportIfindex(int ifindex) {
+    return reportsMembers ? ifindex : getLagIfindex(ifindex);
+  }
+
+  private int getLeaf(int host, int cable) {
+    return host / HOSTS_PER_RACK * leavesPerRack + cable % leavesPerRack;
+  }
+
+  private Topology createTopology() {
+    TopologyBuilder builder = new TopologyBuilder();
+    for (int spine = 0; spine < SPINE_COUNT; spine++) {
+      builder.addDevice(
+          new Device(
+              "s" + spine, "spine", "", null, EcmpHash.MURMUR3, ~spine, SamplingMode.NONE, 0));
+    }
+    for (int leaf = 0; leaf < leavesPerRack * RACK_COUNT; leaf++) {
+      builder.addDevice(
+          new Device(
+              "t" + leaf,
+              "tor",
+              "",
+              TestFabric.getExporterAddress(leaf),
+              EcmpHash.MURMUR3,
+              leaf,
+              SamplingMode.FLOW,
+              1));
+      for (int port = 0; port < 2 * SPINE_COUNT; port++) {
+        addLink(
+            builder,
+            new Link(
+                "t%d-s%d-%d".formatted(leaf, port / 2, port % 2),
+                "t" + leaf,
+                FIRST_UPLINK_IFINDEX + port,
+                "s" + port / 2,
+                2 + 2 * leaf + port % 2,
+                40));
+      }
+    }
+    for (int host = 0; host < HOST_COUNT; host++) {
+      builder.addDevice(
+          Device.ofHost(
+              "h" + host,
+              "",
+              List.of(
+                  Prefix.ofAddress(TestFabric.getHostAddress(host)),
+                  new Prefix(getPodAddress(host, 0), 64))));
+      for (int cable = 0; cable < 2; cable++) {
+        addLink(
+            builder,
+            new Link(
+                "h%d-%d".formatted(host, cable),
+                "h" + host,
+                1,
+                "t" + getLeaf(host, cable),
+                getHostIfindex(host, cable),
+                10));
+      }
+    }
+    return builder.build();
+  }
+
+  private void addLink(TopologyBuilder builder, Link link) {
+    if (!unlistedLinks.contains(link.id())) {
+      builder.addLink(
+          link.withBundles(getLagIfindex(link.aIfindex()), getLagIfindex(link.bIfindex())));
+    }
+  }
+
+  private static int getHostIfindex(int host, int cable) {
+    return 2 + 2 * (host % HOSTS_PER_RACK) + cable;
+  }
+
+  private static int getLagIfindex(int ifindex) {
+    return FIRST_LAG_IFINDEX + ifindex / 2;
+  }
+
+  private static IpAddress getPodAddress(int host, int pod) {
+    return new IpAddress(0xfd00L << 48 | host, pod);
+  }
+}
