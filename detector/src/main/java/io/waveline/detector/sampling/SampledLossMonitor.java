@@ -224,12 +224,14 @@ public final class SampledLossMonitor {
   public void changeTopology(TopologyChange change) {
     windows.replaceAll(window -> window.changeTopology(change));
     TopologyChange.replaceKeys(causes, change::mapDirectedLink);
-    selector.clearScores();
+    TopologyChange.replaceKeys(namedFaults, change::mapDirectedLink);
+selector.clearScores();
   }
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(windows, LossWindow::writeTo);
     selector.writeTo(writer);
+writer.writeList(namedFaults.entrySet(), (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue().sackShare).writeFloat(entry.getValue().missingFlowCount));
     writer.writeList(
         causes.entrySet(),
         (entry, _) ->
@@ -243,6 +245,9 @@ public final class SampledLossMonitor {
     SampledLossMonitor monitor = new SampledLossMonitor();
     monitor.windows.addAll(reader.readList(LossWindow::readFrom));
     monitor.selector.readScores(reader);
+for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+monitor.namedFaults.put(reader.readVarInt(), new NamedFault(reader.readFloat(), reader.readFloat()));
+}
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
       monitor.causes.put(
           reader.readVarInt(), new CauseState(reader.readFloat(), reader.readVarLong()));

@@ -369,6 +369,16 @@ suites:
       duration_s: 720
       events:
         - {type: operations, repeat: 600, start_s: 90, every_s: 0.9}
+    # Sampled packets raise alarms only between switches, so these kinds are the possible false alarms.
+    sampled-core-events:
+      extends: sampled
+      duration_s: 600
+      events:
+        - type: operations
+          kinds: [core_bulk_copy, shuffle, rack_incast, elephants, deep_buffer_elephants, link_drain, switch_drain]
+          repeat: 100
+          start_s: 90
+          every_s: 4
 
   coverage:
     datagram-loss:

@@ -135,9 +135,6 @@ final class FlowFactory {
     flow.isNewConnection = false;
     flow.isPersistent = true;
     flow.isPooled = true;
-    if (sampling.switchCount() > 0) {
-      startSampling(flow, 1, random);
-    }
   }
 
   private void startSampling(Flow flow, double selectionProbability, SeededRandom random) {

@@ -25,7 +25,7 @@ public record Sampling(boolean isPerPacket, int interval, int mssBytes, int swit
    */
   public double getSelectionProbability(double bytes, boolean isAckOnly) {
     if (switchCount > 0) {
-      return -StrictMath.expm1(countMaxTrials(bytes) * getLogSkipProbability());
+      return 1 - Math.exp(countMaxTrials(bytes) * getLogSkipProbability());
     }
     return isPerPacket
         ? -StrictMath.expm1(-countPackets(bytes, isAckOnly) / interval)
@@ -54,6 +54,6 @@ public record Sampling(boolean isPerPacket, int interval, int mssBytes, int swit
   }
 
   private double getLogSkipProbability() {
-    return Math.log1p(-1.0 / interval);
+    return Math.log(1 - 1.0 / interval);
   }
 }
