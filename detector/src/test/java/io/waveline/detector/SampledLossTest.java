@@ -12,6 +12,9 @@ import io.waveline.flow.FlowMessageWriter;
 import io.waveline.flow.FlowRecord;
 import io.waveline.flow.InterfaceCounters;
 import io.waveline.flow.SampleDetails;
+import io.waveline.window.verdict.AdvisoryChange;
+import io.waveline.window.verdict.AdvisoryReason;
+import io.waveline.window.verdict.Verdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -27,9 +30,6 @@ class SampledLossTest {
   private static final String UPLINK = TestFabric.getUplinkId(0, 1);
   private static final int UPLINK_IFINDEX = 102;
   private static final int ACK = SampleDetails.TCP | SampleDetails.ESTABLISHED;
-  private static final Predicate<TestFabric.Flow> NO_FLOWS = _ -> false;
-  private static final Predicate<TestFabric.Flow> UPLINK_FLOWS =
-      flow -> flow.source < TestFabric.HOSTS_PER_RACK && flow.sendsDataOver(UPLINK);
 
   private final TestFabric fabric = new TestFabric();
   private final Random random = new Random(1);
@@ -55,13 +55,13 @@ class SampledLossTest {
       names = {"MURMUR3", "OPAQUE"})
   void lossBetweenSwitchesIsNamedAndAlarmedAndRecovers(EcmpHash hash) {
     fabric.statedHash = hash;
-    runWindows(12, NO_FLOWS);
-    runWindows(5, UPLINK_FLOWS);
+    runWindows(12, _ -> false);
+    runWindows(5, SampledLossTest::leavesByUplink);
     assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [" + UPLINK + "]");
     assertThat(fabric.listAlarmChanges()).isEmpty();
-    runWindows(15, UPLINK_FLOWS);
+    runWindows(15, SampledLossTest::leavesByUplink);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
-    runWindows(24, NO_FLOWS);
+    runWindows(24, _ -> false);
     assertThat(fabric.listAlarmChanges())
         .containsExactly(UPLINK + " raised", UPLINK + " RECOVERED");
   }
@@ -69,25 +69,25 @@ class SampledLossTest {
   @Test
   void alarmWaitsForTheDiscardCounter() {
     sendsCounters = true;
-    runWindows(12, NO_FLOWS);
-    runWindows(9, UPLINK_FLOWS);
+    runWindows(12, _ -> false);
+    runWindows(9, SampledLossTest::leavesByUplink);
     assertThat(fabric.listAlarmChanges()).containsExactly(UPLINK + " raised");
   }
 
   @Test
   void discardsAtALowMeanLoadRaiseNoAlarm() {
     sendsCounters = true;
-    runWindows(12, NO_FLOWS);
+    runWindows(12, _ -> false);
     discardsPerWindow = 20_000;
-    runWindows(20, UPLINK_FLOWS);
+    runWindows(20, SampledLossTest::leavesByUplink);
     assertThat(fabric.listAlarmChanges()).isEmpty();
   }
 
   @Test
   void notifiedDropsAreCongestion() {
-    runWindows(12, NO_FLOWS);
+    runWindows(12, _ -> false);
     notifiedDropCount = 50;
-    runWindows(12, UPLINK_FLOWS);
+    runWindows(12, SampledLossTest::leavesByUplink);
     assertThat(listAdvisories()).isEmpty();
   }
 
@@ -99,17 +99,17 @@ class SampledLossTest {
         SampleDetails.DUPLICATE_SACK
       })
   void otherCausesOfSackBlocksNameNoLink(int details) {
-    runWindows(12, NO_FLOWS);
+    runWindows(12, _ -> false);
     lossDetails = details;
-    runWindows(12, UPLINK_FLOWS);
+    runWindows(12, SampledLossTest::leavesByUplink);
     assertThat(listAdvisories()).isEmpty();
   }
 
   @Test
   void reorderingEverywhereAndOneBurstNameNoLink() {
-    runWindows(12, NO_FLOWS);
-    runWindows(1, UPLINK_FLOWS);
-    runWindows(3, NO_FLOWS);
+    runWindows(12, _ -> false);
+    runWindows(1, SampledLossTest::leavesByUplink);
+    runWindows(3, _ -> false);
     runWindows(12, _ -> true);
     assertThat(listAdvisories()).isEmpty();
   }
@@ -121,12 +121,18 @@ class SampledLossTest {
     portIfindex = 3;
     portSpeedBps = 10_000_000_000L;
     portStatus |= hasLowPower ? InterfaceCounters.LOW_RECEIVE_POWER : 0;
-    runWindows(12, NO_FLOWS);
+    runWindows(12, _ -> false);
     runWindows(20, flow -> flow.source == 2);
     assertThat(fabric.listAlarmChanges())
         .isEqualTo(hasLowPower ? List.of("host2 raised") : List.of());
     if (!hasLowPower) {
       assertThat(listAdvisories()).containsExactly("SUSPECTED_FAULT [host2]");
+      runWindows(24, _ -> false);
+      assertThat(fabric.verdicts)
+          .flatMap(Verdict::advisoryChanges)
+          .last()
+          .extracting(AdvisoryChange::reason)
+          .isEqualTo(AdvisoryReason.RECOVERED);
     }
   }
 
@@ -136,11 +142,15 @@ class SampledLossTest {
     sharded.fabric.workerCount = 3;
     for (SampledLossTest test : List.of(this, sharded)) {
       test.fabric.statedHash = EcmpHash.OPAQUE;
-      test.runWindows(8, NO_FLOWS);
-      test.runWindows(6, UPLINK_FLOWS);
+      test.runWindows(8, _ -> false);
+      test.runWindows(6, SampledLossTest::leavesByUplink);
     }
     assertThat(listAdvisories()).isNotEmpty();
     assertThat(sharded.fabric.checkpoint).isEqualTo(fabric.checkpoint);
+  }
+
+  private static boolean leavesByUplink(TestFabric.Flow flow) {
+    return flow.source < TestFabric.HOSTS_PER_RACK && flow.sendsDataOver(UPLINK);
   }
 
   private List<String> listAdvisories() {

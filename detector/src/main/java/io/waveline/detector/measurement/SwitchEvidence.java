@@ -169,6 +169,7 @@ public final class SwitchEvidence {
                 loss ->
                     SampledLossAttribution.isFault(
                         loss, describePorts(loss.directedLink() >> 1, topology), topology))
+            .filter(loss -> !isPortFull(loss, observation))
             .toList();
     faults.forEach(headers::markNamed);
     sampledFaults.setConclusions(
@@ -179,6 +180,12 @@ public final class SwitchEvidence {
                 !contradictedSwitches.contains(topology.getSourceDevice(port))
                     && ports.hasStatus(port, InterfaceCounters.LOW_RECEIVE_POWER),
             topology));
+  }
+
+  private boolean isPortFull(SampledLoss loss, Observation observation) {
+    PortLoad load = PortLoad.create(loss.directedLink() >> 1, loss.onsetMs(), this, observation);
+    return load.listIntervals().stream()
+        .anyMatch(traffic -> traffic.directedLink() == loss.directedLink() && load.isFull(traffic));
   }
 
   /** A link that is always busy is left to its discard counter, if it has one. */

@@ -160,11 +160,12 @@ record SignaturePolicy(FaultEvidence evidence, Flows flows, PolicyState state) {
    */
   private static Optional<Doubt> checkSampledLoss(FaultEvidence evidence, PolicyState state) {
     Load load = evidence.load();
+    // Two counter samples take up to a minute, and a port may not count its discards at all.
+    boolean hasLasted =
+        (load.portState() == PortState.UNKNOWN && state.winCount() >= LASTING_WIN_COUNT)
+            || (load.portState() == PortState.PENDING && state.winCount() >= 2 * LASTING_WIN_COUNT);
     boolean isQueueRuledOut =
-        load.portState() == PortState.SPARE_CAPACITY
-            || (load.portState() == PortState.UNKNOWN
-                && load.isKnown()
-                && state.winCount() >= LASTING_WIN_COUNT);
+        load.portState() == PortState.SPARE_CAPACITY || (load.isKnown() && hasLasted);
     return Doubt.HOST_DROPS
         .keepUnless(!evidence.isHostLink())
         .or(() -> Doubt.BURSTS.keepUnless(isQueueRuledOut))

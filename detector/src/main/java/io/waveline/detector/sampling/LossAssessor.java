@@ -54,10 +54,8 @@ final class LossAssessor {
     explainer.flows.forEachCrossing(cause, this::addFlow);
   }
 
-  /** Windows that start before {@code lowLoadStartMs} may have had a full queue. */
-  static SampledLoss assessCause(LossExplainer explainer, LossCause cause, long lowLoadStartMs) {
-    return explainer.computeWithout(
-        cause, () -> new LossAssessor(explainer, cause).createLoss(lowLoadStartMs));
+  static SampledLoss assessCause(LossExplainer explainer, LossCause cause) {
+    return explainer.computeWithout(cause, () -> new LossAssessor(explainer, cause).createLoss());
   }
 
   private void addFlow(int index, TracedFlows.Entry entry, double probability) {
@@ -73,7 +71,7 @@ final class LossAssessor {
     }
   }
 
-  private SampledLoss createLoss(long lowLoadStartMs) {
+  private SampledLoss createLoss() {
     List<Integer> alternatives = new ArrayList<>();
     double margin = Double.POSITIVE_INFINITY;
     for (int link : sharedWeights.keySet().intStream().sorted().toArray()) {
@@ -92,7 +90,7 @@ final class LossAssessor {
         alternatives,
         margin,
         sumEvidence(Long.MIN_VALUE),
-        sumEvidence(lowLoadStartMs),
+        sumEvidence(findLowLoadStartMs(alternatives)),
         explainer.windows.get(cause.firstWindow()).startMs() + Windows.LENGTH_MS,
         flowCount / ackFlowCount,
         ecnWeight / weight,
@@ -102,6 +100,21 @@ final class LossAssessor {
             ackFlowCount * explainer.getBackgroundShare()),
         quietCount < MAX_QUIET_WINDOWS
             && quietCount * cause.sackShare() * exposure < MAX_MISSING_FLOW_COUNT);
+  }
+
+  /**
+   * Samples reach the collector up to a window after their time, so the window after a busy one is
+   * left out too.
+   */
+  private long findLowLoadStartMs(List<Integer> alternatives) {
+    return explainer.windows.stream()
+        .filter(
+            window ->
+                window.busyLinks().get(cause.directedLink())
+                    || alternatives.stream().anyMatch(window.busyLinks()::get))
+        .mapToLong(window -> window.startMs() + 2 * Windows.LENGTH_MS)
+        .max()
+        .orElse(Long.MIN_VALUE);
   }
 
   private double computeMargin(int alternativeLink) {

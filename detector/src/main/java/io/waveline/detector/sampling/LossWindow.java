@@ -6,6 +6,7 @@ import io.waveline.detector.rounds.Codecs;
 import io.waveline.detector.topology.TopologyChange;
 import io.waveline.fabric.Topology;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -14,10 +15,21 @@ import java.util.List;
  * @param ackFlowCount see {@link HeaderSummary#ackFlowCount}
  * @param lossyFlowCount the sum of the SACK shares of all lossy flows, retained or not
  * @param scales for each of {@code flows}, the number of flows that it stands for
+ * @param busyLinks the directed links of those flows whose queue may have been full
  */
 record LossWindow(
-    long startMs, long ackFlowCount, float lossyFlowCount, List<LossyFlow> flows, float[] scales) {
+    long startMs,
+    long ackFlowCount,
+    float lossyFlowCount,
+    List<LossyFlow> flows,
+    float[] scales,
+    BitSet busyLinks) {
   LossWindow changeTopology(TopologyChange change) {
+    BitSet mappedLinks = new BitSet();
+    busyLinks.stream()
+        .map(change::mapDirectedLink)
+        .filter(link -> link != Topology.NONE)
+        .forEach(mappedLinks::set);
     return new LossWindow(
         startMs,
         ackFlowCount,
@@ -32,7 +44,8 @@ record LossWindow(
                             .sorted()
                             .toArray()))
             .toList(),
-        scales);
+        scales,
+        mappedLinks);
   }
 
   void writeTo(BinaryWriter writer) {
@@ -42,6 +55,7 @@ record LossWindow(
         .writeFloat(lossyFlowCount)
         .writeList(flows, LossyFlow::writeTo);
     Codecs.writeFloats(writer, scales);
+    Codecs.writeBitSet(writer, busyLinks);
   }
 
   static LossWindow readFrom(BinaryReader reader) {
@@ -51,6 +65,7 @@ record LossWindow(
     List<LossyFlow> flows = reader.readList(LossyFlow::readFrom);
     float[] scales = new float[flows.size()];
     Codecs.readFloats(reader, scales);
-    return new LossWindow(startMs, ackFlowCount, lossyFlowCount, flows, scales);
+    return new LossWindow(
+        startMs, ackFlowCount, lossyFlowCount, flows, scales, Codecs.readBitSet(reader));
   }
 }

@@ -2,9 +2,9 @@ package io.waveline.detector.sampling;
 
 import io.waveline.common.BinaryReader;
 import io.waveline.common.BinaryWriter;
-import io.waveline.common.Windows;
 import io.waveline.detector.observation.Observation;
 import io.waveline.detector.topology.TopologyChange;
+import io.waveline.fabric.tracing.LinkBundle;
 import io.waveline.window.WindowContext;
 import it.unimi.dsi.fastutil.floats.FloatArrayList;
 import it.unimi.dsi.fastutil.ints.Int2DoubleMap;
@@ -12,7 +12,6 @@ import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,16 +45,10 @@ public final class SampledLossMonitor {
   private final List<LossWindow> windows = new ArrayList<>();
   private final FlowSelector selector = new FlowSelector();
 
-  /** By the directed link of each cause of the latest window. */
-  private final Map<Integer, CauseState> causes = new TreeMap<>();
-
   /**
-   * What is remembered of a cause.
-   *
-   * @param sackShare 0 if the loss has ended
-   * @param lowLoadStartMs the end of the latest window in which its queue may have been full
+   * The {@link LossCause#sackShare} of each ongoing loss of the latest window, by directed link.
    */
-  private record CauseState(float sackShare, long lowLoadStartMs) {}
+  private final Map<Integer, Float> causes = new TreeMap<>();
 
   /** By the directed link of each named fault. */
   private final Map<Integer, NamedFault> namedFaults = new TreeMap<>();
@@ -105,10 +98,7 @@ public final class SampledLossMonitor {
 
   /** Returns the links with an ongoing loss in the latest window. */
   public IntStream listLossyLinks() {
-    return causes.entrySet().stream()
-        .filter(entry -> entry.getValue().sackShare > 0)
-        .mapToInt(entry -> entry.getKey() >> 1)
-        .distinct();
+    return causes.keySet().stream().mapToInt(directedLink -> directedLink >> 1).distinct();
   }
 
   /**
@@ -131,22 +121,20 @@ public final class SampledLossMonitor {
     }
     LossTracer tracer = new LossTracer(context, distrustedSwitches);
     AckExposure exposure = new AckExposure(observation, summary.ackFlowCount);
-    windows.add(selectFlows(summary, context.startMs(), tracer, exposure));
+    IntPredicate hasNotifiedDrops =
+        link ->
+            summary.linkDrops.get(link)
+                    + summary.switchDrops.get(context.topology().getSourceDevice(link))
+                >= MIN_NOTIFIED_DROP_COUNT;
+    windows.add(
+        selectFlows(summary, context.startMs(), tracer, exposure, mayBeFull.or(hasNotifiedDrops)));
     explainer =
         new LossExplainer(
             windows,
             new TracedFlows(
                 windows, retained -> tracer.traceFlows(retained.flows(), retained.startMs())),
             exposure::estimateFlowCount);
-    List<SampledLoss> losses =
-        assessCauses(
-            explainer,
-            context.getEndMs(),
-            mayBeFull.or(
-                link ->
-                    summary.linkDrops.get(link)
-                            + summary.switchDrops.get(context.topology().getSourceDevice(link))
-                        >= MIN_NOTIFIED_DROP_COUNT));
+    List<SampledLoss> losses = assessCauses(explainer);
     Set<Integer> lossyLinks =
         losses.stream()
             .flatMap(
@@ -165,54 +153,52 @@ public final class SampledLossMonitor {
   }
 
   private LossWindow selectFlows(
-      HeaderSummary summary, long startMs, LossTracer tracer, AckExposure exposure) {
+      HeaderSummary summary,
+      long startMs,
+      LossTracer tracer,
+      AckExposure exposure,
+      IntPredicate mayBeFull) {
     List<LossyFlow> flows = List.copyOf(summary.flows.values());
     float lossyFlowCount =
         summary.getScale()
             * (float) flows.stream().mapToLong(LossyFlow::sackShare).sum()
             / LossyFlow.FULL_SHARE;
     Int2DoubleMap causeShares = new Int2DoubleOpenHashMap();
-    causes.forEach((link, state) -> causeShares.put((int) link, state.sackShare));
+    causes.forEach((link, share) -> causeShares.put((int) link, (double) share));
+    List<LinkBundle> paths = tracer.traceFlows(flows, startMs);
     float[] scales =
         selector.selectFlows(
             flows,
-            tracer.traceFlows(flows, startMs),
+            paths,
             causeShares,
             LossExplainer.computeBackgroundShare(lossyFlowCount, (double) summary.ackFlowCount),
             exposure);
     List<LossyFlow> retained = new ArrayList<>();
     FloatArrayList retainedScales = new FloatArrayList();
+    BitSet busyLinks = new BitSet();
     for (int index = 0; index < scales.length; index++) {
       if (scales[index] > 0) {
         retained.add(flows.get(index));
+        IntStream.of(paths.get(index).directedLinks()).filter(mayBeFull).forEach(busyLinks::set);
         retainedScales.add(scales[index] * summary.getScale());
       }
     }
     return new LossWindow(
-        startMs, summary.ackFlowCount, lossyFlowCount, retained, retainedScales.toFloatArray());
+        startMs,
+        summary.ackFlowCount,
+        lossyFlowCount,
+        retained,
+        retainedScales.toFloatArray(),
+        busyLinks);
   }
 
-  private List<SampledLoss> assessCauses(
-      LossExplainer explainer, long endMs, IntPredicate mayBeFull) {
-    Map<Integer, CauseState> previous = new HashMap<>(causes);
+  private List<SampledLoss> assessCauses(LossExplainer explanation) {
     causes.clear();
     List<SampledLoss> losses = new ArrayList<>();
-    for (LossCause cause : explainer.causes) {
-      int link = cause.directedLink();
-      long lowLoadStartMs =
-          mayBeFull.test(link)
-              ? endMs
-              : previous.getOrDefault(link, new CauseState(0, 0)).lowLoadStartMs;
-      // Samples reach the collector up to a window after their time.
-      SampledLoss loss =
-          LossAssessor.assessCause(explainer, cause, lowLoadStartMs + Windows.LENGTH_MS);
-      if (loss.alternativeLinks().stream().anyMatch(mayBeFull::test)) {
-        lowLoadStartMs = endMs;
-        loss = LossAssessor.assessCause(explainer, cause, endMs);
-      }
-      causes.put(
-          link, new CauseState(loss.isOngoing() ? (float) cause.sackShare() : 0, lowLoadStartMs));
+    for (LossCause cause : explanation.causes) {
+      SampledLoss loss = LossAssessor.assessCause(explanation, cause);
       if (loss.isOngoing()) {
+        causes.put(cause.directedLink(), (float) cause.sackShare());
         losses.add(loss);
       }
     }
@@ -225,32 +211,34 @@ public final class SampledLossMonitor {
     windows.replaceAll(window -> window.changeTopology(change));
     TopologyChange.replaceKeys(causes, change::mapDirectedLink);
     TopologyChange.replaceKeys(namedFaults, change::mapDirectedLink);
-selector.clearScores();
+    selector.clearScores();
   }
 
   public void writeTo(BinaryWriter writer) {
     writer.writeList(windows, LossWindow::writeTo);
     selector.writeTo(writer);
-writer.writeList(namedFaults.entrySet(), (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue().sackShare).writeFloat(entry.getValue().missingFlowCount));
     writer.writeList(
-        causes.entrySet(),
+        namedFaults.entrySet(),
         (entry, _) ->
             writer
                 .writeVarLong(entry.getKey())
                 .writeFloat(entry.getValue().sackShare)
-                .writeVarLong(entry.getValue().lowLoadStartMs));
+                .writeFloat(entry.getValue().missingFlowCount));
+    writer.writeList(
+        causes.entrySet(),
+        (entry, _) -> writer.writeVarLong(entry.getKey()).writeFloat(entry.getValue()));
   }
 
   public static SampledLossMonitor readFrom(BinaryReader reader) {
     SampledLossMonitor monitor = new SampledLossMonitor();
     monitor.windows.addAll(reader.readList(LossWindow::readFrom));
     monitor.selector.readScores(reader);
-for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-monitor.namedFaults.put(reader.readVarInt(), new NamedFault(reader.readFloat(), reader.readFloat()));
-}
     for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
-      monitor.causes.put(
-          reader.readVarInt(), new CauseState(reader.readFloat(), reader.readVarLong()));
+      monitor.namedFaults.put(
+          reader.readVarInt(), new NamedFault(reader.readFloat(), reader.readFloat()));
+    }
+    for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      monitor.causes.put(reader.readVarInt(), reader.readFloat());
     }
     return monitor;
   }

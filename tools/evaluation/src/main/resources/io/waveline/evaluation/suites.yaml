@@ -5,6 +5,10 @@ event_lists:
     - {type: operations, per_host_hour: 1.5}
     - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 9, start_s: {uniform: [200, 275]}, target: {tier: {choice: [host, host, host, rack, rack, spine, spine, inter_region]}}}
     - {type: blackhole, start_s: {uniform: [200, 275]}, flow_fraction: {log_uniform: [0.02, 0.5]}}
+  sampled_faults:
+    - {type: operations, repeat: 25, start_s: 100, every_s: 5}
+    - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 9, start_s: {uniform: [120, 145]}, target: {tier: {choice: [host, host, host, rack, rack, spine, spine, inter_region]}}}
+    - {type: blackhole, start_s: {uniform: [120, 145]}, flow_fraction: {log_uniform: [0.02, 0.5]}}
   mixed_faults:
     - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 4, start_s: {uniform: [180, 200]}}
     - {type: blackhole, start_s: {uniform: [180, 200]}, flow_fraction: {log_uniform: [0.01, 0.5]}}
@@ -355,10 +359,18 @@ suites:
     sampled-faults:
       extends: sampled
       duration_s: 270
-      events:
-        - {type: operations, repeat: 25, start_s: 100, every_s: 5}
-        - {type: {choice: [loss, loss, reduced_rate, latency, blackhole, flapping]}, repeat: 9, start_s: {uniform: [120, 145]}, target: {tier: {choice: [host, host, host, rack, rack, spine, spine, inter_region]}}}
-        - {type: blackhole, start_s: {uniform: [120, 145]}, flow_fraction: {log_uniform: [0.02, 0.5]}}
+      events: sampled_faults
+    sampled-real-fabric:
+      extends: sampled
+      duration_s: 270
+      fabric:
+        cabling: {rack_switches: 2, rack_bundle: 2, core_bundle: 2, standby_fraction: 0.2}
+        opaque_fraction: 1
+        vendor_hashes:
+          - {algorithm: crc16, key: {choice: [five_tuple, shuffled, symmetric, ingress]}, selection: {choice: [modulo, modulo, threshold, buckets]}}
+          - {algorithm: crc32, key: {choice: [five_tuple, shuffled, symmetric, ingress]}, selection: {choice: [modulo, modulo, threshold, buckets]}}
+          - {algorithm: {choice: [crc16, crc32, xor]}, key: {choice: [five_tuple, shuffled]}, selection: {choice: [modulo, threshold, resilient]}}
+      events: sampled_faults
     sampled-loss:
       extends: sampled
       duration_s: 230

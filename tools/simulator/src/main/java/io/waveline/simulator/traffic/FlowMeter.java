@@ -80,11 +80,11 @@ final class FlowMeter {
    * together.
    */
   void runRequest(Flow flow) {
-tcp.advanceFlow(flow, flow.progress, flow.deadlineUs, TcpModel.NO_CAUSE);
-countConnection(flow);
-if (sampling.switchCount() > 0) {
-emitConnection(flow);
-}
+    tcp.advanceFlow(flow, flow.progress, flow.deadlineUs, TcpModel.NO_CAUSE);
+    countConnection(flow);
+    if (sampling.switchCount() > 0) {
+      emitConnection(flow);
+    }
   }
 
   private boolean isUnsampledSlice(Flow flow) {

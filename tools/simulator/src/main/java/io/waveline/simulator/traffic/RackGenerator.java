@@ -144,14 +144,14 @@ public final class RackGenerator {
         (long)
             (population.flowRate() * slotCount + SeededRandom.deriveFraction(populationSeed, -1));
     double activeShare = computeActiveShare(population);
-long stepsPerTimeout = activeTimeoutUs / STEP_US;
+    long stepsPerTimeout = activeTimeoutUs / STEP_US;
     long step = untilUs / STEP_US + Math.floorMod(populationSeed, stepsPerTimeout);
     for (long index = step % stepsPerTimeout; index < connectionCount; index += stepsPerTimeout) {
       long slotSeed = SeededRandom.deriveSeed(populationSeed, index);
       if (activeShare < 1 && SeededRandom.deriveFraction(~slotSeed, step) >= activeShare) {
-continue;
-}
-arrivalRandom.setSeed(slotSeed);
+        continue;
+      }
+      arrivalRandom.setSeed(slotSeed);
       long endUs = untilUs - arrivalRandom.nextIndex((int) STEP_US);
       long lifetimeSlices =
           1 + (long) (MEAN_CONNECTION_US / activeTimeoutUs * arrivalRandom.nextExponential());
@@ -161,17 +161,24 @@ arrivalRandom.setSeed(slotSeed);
     }
   }
 
-  /** Returns the share of the slices that are generated: under packet sampling, those of a pool with a selected request. */
-private double computeActiveShare(Population population) {
-return traffic.getSampling().isPerPacket() && population.service().usesPool() ? -Math.expm1(-activeTimeoutUs / computeRequestGapUs(population)) : 1;
-}
+  /**
+   * Returns the share of the slices that are generated: under packet sampling, those of a pool with
+   * a selected request.
+   */
+  private double computeActiveShare(Population population) {
+    return traffic.getSampling().isPerPacket() && population.service().usesPool()
+        ? -Math.expm1(-activeTimeoutUs / computeRequestGapUs(population))
+        : 1;
+  }
 
-/** Returns the mean time between a pooled connection's requests that are generated. */
-private double computeRequestGapUs(Population population) {
-return 1e6 * population.service().requestIntervalS() / (traffic.getSampling().isPerPacket() ? population.sizes().getSelectedFraction() : 1);
-}
+  /** Returns the mean time between a pooled connection's requests that are generated. */
+  private double computeRequestGapUs(Population population) {
+    return 1e6
+        * population.service().requestIntervalS()
+        / (traffic.getSampling().isPerPacket() ? population.sizes().getSelectedFraction() : 1);
+  }
 
-private void addArrival(Population population, long timeUs, int sliceIndex) {
+  private void addArrival(Population population, long timeUs, int sliceIndex) {
     HostPool localHosts = population.localHosts();
     RackRange rack = peers.getRange(0);
     int index = arrivals.count++;
@@ -239,8 +246,11 @@ private void addArrival(Population population, long timeUs, int sliceIndex) {
   private void runRequests(Population population, long endUs, int sliceIndex) {
     random.setSeed(SeededRandom.deriveSeed(flow.id, sliceIndex));
     double meanGapUs = computeRequestGapUs(population);
-double firstGap = traffic.getSampling().isPerPacket() ? -Math.log(1 - computeActiveShare(population) * random.nextDouble()) : random.nextExponential();
-long startUs = endUs - activeTimeoutUs + (long) (meanGapUs * firstGap);
+    double firstGap =
+        traffic.getSampling().isPerPacket()
+            ? -Math.log(1 - computeActiveShare(population) * random.nextDouble())
+            : random.nextExponential();
+    long startUs = endUs - activeTimeoutUs + (long) (meanGapUs * firstGap);
     while (startUs < endUs) {
       factory.startRequest(flow, population.sizes().drawBytes(random), startUs, endUs, random);
       if (disturbances.hostRules.applyRules(flow, tcp)) {
