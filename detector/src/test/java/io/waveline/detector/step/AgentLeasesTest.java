@@ -2,7 +2,9 @@ package io.waveline.detector.step;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waveline.common.IpAddress;
 import io.waveline.common.Windows;
+import io.waveline.coverage.StreamKey;
 import io.waveline.detector.step.AgentLeases.Novelty;
 import io.waveline.flow.ExportProtocol;
 import io.waveline.flow.FlowMessage;
@@ -365,6 +367,25 @@ class AgentLeasesTest {
     captureDatagrams(new Numbering(6_000_000, 0, 200), 8_000, 31_000, clockOffsetMs);
 
     assertThat(listRefusedTimes(recentCount)).isEmpty();
+  }
+
+  /** Only numbers that were counted under 10 minutes ago are refused, for as long as that boot. */
+  @ParameterizedTest
+  @CsvSource({"6000000, 0", "100000, 500"})
+  void boundsTheRefusalsWhenAThousandAgentsRestartTogether(long bootMs, int maxRefusedCount) {
+    AgentLeases booted = new AgentLeases();
+    var _ = booted.admitWindow(List.of(new SflowDatagram(new Fingerprint(1, 0), START_MS, 1, 1)));
+    SflowHistory history = new SflowHistory();
+    for (int address = 0; address < 1_000; address++) {
+      history.putAgent(new StreamKey(IpAddress.ofIpv4(address), 4, 0, 0), booted);
+    }
+    captureDatagrams(new Numbering(0, 0, 200), 1, bootMs / 200, 0);
+    captureDatagrams(new Numbering(bootMs, 0, 200), 1, bootMs / 200 + 1_000, 0);
+
+    assertThat(history.getRecentCount(booted)).isEqualTo(130);
+    assertThat(listRefusedTimes(history.getRecentCount(booted)))
+        .hasSizeLessThanOrEqualTo(maxRefusedCount)
+        .allMatch(timeMs -> timeMs <= 2 * bootMs);
   }
 
   @Test
