@@ -268,13 +268,12 @@ public final class Pipeline {
                 && incarnations.get(id).equals(previousIncarnations.get(id)));
     analyses.startAttempt(assignment);
     server.setAttempt(attempt);
-    int position = findLocalIndex(assignment.listParticipants());
     // An attempt that was planned before an activation can be logged after it.
-    if (position >= 0
+    if (findLocalIndex(assignment.listParticipants()) >= 0
         && services.membership().getLocalAnalysisVersion() == state.getActiveAnalysisVersion()) {
       TreeNode treeNode =
           new TreeNode(
-              services, channel, owner, analyses, assignment, position, attemptsSinceCommit++);
+              services, channel, owner, analyses, assignment, attemptsSinceCommit++);
       participant =
           new Participant(services, channel, treeNode, counters, watchdog, skipPolicy, attempt);
     }

@@ -9,7 +9,9 @@ import io.waveline.fabric.Topology;
 import io.waveline.protocol.Placement;
 import io.waveline.runtime.Endpoint;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
  *
  * @param nodes all members that were live, in order of id
  * @param shards consecutive ranges of the topology's switches, which are in locality order
+ * @param zones the zone of each node, so that all build the same tree; empty if they are unknown
  */
 public record Assignment(
     long attempt,
@@ -27,7 +30,8 @@ public record Assignment(
     int localizerIndex,
     List<Shard> shards,
     List<SenderDelay> senderDelays,
-    StepFailures stepFailures) {
+    StepFailures stepFailures,
+    List<String> zones) {
   private static final int VERSION = 3;
 
   /** Has no step failures. */
@@ -43,9 +47,20 @@ public record Assignment(
    */
   public record Shard(int endSwitch, int ownerIndex, long sinceAttempt, int loadPpm) {}
 
+  public Assignment(
+      long attempt,
+      ContentHash topologyHash,
+      List<Node> nodes,
+      int localizerIndex,
+      List<Shard> shards,
+      List<SenderDelay> senderDelays,
+      StepFailures stepFailures) {
+    this(attempt, topologyHash, nodes, localizerIndex, shards, senderDelays, stepFailures, List.of());
+  }
+
   public Assignment withHistory(List<SenderDelay> newDelays, StepFailures newFailures) {
     return new Assignment(
-        attempt, topologyHash, nodes, localizerIndex, shards, newDelays, newFailures);
+        attempt, topologyHash, nodes, localizerIndex, shards, newDelays, newFailures, zones);
   }
 
   public Node getLocalizer() {
@@ -63,13 +78,26 @@ public record Assignment(
     return shardIndex == 0 ? 0 : shards.get(shardIndex - 1).endSwitch();
   }
 
-  /** Returns the localizer followed by the other owners: the order of the scatter tree. */
+  /** Returns the localizer followed by the other owners, in the order of their shards. */
   public List<Node> listParticipants() {
-    return IntStream.concat(
-            IntStream.of(localizerIndex), shards.stream().mapToInt(Shard::ownerIndex))
-        .distinct()
-        .mapToObj(nodes::get)
-        .toList();
+    return listParticipantIndexes().mapToObj(nodes::get).toList();
+  }
+
+  /** Divides {@link #listParticipants} by zone. The localizer is the first of the first zone. */
+  public List<List<Node>> groupParticipantsByZone() {
+    Map<String, List<Node>> groups = new LinkedHashMap<>();
+    listParticipantIndexes()
+        .forEachOrdered(
+            index ->
+                groups
+                    .computeIfAbsent(zones.isEmpty() ? "" : zones.get(index), _ -> new ArrayList<>())
+                    .add(nodes.get(index)));
+    return List.copyOf(groups.values());
+  }
+
+  private IntStream listParticipantIndexes() {
+    return IntStream.concat(IntStream.of(localizerIndex), shards.stream().mapToInt(Shard::ownerIndex))
+        .distinct();
   }
 
   public Placement createPlacement(Topology topology) {
@@ -108,6 +136,8 @@ public record Assignment(
                 .writeVarLong(shard.loadPpm()));
     writer.writeList(senderDelays, SenderDelay::writeTo);
     stepFailures.writeTo(writer);
+    // Earlier releases ignore this last field, so they can follow the log during an upgrade.
+    writer.writeList(zones, (zone, _) -> writer.writeString(zone));
     return Compression.compress(writer.toByteArray());
   }
 
@@ -132,6 +162,7 @@ public record Assignment(
                     reader.readVarLong(),
                     reader.readVarInt())),
         reader.readList(SenderDelay::readFrom),
-        version == OLDEST_VERSION ? StepFailures.NONE : StepFailures.readFrom(reader));
+        version == OLDEST_VERSION ? StepFailures.NONE : StepFailures.readFrom(reader),
+ reader.getRemaining() > 0 ? reader.readList(BinaryReader::readString) : List.of());
   }
 }

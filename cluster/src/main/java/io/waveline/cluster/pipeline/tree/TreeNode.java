@@ -95,7 +95,7 @@ public final class TreeNode {
   }
 
   /**
-   * Joins the tree at {@code position} of the assignment's participants.
+   * Joins the tree of {@code assignment}, in which this node must be a participant.
    *
    * @param failedAttemptCount attempts since the last commit. They extend the straggler timeout, so
    *     that an overloaded cluster finishes its window instead of restarting it forever.
@@ -106,7 +106,6 @@ public final class TreeNode {
       ShardOwner owner,
       LocalAnalyses analyses,
       Assignment assignment,
-      int position,
       int failedAttemptCount) {
     this.services = services;
     this.channel = channel;
@@ -114,10 +113,12 @@ public final class TreeNode {
     this.attempt = assignment.attempt();
     this.analyses = analyses;
 
-    List<Assignment.Node> participants = assignment.listParticipants();
-    TreePosition location = TreePosition.locate(position, participants.size());
+    List<List<Assignment.Node>> zones = assignment.groupParticipantsByZone();
+    List<Integer> participantIds = zones.stream().flatMap(List::stream).map(Assignment.Node::id).toList();
+    TreePosition location =
+        TreePosition.locateInZones(participantIds.indexOf(services.localId()), zones.stream().map(List::size).toList());
     this.childIds =
-        location.childIndexes().stream().map(index -> participants.get(index).id()).toList();
+        location.childIndexes().stream().map(participantIds::get).toList();
     this.stragglerTimeoutMs =
         services.messenger().scaleTimeout(STRAGGLER_TIMEOUT_MS)
             + STRAGGLER_TIMEOUT_MS * failedAttemptCount / 2

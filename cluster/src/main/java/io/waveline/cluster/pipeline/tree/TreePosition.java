@@ -1,5 +1,6 @@
 package io.waveline.cluster.pipeline.tree;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -12,6 +13,36 @@ import java.util.stream.IntStream;
 record TreePosition(List<Integer> childIndexes, int height) {
   /** Bounds a node's peers and merging work; 1,000 owners are four levels deep. */
   private static final int MAX_FAN_OUT = 8;
+
+  /**
+   * Locates participant {@code index} in a tree with one subtree for each zone, so that a zone sends
+   * one merged summary to another. The first zone's subtree has the root.
+   *
+   * @param zoneSizes the lengths of the ranges of participants that share a zone
+   */
+  static TreePosition locateInZones(int index, List<Integer> zoneSizes) {
+    if (zoneSizes.size() > MAX_FAN_OUT) {
+      // So many zones are racks and not sites.
+      return locate(index, zoneSizes.stream().mapToInt(Integer::intValue).sum());
+    }
+    List<Integer> childIndexes = new ArrayList<>();
+    int height = 0;
+    int firstIndex = 0;
+    for (int size : zoneSizes) {
+      if (index >= firstIndex && index < firstIndex + size) {
+        TreePosition position = locate(index - firstIndex, size);
+        for (int childIndex : position.childIndexes) {
+          childIndexes.add(firstIndex + childIndex);
+        }
+        height = position.height;
+      } else if (index == 0) {
+        childIndexes.add(firstIndex);
+        height = Math.max(height, 1 + computeHeight(size, MAX_FAN_OUT));
+      }
+      firstIndex += size;
+    }
+    return new TreePosition(childIndexes, height);
+  }
 
   /** Locates participant {@code index} of {@code participantCount}; index 0 is the root. */
   static TreePosition locate(int index, int participantCount) {

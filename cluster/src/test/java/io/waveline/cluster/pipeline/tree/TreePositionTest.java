@@ -27,4 +27,25 @@ class TreePositionTest {
         .isEqualTo(IntStream.range(0, participantCount).boxed().toList());
     assertThat(TreePosition.locate(0, participantCount).height()).isEqualTo(expectedHeight);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "1, 4, 2", "11, 11, 10", "334, 333, 333"})
+  void connectsEachOtherZoneByOneEdge(int firstSize, int secondSize, int thirdSize) {
+    List<Integer> sizes = List.of(firstSize, secondSize, thirdSize);
+    int[] zones =
+        IntStream.range(0, 3).flatMap(zone -> IntStream.range(0, sizes.get(zone)).map(_ -> zone)).toArray();
+    List<Integer> reached = new ArrayList<>(List.of(0));
+    int crossingCount = 0;
+    for (int index = 0; index < zones.length; index++) {
+      TreePosition position = TreePosition.locateInZones(index, sizes);
+      for (int child : position.childIndexes()) {
+        assertThat(TreePosition.locateInZones(child, sizes).height()).isLessThan(position.height());
+        reached.add(child);
+        crossingCount += zones[child] == zones[index] ? 0 : 1;
+      }
+    }
+
+    assertThat(reached.stream().sorted()).isEqualTo(IntStream.range(0, zones.length).boxed().toList());
+    assertThat(crossingCount).isEqualTo(2);
+  }
 }
